@@ -1,0 +1,54 @@
+package org.peerlog.directory;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.value.Value;
+
+/** The membership at one moment. Immutable: a change is a new directory with a higher serial. */
+public final class Directory {
+  private final long serial;
+  private final List<NodeAddress> nodes;
+  private final List<Peer> peers;
+  private final Int2ObjectMap<NodeAddress> nodesById = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Peer> peersById = new Int2ObjectOpenHashMap<>();
+  private final Map<Value, Peer> peersByName = new HashMap<>();
+
+  public Directory(long serial, List<NodeAddress> nodes, List<Peer> peers) {
+    this.serial = serial;
+    this.nodes = List.copyOf(nodes);
+    this.peers = List.copyOf(peers);
+    nodes.forEach(node -> nodesById.put(node.id(), node));
+    for (Peer peer : peers) {
+      peersById.put(peer.id(), peer);
+      peersByName.put(peer.name(), peer);
+    }
+  }
+
+  public long serial() {
+    return serial;
+  }
+
+  public List<NodeAddress> nodes() {
+    return nodes;
+  }
+
+  public List<Peer> peers() {
+    return peers;
+  }
+
+  public @Nullable NodeAddress node(int id) {
+    return nodesById.get(id);
+  }
+
+  public @Nullable Peer peer(int id) {
+    return peersById.get(id);
+  }
+
+  public @Nullable Peer peer(Value name) {
+    return peersByName.get(name);
+  }
+}

@@ -1,0 +1,14 @@
+package org.peerlog.engine.api;
+
+import org.peerlog.value.Value;
+
+/**
+ * Hears one query's answer: any number of row batches, then one verdict. Called on the query's
+ * worker; must not block.
+ */
+public interface AnswerListener {
+  /** Rows not given before, one after another in {@code cells}, which the listener may keep. */
+  void rows(Value[] cells, int count);
+
+  void verdict(Verdict verdict);
+}

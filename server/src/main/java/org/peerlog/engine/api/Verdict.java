@@ -1,0 +1,34 @@
+package org.peerlog.engine.api;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How a query ended. It is complete exactly when nothing is missing.
+ *
+ * @param versions of every peer that took part
+ * @param work what each of them did
+ */
+public record Verdict(
+    List<Missing> missing, Map<String, Long> versions, Stats stats, Map<String, Work> work) {
+  public boolean isComplete() {
+    return missing.isEmpty();
+  }
+
+  /**
+   * @param hops the longest chain of messages between nodes
+   * @param attempts more than one if a fault made the query start again
+   */
+  public record Stats(
+      long rows,
+      int peers,
+      long messages,
+      long bytes,
+      long factsRead,
+      long tuplesShipped,
+      int hops,
+      int attempts,
+      long elapsedMillis) {}
+
+  public record Work(long factsRead, long tuplesShipped) {}
+}

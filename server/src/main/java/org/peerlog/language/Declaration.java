@@ -1,0 +1,13 @@
+package org.peerlog.language;
+
+import java.util.List;
+import org.peerlog.value.Type;
+
+/**
+ * The shape of a stored relation.
+ *
+ * @param indexes the first is in declared column order; one more follows for each {@code .index}
+ */
+public record Declaration(List<Column> columns, List<Index> indexes, Span span) {
+  public record Column(String name, Type type) {}
+}

@@ -1,0 +1,15 @@
+package org.peerlog.language;
+
+/** Refuses rules, a query or facts. Nothing has changed when it is thrown. */
+public final class InvalidException extends RuntimeException {
+  private final transient Diagnostic diagnostic;
+
+  public InvalidException(Diagnostic diagnostic) {
+    super(diagnostic.message(), null, false, false);
+    this.diagnostic = diagnostic;
+  }
+
+  public Diagnostic diagnostic() {
+    return diagnostic;
+  }
+}

@@ -1,0 +1,46 @@
+package org.peerlog.language;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One item of a rule's body. */
+public sealed interface Literal {
+  /**
+   * @param peer what follows the {@code @}, or null for the rule's own peer
+   */
+  record Atom(String relation, @Nullable Term peer, List<Term> arguments, Span span)
+      implements Literal {}
+
+  record Negation(Atom atom) implements Literal {}
+
+  record Comparison(Operator operator, Expression left, Expression right, Span span)
+      implements Literal {
+    public enum Operator {
+      EQUAL,
+      NOT_EQUAL,
+      LESS,
+      AT_MOST,
+      GREATER,
+      AT_LEAST
+    }
+  }
+
+  /**
+   * @param groups the variables that also occur outside the braces, and are bound there
+   */
+  record Aggregate(
+      Term result,
+      Fold fold,
+      List<Term> terms,
+      List<Literal> body,
+      List<Term.Variable> groups,
+      Span span)
+      implements Literal {
+    public enum Fold {
+      COUNT,
+      SUM,
+      MIN,
+      MAX
+    }
+  }
+}

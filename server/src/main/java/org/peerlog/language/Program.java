@@ -1,0 +1,46 @@
+package org.peerlog.language;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One peer's rules, checked: they are safe, every local relation exists with one arity, and no
+ * local cycle passes through a negation or an aggregate. Equal only to itself, so that it is a
+ * cheap key for plans.
+ */
+public final class Program {
+  /** A peer's program before its first write. */
+  public static final Program EMPTY = new Program("", List.of(), List.of());
+
+  private final String source;
+  private final Map<String, Relation> relations = new LinkedHashMap<>();
+  private final List<Index> indexes;
+
+  Program(String source, List<Relation> relations, List<Index> indexes) {
+    this.source = source;
+    relations.forEach(relation -> this.relations.put(relation.name(), relation));
+    this.indexes = List.copyOf(indexes);
+  }
+
+  public String source() {
+    return source;
+  }
+
+  public @Nullable Relation relation(String name) {
+    return relations.get(name);
+  }
+
+  /** In order of first appearance. */
+  public Collection<Relation> relations() {
+    return Collections.unmodifiableCollection(relations.values());
+  }
+
+  /** The indexes of all stored relations. */
+  public List<Index> indexes() {
+    return indexes;
+  }
+}

@@ -1,0 +1,11 @@
+package org.peerlog.language;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a program says about one name. It has stored facts if it is declared, and may have rules
+ * too.
+ */
+public record Relation(
+    String name, int arity, @Nullable Declaration declaration, List<Rule> rules, Export export) {}

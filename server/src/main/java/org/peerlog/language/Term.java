@@ -1,0 +1,22 @@
+package org.peerlog.language;
+
+import org.peerlog.value.Value;
+
+/** An argument of an atom. */
+public sealed interface Term extends Expression {
+  /**
+   * In a checked rule, the same name means the same variable: each lone {@code _}, and each
+   * variable local to an aggregate, has a name of its own with a {@code #} in it.
+   */
+  record Variable(String name, Span span) implements Term {
+    /** Whether it was written as a lone {@code _}. */
+    public boolean isAnonymous() {
+      return name.startsWith("_#");
+    }
+  }
+
+  record Constant(Value value) implements Term {}
+
+  /** The name of the peer that owns the rule. */
+  record Self() implements Term {}
+}

@@ -1,0 +1,46 @@
+package org.peerlog.transport;
+
+/**
+ * This node's links to all others on one {@link Lane}. Any thread may call; nothing blocks.
+ *
+ * <p>Invariant: a frame either arrives, once and in order, or its sender hears {@link
+ * Listener#lost}, at the latest soon after a {@link #probe}. Nothing is resent: queries and
+ * replication each know a better way to recover. A link is dialled when it is first needed, and an
+ * idle one is silent, so a large mesh costs nothing at rest.
+ */
+public interface Links {
+  /** The largest frame. */
+  int MAX_FRAME_BYTES = 32 << 20;
+
+  /** Queues a frame, and takes over the array. It may wait for the next {@link #flush}. */
+  void send(int node, byte[] frame);
+
+  /** Sends what is queued, with one write for each link. */
+  void flush();
+
+  /**
+   * Asks for a sign of life, unless one came just now. Without one soon, the link is lost. Cheap to
+   * repeat.
+   */
+  void probe(int node);
+
+  /** Whether so much is queued for this node that the sender should hold back. */
+  boolean isCongested(int node);
+
+  /** Called on I/O threads, and in order for any one node. Must not block. */
+  interface Listener {
+    /**
+     * @param node proven by its certificate
+     */
+    void received(int node, byte[] frame);
+
+    /**
+     * A connection to or from the node closed, fell silent or could not be made; frames may have
+     * been lost. The transport redials, with back-off, until it can say {@link #restored}.
+     */
+    void lost(int node);
+
+    /** A node that was lost has answered again. */
+    void restored(int node);
+  }
+}
