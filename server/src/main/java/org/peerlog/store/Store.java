@@ -1,0 +1,106 @@
+package org.peerlog.store;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.peerlog.language.InvalidException;
+
+/**
+ * One copy's disk: a log of entries, and the versioned facts and rules that they add up to. It
+ * knows nothing of the other copy, and so nothing of which versions may be shown to a query.
+ *
+ * <p>Any thread may call any method. Those that change the disk block, take turns, and throw {@link
+ * StoreFailedException} once the store has stopped. {@link #prepare} may run during an {@link
+ * #append}. {@link #snapshot} and the methods that return a number never block.
+ */
+public interface Store extends AutoCloseable {
+  /** The version of the last entry that is synced; 0 if there is none. */
+  long lastVersion();
+
+  /**
+   * The epoch of an entry, also if it has been trimmed from the log; 0 for version 0.
+   *
+   * @param version at most {@link #lastVersion}
+   */
+  long epochAt(long version);
+
+  /**
+   * Checks a write against the state after every entry appended or prepared so far, and turns it
+   * into the next entry. Prepared entries must be appended in order, or be abandoned.
+   *
+   * @throws InvalidException if the write is refused
+   * @throws ConflictException if its {@code if_version} is not the version before it
+   */
+  Entry prepare(Write write, long epoch);
+
+  /** Forgets the prepared entries, once any {@link #append} under way has ended. */
+  void abandonPrepared();
+
+  /**
+   * Logs and applies entries, all or none, and returns when they are synced.
+   *
+   * @param entries with consecutive versions from {@code lastVersion() + 1}, prepared here or at
+   *     the other copy
+   * @throws org.peerlog.value.MalformedException if one was not made by a store; nothing changes
+   */
+  void append(List<Entry> entries);
+
+  /**
+   * The first version that the log still has, or {@code lastVersion() + 1} if it is empty. Appends
+   * trim the log as it outgrows its budget.
+   */
+  long firstLoggedVersion();
+
+  /**
+   * Consecutive entries that start at a version: at least one, and no more once their payloads pass
+   * {@code maxBytes}. Empty if the log does not have that version.
+   */
+  List<Entry> readLog(long fromVersion, int maxBytes);
+
+  /** Drops the entries up to and including a version from the log. Their effects stay. */
+  void trimLog(long throughVersion);
+
+  /** What {@link #saveMetadata} last saved; empty at first. */
+  byte[] metadata();
+
+  /**
+   * Saves a few bytes, atomically and durably. They are this copy's own: no checkpoint has them.
+   */
+  void saveMetadata(byte[] metadata);
+
+  /** The state at {@link #lastVersion}. Writes may go on while it is read. */
+  Checkpoint checkpoint();
+
+  /** Starts to receive a checkpoint. An earlier installation must have been closed. */
+  Installation install();
+
+  /**
+   * Goes back to version 0, atomically and durably, keeping only the {@link #metadata}. Snapshots
+   * taken before become unreadable.
+   */
+  void discard();
+
+  /**
+   * {@code Ready}; {@code VersionGone} below {@link #oldestVersion}; or {@code Unavailable} if the
+   * store has stopped or has not got that far.
+   *
+   * @param newestVersion the newest version that may be shown, at least {@code version}; its rules
+   *     are the {@link Snapshot#currentProgram}
+   */
+  Reading snapshot(long version, long newestVersion);
+
+  /** The oldest version that has not been compacted away. */
+  long oldestVersion();
+
+  /** About how many facts each stored relation has now. It reads the disk. */
+  Map<String, Long> relationSizes();
+
+  /**
+   * Names whom to tell, once and on any thread, when the store stops: a query's read can find a bad
+   * checksum too. The listener must not block.
+   */
+  void onFailure(Consumer<StoreFailedException> listener);
+
+  @Override
+  void close();
+}
