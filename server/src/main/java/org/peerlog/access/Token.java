@@ -1,0 +1,68 @@
+package org.peerlog.access;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node keeps of a bearer token: never the secret, only its hash. A secret is 256 random
+ * bits, so a plain hash is as safe as a slow one, and costs a request next to nothing.
+ *
+ * @param name who holds it, as the disclosure log will show
+ * @param expiresAtMillis since the epoch, or {@link #NEVER}
+ */
+public record Token(String sha256, String name, Role role, long expiresAtMillis, boolean revoked) {
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** Lets secret scanners find a token that leaked, and tells it from a JWT. */
+  static final String PREFIX = "plg_";
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int SECRET_BYTES = 32;
+  private static final int ID_DIGITS = 12;
+
+  public Token {
+    if (!sha256.matches("[0-9a-f]{64}")) {
+      throw new IllegalArgumentException("sha256 must be 64 hexadecimal digits");
+    }
+  }
+
+  /** A new token, and the only copy of its secret. */
+  public record Minted(Token token, String secret) {
+    @Override
+    public String toString() {
+      return "Minted[" + token + "]";
+    }
+  }
+
+  public static Minted mint(String name, Role role, @Nullable Instant expires) {
+    byte[] bits = new byte[SECRET_BYTES];
+    RANDOM.nextBytes(bits);
+    String secret = PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
+    long expiresAtMillis = expires == null ? NEVER : expires.toEpochMilli();
+    return new Minted(new Token(hash(secret), name, role, expiresAtMillis, false), secret);
+  }
+
+  /** A short public handle, by which an owner revokes it. */
+  public String id() {
+    return sha256.substring(0, ID_DIGITS);
+  }
+
+  Token revoke() {
+    return new Token(sha256, name, role, expiresAtMillis, true);
+  }
+
+  static String hash(String secret) {
+    try {
+      var digest = MessageDigest.getInstance("SHA-256");
+      return HexFormat.of().formatHex(digest.digest(secret.getBytes(StandardCharsets.UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+}

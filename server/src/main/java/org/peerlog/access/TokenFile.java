@@ -1,0 +1,67 @@
+package org.peerlog.access;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** One peer's hashed tokens, in a file that only its owner can read and that is replaced whole. */
+public final class TokenFile {
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .build();
+
+  private final Path path;
+
+  private TokenFile(Path path) {
+    this.path = path;
+  }
+
+  /** The file for {@code peer} under a node's folder, or under its data folder. */
+  public static TokenFile of(Path folder, String peer) {
+    return new TokenFile(folder.resolve("tokens").resolve(peer + ".json"));
+  }
+
+  public void add(Token token) throws IOException {
+    var tokens = new ArrayList<>(read());
+    tokens.add(token);
+    write(tokens);
+  }
+
+  /** Empty if there is no such file. */
+  List<Token> read() throws IOException {
+    if (Files.notExists(path)) {
+      return List.of();
+    }
+    try {
+      return List.of(JSON.readValue(path.toFile(), Token[].class));
+    } catch (JsonProcessingException e) {
+      throw new IOException(path + " is damaged; restore it from the peer's other copy", e);
+    }
+  }
+
+  void write(Collection<Token> tokens) throws IOException {
+    Path folder = Files.createDirectories(path.resolveSibling(""));
+    Path draft = Files.createTempFile(folder, "draft", null); // Readable only by its owner.
+    Files.write(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(tokens));
+    sync(draft);
+    Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+    sync(folder);
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}
