@@ -1,0 +1,36 @@
+package org.peerlog.copy;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.peerlog.directory.Peer;
+import org.peerlog.replication.Status;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Write;
+
+/** One of a peer's two copies, hosted on this node. Any thread may call. */
+public interface Copy {
+  /** As in the newest directory. */
+  Peer peer();
+
+  /** Never blocks. */
+  Status status();
+
+  /**
+   * Saves a write on both copies. Never blocks. Writes are applied in the order of these calls, so
+   * a loader may keep a few under way; one that is refused does not hold back those after it.
+   *
+   * @return its version, once it is synced on both disks. Or else a {@link
+   *     org.peerlog.language.InvalidException} or a {@link org.peerlog.store.ConflictException},
+   *     and nothing has changed; or an {@link org.peerlog.replication.UnavailableException}, and it
+   *     may or may not take effect. It completes on a replication thread, which must not be held
+   *     up.
+   */
+  CompletableFuture<Long> write(Write write);
+
+  /** Never blocks, and takes no lock. */
+  Reading open(Pin pin);
+
+  /** About how many facts each stored relation has; empty unless serving. It reads the disk. */
+  Map<String, Long> relationSizes();
+}

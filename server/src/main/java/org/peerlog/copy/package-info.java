@@ -1,0 +1,5 @@
+/**
+ * The copies that one node hosts: the threads, stores and links around the state machine in {@code
+ * replication}. Start at {@link org.peerlog.copy.Copy}.
+ */
+package org.peerlog.copy;
