@@ -1,0 +1,206 @@
+package org.peerlog.config;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.trust.Credentials;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.Pem;
+import org.peerlog.trust.SignedDirectory;
+import org.peerlog.trust.TrustException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All that one node needs in order to start, checked, and the current directory while it runs.
+ * Thread-safe.
+ *
+ * <p>Invariant: the directory's serial only rises, so a removed member cannot come back by showing
+ * an old one.
+ */
+public final class NodeFolder implements Supplier<Directory> {
+  public static final String CONFIGURATION = "node.conf";
+  public static final String KEY = "node.key";
+  public static final String CERTIFICATE = "node.pem";
+  public static final String AUTHORITY = "ca.pem";
+  public static final String DIRECTORY = "directory.txt";
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeFolder.class);
+
+  private final Path root;
+  private final Configuration configuration;
+  private final X509Certificate authority;
+  private final NodeAddress address;
+  private final List<Consumer<Directory>> directoryListeners = new CopyOnWriteArrayList<>();
+  private final List<Runnable> credentialListeners = new CopyOnWriteArrayList<>();
+  private final FileWatch directoryWatch;
+  private final FileWatch certificateWatch;
+  private volatile SignedDirectory signed;
+  private volatile Credentials credentials;
+
+  private NodeFolder(Path root) {
+    this.root = root;
+    directoryWatch = new FileWatch(root.resolve(DIRECTORY));
+    certificateWatch = new FileWatch(root.resolve(CERTIFICATE));
+    configuration = Configuration.read(root.resolve(CONFIGURATION));
+    authority = TextFiles.parse(root.resolve(AUTHORITY), Pem::certificate);
+    signed =
+        TextFiles.parse(root.resolve(DIRECTORY), text -> SignedDirectory.verify(text, authority));
+    credentials = readCredentials(root, authority);
+    try {
+      address = signed.identify(credentials.certificate(), Instant.now());
+    } catch (TrustException e) {
+      throw new ConfigException(root.resolve(CERTIFICATE) + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * @throws ConfigException if anything is missing or wrong
+   */
+  public static NodeFolder open(Path root) {
+    if (!Files.isRegularFile(root.resolve(CONFIGURATION))) {
+      throw new ConfigException(
+          "%s is not a node's folder: it has no %s. `peerlog cluster init DIR` makes DIR/nodes/n0."
+              .formatted(root, CONFIGURATION));
+    }
+    if (!Files.exists(root.resolve(CERTIFICATE))) {
+      throw new ConfigException(
+          root
+              + " has no certificate yet. Send its request to the consortium's administrator, and"
+              + " give the reply to `peerlog member install`.");
+    }
+    return new NodeFolder(root);
+  }
+
+  public Path root() {
+    return root;
+  }
+
+  public <T> T get(Setting<T> setting) {
+    return configuration.get(setting);
+  }
+
+  /** The current directory. */
+  @Override
+  public Directory get() {
+    return signed.directory();
+  }
+
+  public SignedDirectory signedDirectory() {
+    return signed;
+  }
+
+  /** This node, as the directory had it at the start. */
+  public NodeAddress address() {
+    return address;
+  }
+
+  public int id() {
+    return address.id();
+  }
+
+  public Credentials credentials() {
+    return credentials;
+  }
+
+  public String listenHost() {
+    String chosen = get(Settings.LISTEN);
+    if (!chosen.isEmpty()) {
+      return chosen;
+    }
+    if (isHttps()) {
+      return address.host().contains(":") ? "::" : "0.0.0.0";
+    }
+    return address.host();
+  }
+
+  public int httpPort() {
+    int chosen = get(Settings.HTTP_PORT);
+    return chosen != 0 ? chosen : Endpoint.of(address).httpPort();
+  }
+
+  public int linkPort() {
+    int chosen = get(Settings.LINKS_PORT);
+    return chosen != 0 ? chosen : address.linkPort();
+  }
+
+  /** Whether clients must use TLS, with {@link #credentials}. */
+  public boolean isHttps() {
+    return address.url().startsWith("https:");
+  }
+
+  /** Listeners are called in order of serial, after {@link #get()} has changed. They may block. */
+  public void onDirectoryChange(Consumer<Directory> listener) {
+    directoryListeners.add(listener);
+  }
+
+  /** For a renewed certificate or a new key. */
+  public void onCredentialsChange(Runnable listener) {
+    credentialListeners.add(listener);
+  }
+
+  /**
+   * Saves and adopts a directory, if it is newer than ours.
+   *
+   * @throws TrustException if the authority did not sign it
+   */
+  public synchronized boolean offer(String text) {
+    SignedDirectory offered = SignedDirectory.verify(text, authority);
+    if (offered.serial() <= signed.serial()) {
+      return false;
+    }
+    try {
+      TextFiles.replace(root.resolve(DIRECTORY), text);
+    } catch (ConfigException e) {
+      // A full disk must not keep a removed member in.
+      LOG.error("Directory {} is in use but not saved: {}", offered.serial(), e.getMessage());
+    }
+    signed = offered;
+    LOG.info("Now using directory {}", offered.serial());
+    directoryListeners.forEach(listener -> listener.accept(offered.directory()));
+    return true;
+  }
+
+  /** Picks up a directory or certificate that was put in the folder. A bad one is only logged. */
+  public synchronized void refresh() {
+    try {
+      if (certificateWatch.hasChanged()) {
+        credentials = readCredentials(root, authority);
+        LOG.info("Now using a certificate valid until {}", credentials.certificate().getNotAfter());
+        credentialListeners.forEach(Runnable::run);
+      }
+      if (directoryWatch.hasChanged()) {
+        refreshDirectory(root.resolve(DIRECTORY));
+      }
+    } catch (ConfigException e) {
+      LOG.warn("Ignoring a changed file. {}", e.getMessage());
+    }
+  }
+
+  /** A refused file is overwritten, or the next start would fail or go back in time. */
+  private void refreshDirectory(Path file) {
+    String text = TextFiles.read(file);
+    try {
+      if (text.equals(signed.text()) || offer(text)) {
+        return;
+      }
+      LOG.warn("{} is not newer than directory {}, which stays", file, signed.serial());
+    } catch (TrustException e) {
+      LOG.warn("{}: {}", file, e.getMessage());
+    }
+    TextFiles.replace(file, signed.text());
+  }
+
+  private static Credentials readCredentials(Path root, X509Certificate authority) {
+    var key = TextFiles.parse(root.resolve(KEY), Pem::keys).getPrivate();
+    return TextFiles.parse(
+        root.resolve(CERTIFICATE), text -> new Credentials(key, Pem.certificate(text), authority));
+  }
+}

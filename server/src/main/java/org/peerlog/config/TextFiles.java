@@ -1,0 +1,97 @@
+package org.peerlog.config;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.function.Function;
+import org.peerlog.trust.TrustException;
+
+/** Small files, read and written whole, with errors that name the file. */
+public final class TextFiles {
+  private TextFiles() {}
+
+  public static String read(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw failure("read", file, e);
+    }
+  }
+
+  public static <T> T parse(Path file, Function<String, T> parser) {
+    try {
+      return parser.apply(read(file));
+    } catch (TrustException e) {
+      throw new ConfigException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Writes a new file and its folder. */
+  public static void create(Path file, String text) {
+    try {
+      Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
+      Files.writeString(file, text, StandardOpenOption.CREATE_NEW);
+    } catch (IOException e) {
+      throw failure("write", file, e);
+    }
+  }
+
+  /** Writes a new file that only its owner can read, from the moment that it exists. */
+  public static void createSecret(Path file, String text) {
+    try {
+      Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
+      if (isPosix(file)) {
+        var ownerOnly = PosixFilePermissions.fromString("rw-------");
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(ownerOnly));
+      }
+      Files.writeString(file, text);
+    } catch (IOException e) {
+      throw failure("write", file, e);
+    }
+  }
+
+  /** A reader, or a restart after a crash, finds all of the old text or all of the new. */
+  public static void replace(Path file, String text) {
+    Path draft = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid());
+    try {
+      Files.writeString(
+          draft,
+          text,
+          StandardOpenOption.CREATE,
+          StandardOpenOption.TRUNCATE_EXISTING,
+          StandardOpenOption.SYNC);
+    } catch (IOException e) {
+      throw failure("write", file, e);
+    }
+    rename(draft, file);
+  }
+
+  public static void rename(Path from, Path to) {
+    try {
+      Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw failure("write", to, e);
+    }
+  }
+
+  private static boolean isPosix(Path file) {
+    return file.getFileSystem().supportedFileAttributeViews().contains("posix");
+  }
+
+  private static ConfigException failure(String verb, Path file, IOException e) {
+    String why =
+        switch (e) {
+          case NoSuchFileException _ -> "there is no such file";
+          case AccessDeniedException _ -> "permission is denied";
+          case CharacterCodingException _ -> "it is not UTF-8 text";
+          default -> String.valueOf(e.getMessage());
+        };
+    return new ConfigException("cannot " + verb + " " + file + ": " + why, e);
+  }
+}

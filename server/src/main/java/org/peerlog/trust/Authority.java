@@ -1,0 +1,105 @@
+package org.peerlog.trust;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** The consortium's one signing key. It vouches for nodes and signs directories, and is offline. */
+public record Authority(KeyPair keys, X509Certificate certificate) {
+  private static final Duration OWN_LIFETIME = Duration.ofDays(20 * 365);
+
+  /** Certificates start this long ago, for machines whose clocks are behind. */
+  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  public static Authority create(Instant now) {
+    KeyPair keys = Keys.generate();
+    var name =
+        new X500Name("CN=Peerlog consortium " + Keys.fingerprint(keys.getPublic()).substring(0, 8));
+    try {
+      X509v3CertificateBuilder draft =
+          draft(name, name, keys.getPublic(), now, OWN_LIFETIME)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+              .addExtension(
+                  Extension.keyUsage,
+                  true,
+                  new KeyUsage(KeyUsage.keyCertSign | KeyUsage.digitalSignature));
+      return new Authority(keys, sign(draft, keys.getPrivate()));
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new TrustException("the authority cannot be made: " + e.getMessage(), e);
+    }
+  }
+
+  /** A certificate for both ends of a link, and for HTTPS under the node's host name. */
+  public X509Certificate issue(JoinRequest request, Instant now, Duration lifetime) {
+    Endpoint at = request.endpoint();
+    GeneralName[] names = {
+      new GeneralName(at.isIpAddress() ? GeneralName.iPAddress : GeneralName.dNSName, at.host()),
+      JoinRequest.uri(request.claims().uri())
+    };
+    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    var issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+    try {
+      X509v3CertificateBuilder draft =
+          draft(issuer, JoinRequest.subject(request.claims()), request.key(), now, lifetime)
+              .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+              .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+              .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
+              .addExtension(
+                  Extension.authorityKeyIdentifier,
+                  false,
+                  new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(keys.getPublic()));
+      return sign(draft, keys.getPrivate());
+    } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+      throw new TrustException("the certificate cannot be issued: " + e.getMessage(), e);
+    }
+  }
+
+  /** Signs the register under the next serial. */
+  public SignedDirectory publish(Register register) {
+    return SignedDirectory.sign(register.withNextSerial(), keys.getPrivate());
+  }
+
+  private static X509v3CertificateBuilder draft(
+      X500Name issuer, X500Name subject, PublicKey key, Instant now, Duration lifetime)
+      throws IOException, GeneralSecurityException {
+    var serial = new BigInteger(126, RANDOM).add(BigInteger.ONE);
+    Date from = Date.from(now.minus(CLOCK_SKEW));
+    Date until = Date.from(now.plus(lifetime));
+    return new JcaX509v3CertificateBuilder(issuer, serial, from, until, subject, key)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+  }
+
+  private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
+      throws GeneralSecurityException, OperatorCreationException {
+    return new JcaX509CertificateConverter()
+        .getCertificate(draft.build(new JcaContentSignerBuilder(Keys.SIGNATURE).build(key)));
+  }
+}
