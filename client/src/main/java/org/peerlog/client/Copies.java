@@ -1,0 +1,119 @@
+package org.peerlog.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.Future;
+
+/** Sends calls to the nodes that hold one peer, and chooses among them. */
+final class Copies {
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
+
+  private final HttpClient http;
+  private final List<URI> nodes;
+  private final String prefix;
+  private final String authorization;
+
+  Copies(HttpClient http, List<URI> nodes, String prefix, String token) {
+    if (nodes.isEmpty()) {
+      throw new IllegalArgumentException("give the address of at least one node");
+    }
+    for (URI node : nodes) {
+      if (node.getHost() == null || !Http.isPrivate(node)) {
+        throw new IllegalArgumentException(
+            node + " is no address for a node; use https://HOST:PORT, or http:// for loopback");
+      }
+    }
+    if (!token.matches("[!-~]+")) {
+      throw new IllegalArgumentException("the token is empty or has spaces in it");
+    }
+    this.http = http;
+    this.nodes = List.copyOf(nodes);
+    this.prefix = prefix;
+    this.authorization = "Bearer " + token;
+  }
+
+  List<URI> nodes() {
+    return nodes;
+  }
+
+  /** Tries each copy in turn, so it is only for calls that change nothing. */
+  byte[] read(Call call) throws IOException {
+    var problems = new StringJoiner("; ");
+    for (URI node : nodes) {
+      try {
+        return bodyOf(send(node.resolve(prefix + call.path()), call));
+      } catch (RefusedException e) {
+        if (e.status() != 503 || node.equals(nodes.getLast())) {
+          throw e;
+        }
+        problems.add(Http.describe(node, e));
+      } catch (IOException e) {
+        problems.add(e.getMessage());
+      }
+    }
+    throw new IOException(problems.toString());
+  }
+
+  /** Sends once, and once more only if a replica names the primary. */
+  byte[] write(Call call) throws IOException {
+    HttpResponse<byte[]> response = send(nodes.getFirst().resolve(prefix + call.path()), call);
+    if (response.statusCode() == 307) {
+      URI primary = response.uri().resolve(response.headers().firstValue("Location").orElse(""));
+      if (!Http.isPrivate(primary)) {
+        throw new IOException("redirected to " + primary + ", where the token would be exposed");
+      }
+      response = send(primary, call);
+    }
+    return bodyOf(response);
+  }
+
+  Future<HttpResponse<InputStream>> open(URI node, Call call) {
+    return http.sendAsync(
+        request(node.resolve(prefix + call.path()), call), BodyHandlers.ofInputStream());
+  }
+
+  boolean responds(URI node) {
+    try {
+      send(node.resolve("/healthz"), Call.get("", PROBE_TIMEOUT));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private HttpResponse<byte[]> send(URI url, Call call) throws IOException {
+    try {
+      return http.send(request(url, call), BodyHandlers.ofByteArray());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    } catch (IOException e) {
+      throw new IOException(Http.describe(url, e), e);
+    }
+  }
+
+  private HttpRequest request(URI url, Call call) {
+    return HttpRequest.newBuilder(url)
+        .method(call.method(), call.body())
+        .header("Authorization", authorization)
+        .header("Content-Type", call.contentType())
+        .timeout(call.timeout())
+        .build();
+  }
+
+  private static byte[] bodyOf(HttpResponse<byte[]> response) throws IOException {
+    if (response.statusCode() != 200) {
+      throw Http.refusal(response.statusCode(), response.headers(), response.body());
+    }
+    return response.body();
+  }
+}

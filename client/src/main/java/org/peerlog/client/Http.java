@@ -1,0 +1,95 @@
+package org.peerlog.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpHeaders;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManagerFactory;
+
+/** HTTP clients set up for Peerlog. One can be shared by any number of {@link PeerClient}s. */
+public final class Http {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+  private Http() {}
+
+  /** Trusts the system's certificate authorities. */
+  public static HttpClient standard() {
+    return builder().build();
+  }
+
+  /** Trusts only the authorities in a PEM file, such as the consortium's {@code ca.pem}. */
+  public static HttpClient trusting(Path authorities) throws IOException {
+    try (InputStream pem = Files.newInputStream(authorities)) {
+      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+      trusted.load(null, null);
+      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+        trusted.setCertificateEntry("authority-" + trusted.size(), each);
+      }
+      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(trusted);
+      SSLContext tls = SSLContext.getInstance("TLS");
+      tls.init(null, trust.getTrustManagers(), null);
+      return builder().sslContext(tls).build();
+    } catch (GeneralSecurityException e) {
+      throw new IOException(authorities + " is not a certificate in PEM form", e);
+    }
+  }
+
+  private static HttpClient.Builder builder() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .connectTimeout(CONNECT_TIMEOUT);
+  }
+
+  /** A token may travel in the clear only within one machine. */
+  static boolean isPrivate(URI url) {
+    String host = String.valueOf(url.getHost());
+    return "https".equals(url.getScheme())
+        || ("http".equals(url.getScheme())
+            && host.matches("localhost|127(\\.\\d{1,3}){3}|\\[::1]"));
+  }
+
+  static RefusedException refusal(int status, HttpHeaders headers, byte[] body) throws IOException {
+    JsonNode error;
+    try {
+      error = Json.MAPPER.readTree(body).path("error");
+    } catch (JsonProcessingException _) {
+      error = MissingNode.getInstance();
+    }
+    long seconds =
+        headers
+            .firstValue("Retry-After")
+            .filter(value -> value.matches("\\d{1,9}"))
+            .map(Long::parseLong)
+            .orElse(1L);
+    return new RefusedException(status, error, Duration.ofSeconds(seconds));
+  }
+
+  /** The JDK's exceptions often have no message at all. */
+  static String describe(URI node, IOException failure) {
+    String problem =
+        switch (failure) {
+          case ConnectException _, HttpConnectTimeoutException _ -> "can't connect";
+          case SSLHandshakeException _ ->
+              "no trusted TLS connection; check the authority's certificate and the host's name";
+          case JsonProcessingException _ -> "the reply was cut short or is not JSON";
+          default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
+        };
+    return node.getScheme() + "://" + node.getAuthority() + ": " + problem;
+  }
+}

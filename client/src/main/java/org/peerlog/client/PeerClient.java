@@ -1,0 +1,189 @@
+package org.peerlog.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * One peer, reached through one or both of its copies. Safe to share between threads.
+ *
+ * <p>Reads move on to the other copy when the first is down, silent or not yet serving. Writes are
+ * sent once, to the primary: after a 503 or a lost reply they may or may not have taken effect, and
+ * only the caller can know whether to send them again (see {@link Changes#ifVersion}).
+ */
+public final class PeerClient {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Long enough for a file of any size, or for building an index over all of a peer's facts. */
+  private static final Duration BULK_TIMEOUT = Duration.ofDays(1);
+
+  private static final String JSON = "application/json";
+
+  /** A copy's role ({@code primary} or {@code replica}), its state and its version. */
+  public record Status(String role, String state, long version) {
+    public boolean isServing() {
+      return state.equals("serving");
+    }
+  }
+
+  /** A CSV file's number of rows, and the version that holds them all. */
+  public record Loaded(long version, long rows) {}
+
+  private final String peer;
+  private final Copies copies;
+
+  /**
+   * @param nodes the addresses of the peer's copies, in the order to try them
+   */
+  public PeerClient(HttpClient http, List<URI> nodes, String peer, String token) {
+    this.peer = peer;
+    this.copies = new Copies(http, nodes, "/v1/peers/" + URLEncoder.encode(peer, UTF_8), token);
+  }
+
+  public String peer() {
+    return peer;
+  }
+
+  public Answer ask(String query) throws IOException {
+    return ask(Query.of(query));
+  }
+
+  /**
+   * Collects a whole answer, starting over at the other copy if the first dies on the way.
+   *
+   * @throws RefusedException if the query or the token is not valid
+   */
+  public Answer ask(Query query) throws IOException {
+    var collector = new Collector();
+    Outcome outcome = stream(query, collector);
+    boolean hasVerdict = !(outcome instanceof Outcome.Failed);
+    return new Answer(collector.columns, hasVerdict ? collector.rows : List.of(), outcome);
+  }
+
+  /**
+   * Hands over rows as they arrive. They are an answer only if the outcome says so.
+   *
+   * @throws RefusedException if the query or the token is not valid
+   */
+  public Outcome stream(Query query, RowListener listener) throws IOException {
+    return new QueryCall(copies, query, listener).run();
+  }
+
+  /** Proves one row of a query's answer, at the query's versions. */
+  public Proof why(Query query, List<?> row) throws IOException {
+    var body = new LinkedHashMap<String, Object>(Map.of("query", query.text(), "row", row));
+    if (!query.versions().isEmpty()) {
+      body.put("as_of", query.versions());
+    }
+    return Proof.of(post("/why", body).path("proof"));
+  }
+
+  /** The status of the first copy that replies. */
+  public Status status() throws IOException {
+    JsonNode status = parse(copies.read(Call.get("/status", STATUS_TIMEOUT)));
+    return new Status(
+        status.path("role").asText(),
+        status.path("state").asText(),
+        status.path("version").asLong());
+  }
+
+  public String rules() throws IOException {
+    return new String(copies.read(Call.get("/rules", CALL_TIMEOUT)), UTF_8);
+  }
+
+  /** Replaces the peer's whole program, and returns the new version. */
+  @CanIgnoreReturnValue
+  public long installRules(String program) throws IOException {
+    var text = BodyPublishers.ofString(program);
+    return version(
+        copies.write(new Call("PUT", "/rules", "text/plain; charset=utf-8", text, BULK_TIMEOUT)));
+  }
+
+  /** Returns the new version, once the changes are durable on both copies. */
+  @CanIgnoreReturnValue
+  public long write(Changes changes) throws IOException {
+    return version(
+        copies.write(new Call("POST", "/facts", JSON, json(changes.body()), CALL_TIMEOUT)));
+  }
+
+  /** Adds the rows of a CSV file whose header lists the relation's columns. Harmless to repeat. */
+  @CanIgnoreReturnValue
+  public Loaded load(String relation, Path csv) throws IOException {
+    return load(relation, BodyPublishers.ofFile(csv));
+  }
+
+  /** Streams CSV of any size. It is opened a second time if a replica points to the primary. */
+  @CanIgnoreReturnValue
+  public Loaded load(String relation, Supplier<? extends InputStream> csv) throws IOException {
+    return load(relation, BodyPublishers.ofInputStream(csv));
+  }
+
+  private Loaded load(String relation, BodyPublisher csv) throws IOException {
+    String path = "/facts/" + URLEncoder.encode(relation, UTF_8);
+    JsonNode reply = parse(copies.write(new Call("POST", path, "text/csv", csv, BULK_TIMEOUT)));
+    return new Loaded(reply.path("version").asLong(), reply.path("rows").asLong());
+  }
+
+  /** Any other JSON resource under the peer's prefix. */
+  public JsonNode get(String path) throws IOException {
+    return parse(copies.read(Call.get(path, CALL_TIMEOUT)));
+  }
+
+  /** Any other JSON request under the peer's prefix that changes nothing, such as /explain. */
+  public JsonNode post(String path, Map<String, ?> body) throws IOException {
+    return parse(copies.read(new Call("POST", path, JSON, json(body), CALL_TIMEOUT)));
+  }
+
+  static BodyPublisher json(Map<String, ?> body) throws IOException {
+    return BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body));
+  }
+
+  private static JsonNode parse(byte[] reply) throws IOException {
+    return Json.MAPPER.readTree(reply);
+  }
+
+  private static long version(byte[] reply) throws IOException {
+    JsonNode version = parse(reply).path("version");
+    if (!version.isIntegralNumber()) {
+      throw new IOException("the reply to a write had no version, so it is no acknowledgement");
+    }
+    return version.asLong();
+  }
+
+  private static final class Collector implements RowListener {
+    final List<List<Object>> rows = new ArrayList<>();
+    List<String> columns = List.of();
+
+    @Override
+    public void columns(List<String> names) {
+      columns = names;
+    }
+
+    @Override
+    public void rows(List<List<Object>> batch) {
+      rows.addAll(batch);
+    }
+
+    @Override
+    public boolean startOver() {
+      rows.clear();
+      return true;
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package org.peerlog.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.StringJoiner;
+
+/**
+ * One query, tried at each copy in turn within one deadline.
+ *
+ * <p>Invariant: the rows that the listener holds all come from one stream. A second stream may be
+ * at other versions, so it starts only if the listener has no rows or has dropped them.
+ */
+final class QueryCall {
+  /** A node owes its verdict a second after the deadline; the rest is for the network. */
+  private static final Duration GRACE = Duration.ofSeconds(5);
+
+  private final Copies copies;
+  private final Query query;
+  private final RowListener listener;
+  private final long startNanos = System.nanoTime();
+
+  QueryCall(Copies copies, Query query, RowListener listener) {
+    this.copies = copies;
+    this.query = query;
+    this.listener = listener;
+  }
+
+  Outcome run() throws IOException {
+    var problems = new StringJoiner("; ");
+    Duration remaining = query.deadline();
+    for (URI node : copies.nodes()) {
+      var stream = new AnswerStream(listener);
+      try {
+        return attempt(node, remaining, stream);
+      } catch (RefusedException e) {
+        if (e.status() == 429) {
+          return new Outcome.Busy(e.retryAfter());
+        }
+        if (e.status() < 500) {
+          throw e;
+        }
+        problems.add(Http.describe(node, e));
+      } catch (IOException e) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw new InterruptedIOException("interrupted");
+        }
+        problems.add(Http.describe(node, e));
+      }
+      remaining = remaining();
+      if (remaining.toMillis() <= 0
+          || isLast(node)
+          || (stream.gaveRows() && !listener.startOver())) {
+        break;
+      }
+    }
+    return new Outcome.Failed(problems.toString());
+  }
+
+  private Outcome attempt(URI node, Duration deadline, AnswerStream stream) throws IOException {
+    try (var watchdog = new Watchdog(copies.open(node, call(deadline)), () -> worthWaiting(node))) {
+      HttpResponse<InputStream> response = watchdog.response();
+      InputStream body = watchdog.watched(response.body());
+      if (response.statusCode() != 200) {
+        throw Http.refusal(response.statusCode(), response.headers(), body.readAllBytes());
+      }
+      return stream.read(body);
+    }
+  }
+
+  /** With nowhere else to go, even a node that seems dead is the best hope. */
+  private boolean worthWaiting(URI node) {
+    return remaining().plus(GRACE).isPositive() && (isLast(node) || copies.responds(node));
+  }
+
+  private boolean isLast(URI node) {
+    return node.equals(copies.nodes().getLast());
+  }
+
+  private Duration remaining() {
+    return query.deadline().minusNanos(System.nanoTime() - startNanos);
+  }
+
+  private Call call(Duration deadline) throws IOException {
+    var body = new LinkedHashMap<String, Object>();
+    body.put("query", query.text());
+    body.put("deadline_ms", deadline.toMillis());
+    if (!query.versions().isEmpty()) {
+      body.put("as_of", query.versions());
+    }
+    if (query.profile()) {
+      body.put("profile", true);
+    }
+    return new Call(
+        "POST", "/query", "application/json", PeerClient.json(body), deadline.plus(GRACE));
+  }
+}

@@ -1,0 +1,56 @@
+package org.peerlog.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+
+/** A node answered with an error. After a 503, a write may still take effect. */
+public final class RefusedException extends IOException {
+  private final int status;
+  private final JsonNode error;
+  private final Duration retryAfter;
+
+  RefusedException(int status, JsonNode error, Duration retryAfter) {
+    super(
+        error
+            .path("message")
+            .asText("HTTP " + status + ", with no reason that Peerlog would give"));
+    this.status = status;
+    this.error = error;
+    this.retryAfter = retryAfter;
+  }
+
+  /** The HTTP status. */
+  public int status() {
+    return status;
+  }
+
+  /** Such as {@code invalid}, {@code conflict} or {@code unavailable}. */
+  public String code() {
+    return error.path("code").asText();
+  }
+
+  public OptionalLong line() {
+    return number("line");
+  }
+
+  public OptionalLong column() {
+    return number("column");
+  }
+
+  /** How many rows of a CSV file were saved before the error. */
+  public OptionalLong rowsSaved() {
+    return number("rows");
+  }
+
+  public Duration retryAfter() {
+    return retryAfter;
+  }
+
+  private OptionalLong number(String field) {
+    return error.path(field).isNumber()
+        ? OptionalLong.of(error.path(field).asLong())
+        : OptionalLong.empty();
+  }
+}

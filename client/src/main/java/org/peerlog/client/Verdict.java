@@ -1,0 +1,73 @@
+package org.peerlog.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The last line of an answer.
+ *
+ * @param versions of every peer that took part; {@link Query#asOf} repeats the answer from them
+ * @param json the line as it came, for the fields that this record leaves out
+ */
+public record Verdict(
+    List<Missing> missing, Map<String, Long> versions, Stats stats, JsonNode json) {
+  /** A peer that was called and could not answer. */
+  public record Missing(String peer, String reason, String detail) {}
+
+  /** The work of all peers for one query. */
+  public record Stats(
+      long rows,
+      long peers,
+      long messages,
+      long bytes,
+      long factsRead,
+      long tuplesShipped,
+      long hops,
+      long attempts,
+      long elapsedMillis) {}
+
+  static Outcome outcomeOf(JsonNode line) throws IOException {
+    Verdict verdict = from(line);
+    String status = line.path("status").asText();
+    if (status.equals("complete") && verdict.missing.isEmpty()) {
+      return new Outcome.Complete(verdict);
+    }
+    if (status.equals("incomplete")) {
+      return new Outcome.Incomplete(verdict);
+    }
+    throw new IOException("a verdict that makes no sense: " + line);
+  }
+
+  private static Verdict from(JsonNode line) {
+    var missing = new ArrayList<Missing>();
+    for (JsonNode entry : line.path("missing")) {
+      missing.add(
+          new Missing(
+              entry.path("peer").asText(),
+              entry.path("reason").asText(),
+              entry.path("detail").asText()));
+    }
+    var versions = new TreeMap<String, Long>();
+    line.path("versions").forEachEntry((peer, version) -> versions.put(peer, version.asLong()));
+    JsonNode stats = line.path("stats");
+    return new Verdict(
+        List.copyOf(missing),
+        Collections.unmodifiableMap(versions),
+        new Stats(
+            stats.path("rows").asLong(),
+            stats.path("peers").asLong(),
+            stats.path("messages").asLong(),
+            stats.path("bytes").asLong(),
+            stats.path("facts_read").asLong(),
+            stats.path("tuples_shipped").asLong(),
+            stats.path("hops").asLong(),
+            stats.path("attempts").asLong(),
+            stats.path("elapsed_ms").asLong()),
+        line);
+  }
+}

@@ -1,0 +1,202 @@
+package org.peerlog.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class PeerClientTest {
+  private static final String COLUMNS = "{\"columns\":[\"X\",\"N\"]}\n";
+  private static final String OLD_ROWS = "{\"rows\":[[\"old\",1],[\"both\",2]]}\n";
+  private static final String NEW_ROWS = "{\"rows\":[[\"both\",2],[\"new\",9007199254740993]]}\n";
+  private static final String COMPLETE =
+      "{\"status\":\"complete\",\"missing\":[],\"versions\":{\"acme\":7},\"stats\":{\"rows\":2}}\n";
+  private static final List<List<Object>> NEW_ANSWER =
+      List.of(List.of("both", 2L), List.of("new", 9007199254740993L));
+
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stopNodes() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void linesOfOtherKindsAreIgnored() throws IOException {
+    String progress = "{\"progress\":{\"rows\":1}}\n\n";
+    Answer answer = client(node(200, COLUMNS + progress + NEW_ROWS + COMPLETE)).ask("?- q.");
+
+    assertThat(answer.columns()).containsExactly("X", "N");
+    assertThat(answer.rows()).isEqualTo(NEW_ANSWER);
+    assertThat(answer.requireComplete().versions()).containsEntry("acme", 7L);
+  }
+
+  @Test
+  void aStreamCutAnywhereBeforeItsEndIsNeverAnAnswer() throws IOException {
+    String whole = (COLUMNS + NEW_ROWS + COMPLETE).strip();
+    for (int length = 0; length < whole.length(); length++) {
+      var cut = new ByteArrayInputStream(whole.substring(0, length).getBytes(UTF_8));
+      assertThatThrownBy(() -> new AnswerStream(_ -> {}).read(cut)).isInstanceOf(IOException.class);
+    }
+    Answer answer = client(node(200, COLUMNS + OLD_ROWS)).ask("?- q.");
+    assertThat(answer.outcome()).isInstanceOf(Outcome.Failed.class);
+    assertThat(answer.rows()).isEmpty();
+  }
+
+  @Test
+  void aRetryNeverMixesTwoCopiesRows() throws IOException {
+    PeerClient client = client(node(200, COLUMNS + OLD_ROWS), healthy());
+
+    assertThat(client.ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+
+    var streamed = new ArrayList<List<Object>>();
+    assertThat(client.stream(Query.of("?- q."), streamed::addAll))
+        .isInstanceOf(Outcome.Failed.class);
+    assertThat(streamed).containsExactly(List.of("old", 1L), List.of("both", 2L));
+  }
+
+  @Test
+  void aCopyThatIsNotServingIsPassedOver() throws IOException {
+    assertThat(client(node(503, "{}"), healthy()).ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+  }
+
+  @Test
+  void aPausedNodeIsPassedOverLongBeforeTheDeadline() throws IOException {
+    // Like a stopped process, this socket takes connections and never reads from them.
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      PeerClient client =
+          client(URI.create("http://127.0.0.1:" + paused.getLocalPort()), healthy());
+      assertThat(client.ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+    }
+  }
+
+  @Test
+  void aNodeThatFallsSilentInMidAnswerIsPassedOver() throws IOException {
+    URI stalls =
+        node(
+            exchange -> {
+              if (exchange.getRequestMethod().equals("POST")) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write((COLUMNS + OLD_ROWS).getBytes(UTF_8));
+                exchange.getResponseBody().flush();
+              }
+            });
+    assertThat(client(stalls, healthy()).ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+  }
+
+  @Test
+  void aSlowQueryAtALiveNodeIsWaitedFor() throws IOException {
+    URI slow =
+        node(
+            exchange -> {
+              if (exchange.getRequestMethod().equals("POST")) {
+                LockSupport.parkNanos(Duration.ofMillis(1200).toNanos());
+              }
+              reply(exchange, 200, COLUMNS + NEW_ROWS + COMPLETE);
+            });
+    assertThat(client(slow, node(503, "{}")).ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+  }
+
+  @Test
+  void busyAndInvalidAreNotTriedElsewhere() throws IOException {
+    assertThat(client(node(429, "{}"), healthy()).ask("?- q.").outcome())
+        .isEqualTo(new Outcome.Busy(Duration.ofSeconds(3)));
+
+    URI refuses = node(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"no\",\"line\":2}}");
+    assertThatThrownBy(() -> client(refuses, healthy()).ask("?- q."))
+        .isInstanceOfSatisfying(RefusedException.class, e -> assertThat(e.line()).hasValue(2));
+  }
+
+  @Test
+  void aWriteFollowsTheReplicaToThePrimaryWithItsTokenAndBody() throws IOException {
+    URI primary = node(200, "{\"version\":8,\"rows\":1}");
+    PeerClient client = client(redirect(primary + "/v1/peers/acme/facts/part"));
+
+    var loaded = client.load("part", () -> new ByteArrayInputStream("id\na\n".getBytes(UTF_8)));
+
+    assertThat(loaded).isEqualTo(new PeerClient.Loaded(8, 1));
+    assertThat(requests).containsExactly("/v1/peers/acme/facts/part Bearer secret id\na\n");
+  }
+
+  @Test
+  void aWriteWhoseFateIsUnknownIsNotSentAgain() throws IOException {
+    PeerClient client = client(node(503, "{}"), node(200, "{\"version\":8}"));
+
+    assertThatThrownBy(() -> client.write(new Changes().add("part", "a")))
+        .isInstanceOf(RefusedException.class);
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void aTokenNeverLeavesTheMachineInTheClear() throws IOException {
+    assertThatThrownBy(() -> client(URI.create("http://example.org:7400")))
+        .hasMessageContaining("https");
+    PeerClient redirected = client(redirect("http://example.org/"));
+    assertThatThrownBy(() -> redirected.installRules("")).hasMessageContaining("exposed");
+  }
+
+  private static PeerClient client(URI... nodes) {
+    return new PeerClient(Http.standard(), List.of(nodes), "acme", "secret");
+  }
+
+  private URI healthy() throws IOException {
+    return node(200, COLUMNS + NEW_ROWS + COMPLETE);
+  }
+
+  private URI redirect(String location) throws IOException {
+    return node(
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          exchange.getResponseHeaders().add("Location", location);
+          reply(exchange, 307, "");
+        });
+  }
+
+  private URI node(int status, String body) throws IOException {
+    return node(
+        exchange -> {
+          requests.add(
+              String.join(
+                  " ",
+                  exchange.getRequestURI().getPath(),
+                  exchange.getRequestHeaders().getFirst("Authorization"),
+                  new String(exchange.getRequestBody().readAllBytes(), UTF_8)));
+          exchange.getResponseHeaders().add("Retry-After", "3");
+          reply(exchange, status, body);
+        });
+  }
+
+  private URI node(HttpHandler handler) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", handler);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+}
