@@ -9,6 +9,10 @@ public final class InvalidException extends RuntimeException {
     this.diagnostic = diagnostic;
   }
 
+  InvalidException(String code, Span span, String problem, String fix) {
+    this(new Diagnostic(code, span, problem, fix));
+  }
+
   public Diagnostic diagnostic() {
     return diagnostic;
   }

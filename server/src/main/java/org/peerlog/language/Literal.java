@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One item of a rule's body. */
 public sealed interface Literal {
   /**
-   * @param peer what follows the {@code @}, or null for the rule's own peer
+   * @param peer what follows the {@code @}, or null for the rule's own peer, {@code @self} included
    */
   record Atom(String relation, @Nullable Term peer, List<Term> arguments, Span span)
       implements Literal {}

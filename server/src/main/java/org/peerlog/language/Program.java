@@ -26,6 +26,13 @@ public final class Program {
     this.indexes = List.copyOf(indexes);
   }
 
+  /**
+   * @throws InvalidException at the first thing that is wrong with the text
+   */
+  public static Program parse(String source) {
+    return ProgramReader.read(source);
+  }
+
   public String source() {
     return source;
   }

@@ -8,4 +8,22 @@ import java.util.List;
  * @param relations those that the query's own rules define
  * @param columns the variables of the body that make up the answer
  */
-public record Query(List<Relation> relations, List<Literal> body, List<Term.Variable> columns) {}
+public record Query(List<Relation> relations, List<Literal> body, List<Term.Variable> columns) {
+  /**
+   * Reads a query of the peer's owner.
+   *
+   * @throws InvalidException at the first thing that is wrong with the text
+   */
+  public static Query parse(String text, Program program) {
+    return parse(text, program, true);
+  }
+
+  /**
+   * @param owner whether the asker may see private relations. If not, no error suggests one or
+   *     tells its arity: an atom that names one passes whatever its arity, for the engine to deny.
+   * @throws InvalidException at the first thing that is wrong with the text
+   */
+  public static Query parse(String text, Program program, boolean owner) {
+    return new QueryReader(program, owner).read(text);
+  }
+}

@@ -13,6 +13,12 @@ public sealed interface Term extends Expression {
     public boolean isAnonymous() {
       return name.startsWith("_#");
     }
+
+    /** The name as it stands in the text. */
+    public String written() {
+      int mark = name.indexOf('#');
+      return mark < 0 ? name : name.substring(0, mark);
+    }
   }
 
   record Constant(Value value) implements Term {}

@@ -1,0 +1,82 @@
+// The rule language; docs/language.md is its reference. No decision looks more than four tokens
+// ahead or needs to know its caller, so ANTLR's fast SLL prediction is exact for it.
+grammar Datalog;
+
+// A text is read one statement at a time, so that no tree of a whole program is ever held.
+statement
+    : '.' (declaration | index | export) '.'
+    | clause '.'
+    | goal '.'
+    ;
+
+declaration : 'decl' name '(' (column (',' column)*)? ')' ;
+column      : columnName ':' name ;
+columnName  : name | VARIABLE ;
+index       : 'index' name '(' columnName (',' columnName)* ')' ;
+export      : 'export' name (',' name)* ('to' peerName (',' peerName)*)? ;
+peerName    : name | STRING ;
+
+clause : head (':-' body)? ;
+head   : name arguments ;
+goal   : '?-' body ;
+body   : literal (',' literal)* ;
+
+literal : NOT? atom | aggregate | comparison ;
+
+atom      : name ('@' peer)? arguments ;
+peer      : VARIABLE | SELF | peerName ;
+arguments : '(' (term (',' term)*)? ')' ;
+term      : MINUS INTEGER | operand ;
+operand   : VARIABLE | INTEGER | STRING | SELF | name ;
+
+aggregate  : term EQUAL name '{' term (',' term)* ':' body '}' ;
+comparison : sum operator=(EQUAL | NOT_EQUAL | LESS | AT_MOST | GREATER | AT_LEAST) sum ;
+sum        : product (operators+=(PLUS | MINUS) product)* ;
+product    : factor (operators+=(TIMES | DIVIDE) factor)* ;
+factor     : MINUS factor | '(' sum ')' | operand ;
+
+// Only `not` and `self` are reserved.
+name : NAME | DECL | INDEX | EXPORT | TO ;
+
+NOT    : 'not' ;
+SELF   : 'self' ;
+DECL   : 'decl' ;
+INDEX  : 'index' ;
+EXPORT : 'export' ;
+TO     : 'to' ;
+
+IF          : ':-' ;
+ASK         : '?-' ;
+DOT         : '.' ;
+COMMA       : ',' ;
+COLON       : ':' ;
+AT          : '@' ;
+OPEN        : '(' ;
+CLOSE       : ')' ;
+OPEN_BRACE  : '{' ;
+CLOSE_BRACE : '}' ;
+EQUAL       : '=' ;
+NOT_EQUAL   : '!=' ;
+LESS        : '<' ;
+AT_MOST     : '<=' ;
+GREATER     : '>' ;
+AT_LEAST    : '>=' ;
+PLUS        : '+' ;
+MINUS       : '-' ;
+TIMES       : '*' ;
+DIVIDE      : '/' ;
+
+NAME     : [a-z] [a-zA-Z0-9_]* ;
+VARIABLE : [A-Z_] [a-zA-Z0-9_]* ;
+INTEGER  : [0-9]+ ;
+STRING   : '"' CHARACTER* '"' ;
+
+COMMENT : '%' ~[\r\n]* -> skip ;
+SPACE   : [ \t\r\n\f\uFEFF]+ -> skip ;
+
+// No rule accepts these. They are tokens so that the parser can say what is wrong with them.
+OPEN_STRING : '"' CHARACTER* ;
+FRACTION    : [0-9]+ '.' [0-9]+ ;
+STRAY       : . ;
+
+fragment CHARACTER : ~["\\\r\n] | '\\' ~[\r\n] ;

@@ -1,0 +1,40 @@
+package org.peerlog.language;
+
+/**
+ * How big the parts of a text may be. They bound the stack and memory that any later stage needs.
+ */
+public final class Limits {
+  /** Of a relation, and terms of an aggregate. */
+  public static final int COLUMNS = 64;
+
+  /** In one rule, those inside aggregates included. */
+  public static final int LITERALS = 256;
+
+  /** Of parentheses and signs in an expression. */
+  public static final int NESTING = 64;
+
+  /** In one comparison. */
+  public static final int OPERATORS = 256;
+
+  /** Of one relation. */
+  public static final int INDEXES = 64;
+
+  /** Of a relation, a column or a variable. */
+  public static final int NAME_LENGTH = 255;
+
+  /** In one statement. */
+  public static final int TOKENS = 100_000;
+
+  /** In one program or query. */
+  public static final int STATEMENTS = 1_000_000;
+
+  /** Copied while adding up several {@code .export … to} of the same relations. */
+  static final int MERGED_PEERS = 4_000_000;
+
+  private Limits() {}
+
+  static InvalidException exceeded(Span span, int limit, String what, String fix) {
+    return new InvalidException(
+        "too_large", span, "there are more than " + limit + " " + what, fix);
+  }
+}

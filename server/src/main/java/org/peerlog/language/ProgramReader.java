@@ -1,0 +1,233 @@
+package org.peerlog.language;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.peerlog.language.Declaration.Column;
+import org.peerlog.language.grammar.DatalogParser.ColumnContext;
+import org.peerlog.language.grammar.DatalogParser.ColumnNameContext;
+import org.peerlog.language.grammar.DatalogParser.DeclarationContext;
+import org.peerlog.language.grammar.DatalogParser.ExportContext;
+import org.peerlog.language.grammar.DatalogParser.IndexContext;
+import org.peerlog.language.grammar.DatalogParser.NameContext;
+import org.peerlog.language.grammar.DatalogParser.PeerNameContext;
+import org.peerlog.language.grammar.DatalogParser.StatementContext;
+import org.peerlog.value.Text;
+import org.peerlog.value.Type;
+
+/**
+ * Reads a peer's program. Statements may come in any order, so whatever refers to a relation is
+ * resolved only once the whole text has been read.
+ */
+final class ProgramReader {
+  private static final Pattern PEER_NAME = Pattern.compile("[a-z][a-z0-9_-]{0,62}");
+
+  private record Name(String text, Span span) {
+    Name(ParserRuleContext context) {
+      this(Tokens.name(context), Tokens.span(context));
+    }
+  }
+
+  private final Map<String, Draft> drafts = new LinkedHashMap<>();
+  private final List<Runnable> references = new ArrayList<>();
+  private int merged;
+
+  private ProgramReader() {}
+
+  static Program read(String source) {
+    var reader = new ProgramReader();
+    StatementParser.read(source, reader::statement);
+    reader.references.forEach(Runnable::run);
+    List<Index> indexes = new ArrayList<>();
+    List<Relation> relations = new ArrayList<>();
+    reader.drafts.values().forEach(draft -> relations.add(draft.finish(indexes)));
+    Stratification.check(relations);
+    return new Program(source, relations, indexes);
+  }
+
+  private void statement(StatementContext statement) {
+    if (statement.clause() != null) {
+      rule(ClauseReader.rule(statement.clause()));
+    } else if (statement.declaration() != null) {
+      declaration(statement.declaration());
+    } else if (statement.index() != null) {
+      index(statement.index());
+    } else if (statement.export() != null) {
+      export(statement.export());
+    } else {
+      throw new InvalidException(
+          "misplaced",
+          Tokens.span(statement),
+          "a peer's rules can't hold a query",
+          "remove it, and ask it once the rules are installed");
+    }
+  }
+
+  private void rule(Rule rule) {
+    Literal.Atom head = rule.head();
+    define(new Name(head.relation(), head.span()), head.arguments().size()).rules.add(rule);
+    if (!rule.body().isEmpty()) {
+      references.add(() -> Use.in(rule.body()).forEach(use -> resolve(use.atom())));
+    }
+  }
+
+  private void declaration(DeclarationContext context) {
+    var name = new Name(context.name());
+    List<ColumnContext> written = context.column();
+    if (written.size() > Limits.COLUMNS) {
+      throw Limits.exceeded(name.span(), Limits.COLUMNS, "columns", "split the relation");
+    }
+    Map<String, Column> columns = new LinkedHashMap<>();
+    for (ColumnContext column : written) {
+      var title = new Name(column.columnName());
+      if (columns.put(title.text(), new Column(title.text(), type(column.name()))) != null) {
+        throw repeated(title);
+      }
+    }
+    Draft draft = define(name, columns.size());
+    if (draft.declaration != null) {
+      throw new InvalidException(
+          "duplicate",
+          name.span(),
+          "`%s` is already declared on line %d"
+              .formatted(name.text(), draft.declaration.span().line()),
+          "remove one of the declarations");
+    }
+    draft.declaration = new Declaration(List.copyOf(columns.values()), List.of(), name.span());
+    draft.orders.add(IntStream.range(0, draft.arity).boxed().toList());
+  }
+
+  private static Type type(NameContext context) {
+    String word = Tokens.name(context);
+    return switch (word) {
+      case "int" -> Type.INT;
+      case "text" -> Type.TEXT;
+      default ->
+          throw new InvalidException(
+              "unknown_type",
+              Tokens.span(context),
+              "there is no type " + Tokens.quoted(word),
+              "use `text` or `int`");
+    };
+  }
+
+  private void index(IndexContext context) {
+    var name = new Name(context.name());
+    List<Name> leading = new ArrayList<>();
+    for (ColumnNameContext column : context.columnName()) {
+      leading.add(new Name(column));
+    }
+    references.add(() -> index(name, leading));
+  }
+
+  private void index(Name name, List<Name> leading) {
+    Draft draft = resolve(name);
+    if (draft.declaration == null) {
+      throw new InvalidException(
+          "not_stored",
+          name.span(),
+          "`%s` has no stored facts to index".formatted(name.text()),
+          "remove the index, or declare the relation with `.decl`");
+    }
+    List<String> titles = draft.declaration.columns().stream().map(Column::name).toList();
+    Set<Integer> order = new LinkedHashSet<>();
+    for (Name column : leading) {
+      if (!titles.contains(column.text())) {
+        throw new InvalidException(
+            "unknown_column",
+            column.span(),
+            "`%s` has no column `%s`".formatted(name.text(), column.text()),
+            Spelling.suggest(column.text(), titles.stream(), "its columns are " + titles));
+      }
+      if (!order.add(titles.indexOf(column.text()))) {
+        throw repeated(column);
+      }
+    }
+    IntStream.range(0, draft.arity).forEach(order::add);
+    draft.orders.add(List.copyOf(order));
+    if (draft.orders.size() > Limits.INDEXES) {
+      throw Limits.exceeded(name.span(), Limits.INDEXES, "indexes of one relation", "remove some");
+    }
+  }
+
+  private void export(ExportContext context) {
+    Set<Text> peers = new LinkedHashSet<>();
+    context.peerName().forEach(peer -> peers.add(peerName(peer)));
+    Export export =
+        peers.isEmpty() ? new Export.Public() : new Export.To(Collections.unmodifiableSet(peers));
+    for (NameContext relation : context.name()) {
+      var name = new Name(relation);
+      references.add(() -> export(name, export));
+    }
+  }
+
+  /** Exports add up. */
+  private void export(Name name, Export export) {
+    Draft draft = resolve(name);
+    if (draft.export instanceof Export.To(var old) && export instanceof Export.To(var more)) {
+      merged += old.size() + more.size();
+      if (merged > Limits.MERGED_PEERS) {
+        throw Limits.exceeded(
+            name.span(),
+            Limits.MERGED_PEERS,
+            "peer names to combine",
+            "list all of a relation's peers in one `.export`");
+      }
+      Set<Text> peers = new LinkedHashSet<>(old);
+      peers.addAll(more);
+      draft.export = new Export.To(Collections.unmodifiableSet(peers));
+    } else if (!(draft.export instanceof Export.Public)) {
+      draft.export = export;
+    }
+  }
+
+  private static Text peerName(PeerNameContext context) {
+    Text name = Tokens.text(context.getStart());
+    if (!PEER_NAME.matcher(name.toString()).matches()) {
+      throw new InvalidException(
+          "bad_peer_name",
+          Tokens.span(context),
+          Tokens.quoted(name.toString()) + " can't be a peer's name",
+          "a name is a lower-case letter, then up to 62 more, or digits, `_` or `-`");
+    }
+    return name;
+  }
+
+  private Draft define(Name name, int arity) {
+    Draft draft = drafts.computeIfAbsent(name.text(), text -> new Draft(text, arity));
+    Draft.checkArity(draft.name, draft.arity, arity, name.span());
+    return draft;
+  }
+
+  private void resolve(Literal.Atom atom) {
+    Draft draft = resolve(new Name(atom.relation(), atom.span()));
+    Draft.checkArity(draft.name, draft.arity, atom.arguments().size(), atom.span());
+  }
+
+  private Draft resolve(Name name) {
+    Draft draft = drafts.get(name.text());
+    if (draft == null) {
+      throw Draft.unknown(
+          name.text(),
+          name.span(),
+          drafts.keySet().stream(),
+          "declare it with `.decl`, or define it with a rule");
+    }
+    return draft;
+  }
+
+  private static InvalidException repeated(Name column) {
+    return new InvalidException(
+        "duplicate",
+        column.span(),
+        "the column `%s` is listed twice".formatted(column.text()),
+        "remove or rename one of them");
+  }
+}

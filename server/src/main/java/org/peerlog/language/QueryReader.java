@@ -1,0 +1,104 @@
+package org.peerlog.language;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.ClauseReader.Goal;
+import org.peerlog.language.Literal.Atom;
+import org.peerlog.language.grammar.DatalogParser.StatementContext;
+
+/** Reads one query. Its errors describe only the relations that the asker may see. */
+final class QueryReader {
+  private final Program program;
+  private final boolean owner;
+  private final Map<String, Draft> own = new LinkedHashMap<>();
+  private @Nullable Goal goal;
+
+  QueryReader(Program program, boolean owner) {
+    this.program = program;
+    this.owner = owner;
+  }
+
+  Query read(String text) {
+    Span end = StatementParser.read(text, this::statement);
+    if (goal == null) {
+      throw new InvalidException(
+          "no_goal", end, "the query asks nothing", "end it with a goal, as in `?- part(P).`");
+    }
+    List<Relation> relations = new ArrayList<>();
+    for (Draft draft : own.values()) {
+      draft.rules.forEach(rule -> resolve(rule.body()));
+      relations.add(draft.finish(new ArrayList<>()));
+    }
+    resolve(goal.body());
+    // The peer's rules can't name the query's, so no cycle passes through both.
+    Stratification.check(relations);
+    return new Query(List.copyOf(relations), goal.body(), goal.columns());
+  }
+
+  private void statement(StatementContext statement) {
+    if (goal != null) {
+      throw new InvalidException(
+          "misplaced",
+          Tokens.span(statement),
+          "the query goes on after its goal",
+          "put rules before the `?-`, and ask one goal at a time");
+    }
+    if (statement.goal() != null) {
+      goal = ClauseReader.goal(statement.goal());
+    } else if (statement.clause() != null) {
+      define(ClauseReader.rule(statement.clause()));
+    } else {
+      throw new InvalidException(
+          "misplaced",
+          Tokens.span(statement),
+          "a query can't declare, index or export",
+          "move this to the peer's rules");
+    }
+  }
+
+  private void define(Rule rule) {
+    Atom head = rule.head();
+    if (program.relation(head.relation()) != null) {
+      throw new InvalidException(
+          "name_clash",
+          head.span(),
+          "the name `%s` is taken at this peer".formatted(head.relation()),
+          "a query can't add to the peer's relations: choose another name, or to ask about it,"
+              + " put `?-` in front");
+    }
+    int arity = head.arguments().size();
+    Draft draft = own.computeIfAbsent(head.relation(), name -> new Draft(name, arity));
+    Draft.checkArity(draft.name, draft.arity, arity, head.span());
+    draft.rules.add(rule);
+  }
+
+  private void resolve(List<Literal> body) {
+    for (Use use : Use.in(body)) {
+      Atom atom = use.atom();
+      Draft draft = own.get(atom.relation());
+      Relation relation = program.relation(atom.relation());
+      if (draft != null) {
+        Draft.checkArity(draft.name, draft.arity, atom.arguments().size(), atom.span());
+      } else if (relation == null) {
+        throw Draft.unknown(
+            atom.relation(),
+            atom.span(),
+            Stream.concat(
+                own.keySet().stream(),
+                program.relations().stream().filter(this::visible).map(Relation::name)),
+            "define it before the `?-`, or name the peer that has it, as in `%s@acme(…)`"
+                .formatted(atom.relation()));
+      } else if (visible(relation)) {
+        Draft.checkArity(relation.name(), relation.arity(), atom.arguments().size(), atom.span());
+      }
+    }
+  }
+
+  private boolean visible(Relation relation) {
+    return owner || relation.export() instanceof Export.Public;
+  }
+}

@@ -1,0 +1,75 @@
+package org.peerlog.language;
+
+import java.util.function.Consumer;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.UnbufferedTokenStream;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.peerlog.language.grammar.DatalogLexer;
+import org.peerlog.language.grammar.DatalogParser;
+
+/**
+ * The generated parser, made safe for hostile text: it holds one statement at a time, and refuses
+ * one that is too long or too deep before it can exhaust the heap or the stack.
+ */
+final class StatementParser extends DatalogParser {
+  private int tokens;
+  private int nesting;
+
+  private StatementParser(String text) {
+    super(new UnbufferedTokenStream<>(new DatalogLexer(CharStreams.fromString(text))));
+    removeErrorListeners();
+    setErrorHandler(new SyntaxErrors());
+    getInterpreter().setPredictionMode(PredictionMode.SLL);
+  }
+
+  /** Hands over each statement in turn, and returns the place where the text ends. */
+  static Span read(String text, Consumer<StatementContext> reader) {
+    var parser = new StatementParser(text);
+    for (int count = 0; parser.getCurrentToken().getType() != Token.EOF; count++) {
+      if (count == Limits.STATEMENTS) {
+        throw Limits.exceeded(
+            parser.here(), Limits.STATEMENTS, "statements", "keep facts in a declared relation");
+      }
+      parser.tokens = 0;
+      reader.accept(parser.statement());
+    }
+    return parser.here();
+  }
+
+  @Override
+  public Token consume() {
+    if (++tokens > Limits.TOKENS) {
+      throw Limits.exceeded(here(), Limits.TOKENS, "tokens in this statement", "split it up");
+    }
+    return super.consume();
+  }
+
+  @Override
+  public void enterRule(ParserRuleContext context, int state, int rule) {
+    // The innermost factor is an operand, and no nesting.
+    if (nests(context) && nesting++ > Limits.NESTING) {
+      throw Limits.exceeded(
+          here(), Limits.NESTING, "levels of nesting", "name an inner part, as in `Y = X + 1`");
+    }
+    super.enterRule(context, state, rule);
+  }
+
+  @Override
+  public void exitRule() {
+    if (nests(getContext())) {
+      nesting--;
+    }
+    super.exitRule();
+  }
+
+  /** Every cycle in the grammar passes through one of these. */
+  private static boolean nests(ParserRuleContext context) {
+    return context instanceof FactorContext || context instanceof AggregateContext;
+  }
+
+  private Span here() {
+    return Tokens.span(getCurrentToken());
+  }
+}

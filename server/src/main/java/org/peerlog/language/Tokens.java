@@ -1,0 +1,105 @@
+package org.peerlog.language;
+
+import java.util.HexFormat;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.peerlog.language.grammar.DatalogLexer;
+import org.peerlog.value.Int;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/** What single tokens mean. */
+final class Tokens {
+  private static final int LONGEST_QUOTE = 40;
+  private static final String ESCAPES = "\"\\/bfnrt";
+  private static final String ESCAPED = "\"\\/\b\f\n\r\t";
+  private static final int HEX_DIGITS = 4;
+
+  private Tokens() {}
+
+  static Span span(Token token) {
+    return new Span(token.getLine(), token.getCharPositionInLine() + 1);
+  }
+
+  static Span span(ParserRuleContext context) {
+    return span(context.getStart());
+  }
+
+  /** For a message: in backquotes, and cut short if it is long. */
+  static String quoted(String text) {
+    return text.codePointCount(0, text.length()) <= LONGEST_QUOTE
+        ? "`" + text + "`"
+        : "`" + text.substring(0, text.offsetByCodePoints(0, LONGEST_QUOTE)) + "…`";
+  }
+
+  /** The name of a relation, a column or a variable. */
+  static String name(ParserRuleContext context) {
+    String name = context.getStart().getText();
+    if (name.length() > Limits.NAME_LENGTH) {
+      throw Limits.exceeded(
+          span(context), Limits.NAME_LENGTH, "characters in this name", "shorten it");
+    }
+    return name;
+  }
+
+  static Int integer(String digits, Span span) {
+    try {
+      return Value.of(Long.parseLong(digits));
+    } catch (NumberFormatException _) {
+      throw new InvalidException(
+          "bad_number",
+          span,
+          quoted(digits) + " does not fit in 64 bits",
+          "use a smaller number, or put it in quotes as text");
+    }
+  }
+
+  /** A bare name, or text in quotes. */
+  static Text text(Token token) {
+    if (token.getType() != DatalogLexer.STRING) {
+      return Value.of(token.getText());
+    }
+    String text = unescape(token);
+    if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw new InvalidException(
+          "bad_escape",
+          span(token),
+          "this text holds half of a surrogate pair",
+          "write the character itself, or both of its escapes");
+    }
+    return Value.of(text);
+  }
+
+  private static String unescape(Token token) {
+    String raw = token.getText();
+    var text = new StringBuilder(raw.length());
+    int at = 1;
+    while (at < raw.length() - 1) {
+      char next = raw.charAt(at++);
+      if (next != '\\') {
+        text.append(next);
+        continue;
+      }
+      char letter = raw.charAt(at++);
+      int simple = ESCAPES.indexOf(letter);
+      if (simple >= 0) {
+        text.append(ESCAPED.charAt(simple));
+      } else if (letter == 'u' && hexFollows(raw, at)) {
+        text.append((char) HexFormat.fromHexDigits(raw, at, at + HEX_DIGITS));
+        at += HEX_DIGITS;
+      } else {
+        throw new InvalidException(
+            "bad_escape",
+            new Span(token.getLine(), span(token).column() + raw.codePointCount(0, at - 2)),
+            "this is not one of JSON's escapes",
+            "write a backslash itself as \\\\");
+      }
+    }
+    return text.toString();
+  }
+
+  private static boolean hexFollows(String raw, int at) {
+    return at + HEX_DIGITS < raw.length()
+        && raw.substring(at, at + HEX_DIGITS).chars().allMatch(HexFormat::isHexDigit);
+  }
+}

@@ -1,0 +1,66 @@
+package org.peerlog.language;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LimitsTest {
+  record Shape(String name, int limit, IntFunction<String> text) {
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  static Stream<Shape> shapes() {
+    return Stream.of(
+        new Shape(
+            "parentheses",
+            Limits.NESTING,
+            n -> "p(X) :- X = " + "(".repeat(n) + 1 + ")".repeat(n) + "."),
+        new Shape("signs", Limits.NESTING, n -> "p(X) :- X = " + "-".repeat(n) + "1."),
+        new Shape("operators", Limits.OPERATORS, n -> "p(X) :- X = 1" + "+1".repeat(n) + "."),
+        new Shape("literals", Limits.LITERALS, n -> "p() :- p()" + ", p()".repeat(n - 1) + "."),
+        new Shape("arguments", Limits.COLUMNS, n -> "p(1" + ",1".repeat(n - 1) + ")."),
+        new Shape(
+            "columns",
+            Limits.COLUMNS,
+            n -> ".decl p(" + list(n, ",", i -> "c" + i + ":int") + ")."),
+        new Shape("name", Limits.NAME_LENGTH, n -> "p".repeat(n) + "()."));
+  }
+
+  @ParameterizedTest
+  @MethodSource("shapes")
+  void theLimitIsAllowedAndAnythingMoreIsRefused(Shape shape) {
+    assertThat(Program.parse(shape.text().apply(shape.limit())).relations()).hasSize(1);
+    assertThat(refusal(shape.text().apply(shape.limit() + 1))).isEqualTo("too_large");
+    assertThat(refusal(shape.text().apply(200_000))).isEqualTo("too_large");
+  }
+
+  @Test
+  void aggregatesCannotBeNestedUntilTheStackOverflows() {
+    assertThat(refusal("p() :- " + "N = min { X : ".repeat(100_000))).isEqualTo("too_large");
+  }
+
+  @Test
+  void aCycleMayBeLongerThanTheStackIsDeep() {
+    String chain = list(50_000, "\n", i -> "p" + i + "() :- p" + (i + 1) + "().");
+    assertThat(Program.parse(chain + "p50000() :- p0().").relations()).hasSize(50_001);
+    assertThat(refusal(chain + "p50000() :- not p0().")).isEqualTo("not_stratified");
+  }
+
+  private static String refusal(String text) {
+    return assertThrows(InvalidException.class, () -> Program.parse(text)).diagnostic().code();
+  }
+
+  private static String list(int count, String separator, IntFunction<String> item) {
+    return IntStream.range(0, count).mapToObj(item).collect(joining(separator));
+  }
+}

@@ -1,0 +1,51 @@
+package org.peerlog.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryTest {
+  private static final Program PROGRAM =
+      Program.parse("e(1, 2). open(1). secret(1). price(1). .export e, open. .export price to b.");
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?- e(Z, A), e@b(A, M).                                  | Z A M
+          ?- me@S(M), open(S).                                    | S M
+          ?- e(X, _Y), e(_Y, _).                                  | X
+          ?- e(_, _).                                             | ''
+          ?- N = count { X : e(G, X) }, e(H, G).                  | N G H
+          ?- N = min { X : open(X) }, M = max { X : open(X) }.    | N M
+          t(A, B) :- e(A, B). ?- 1 + X = Y, t(X, _).              | X Y
+          """)
+  void columnsAreTheOuterVariablesInOrderOfFirstAppearance(String text, String columns) {
+    assertThat(
+            String.join(
+                " ",
+                Query.parse(text, PROGRAM).columns().stream().map(Term.Variable::name).toList()))
+        .isEqualTo(columns);
+  }
+
+  @Test
+  void anAuditorIsNeverToldTheNameOfAPrivateRelation() {
+    assertThatThrownBy(() -> Query.parse("?- opne(X).", PROGRAM, false))
+        .hasMessageContaining("did you mean `open`");
+    assertThatThrownBy(() -> Query.parse("?- secrte(X).", PROGRAM, false))
+        .hasMessageNotContaining("secret");
+    assertThatThrownBy(() -> Query.parse("?- prise(X).", PROGRAM, false))
+        .hasMessageNotContaining("price");
+  }
+
+  @Test
+  void anAuditorCannotProbeTheArityOfAPrivateRelation() {
+    assertThat(Query.parse("?- secret(X, Y), price().", PROGRAM, false).body()).hasSize(2);
+    assertThatThrownBy(() -> Query.parse("?- open(X, Y).", PROGRAM, false))
+        .hasMessageContaining("1 column");
+  }
+}

@@ -1,0 +1,125 @@
+package org.peerlog.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each bad text has a ^ just before the place that its error must point at. */
+class RefusalTest {
+  private static final String BASE =
+      """
+      .decl e(x: int, y: text). .decl n(x: int). .export e, n, source.
+      source(1). secret(2).
+      """;
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          p(X) :- n(X) ^n(X).                       | syntax | expected `,` or `.`
+          p(X) :- n(X),^, n(X).                     | syntax | expected a name, a variable
+          p(X) :- n(X) ^$ .                         | syntax | remove it
+          p(X ^:- n(X).                             | syntax | expected `,` or `)`
+          ^P(1).                                    | syntax | lower-case
+          p(X) :- ^.                                | syntax | expected a name
+          p(X) :- n(X)^                             | syntax | ends in the middle
+          p(^"open                                  | syntax | no closing quote
+          p(^'a').                                  | syntax | double quotes
+          p(^1.5).                                  | syntax | whole
+          p^@b(1).                                  | syntax | always local
+          p(X ^+ 1) :- n(X).                        | syntax | only in comparisons
+          p(X) :- n(X), n(X ^+ 1).                  | syntax | only in comparisons
+          p(X) :- n@rivet^-co(X).                   | syntax | needs quotes
+          .export n to rivet^-co.                   | syntax | needs quotes
+          .export n to ^self.                       | syntax | own name
+          p(1) :- flag^.                            | syntax | parentheses
+          p(X) :- n(X), X ^1.                       | syntax | an operator
+          p(X) :- n(X), ^!n(X).                     | syntax | `not`
+          ^not(1).                                  | syntax | reserved
+          ^self(1).                                 | syntax | reserved
+          .^frob n.                                 | syntax | `.decl`
+          p("é^\\q").                               | bad_escape | JSON
+          p("^\\u12").                              | bad_escape | JSON
+          p(^"\\ud800").                            | bad_escape | surrogate
+          p(^9223372036854775808).                  | bad_number | 64 bits
+          p(^-9223372036854775809).                 | bad_number | 64 bits
+          .decl q(x: ^float).                       | unknown_type | `text` or `int`
+          .decl q(x: int, ^x: int).                 | duplicate | twice
+          .decl ^n(x: int).                         | duplicate | line 1
+          .index e(y, ^y).                          | duplicate | twice
+          .index e(^z).                             | unknown_column | [x, y]
+          .index ^source(x).                        | not_stored | `.decl`
+          .export n to ^"No Such".                  | bad_peer_name | lower-case
+          ^?- n(X).                                 | misplaced | query
+          p(N) :- N = ^mean { X : n(X) }.           | unknown_aggregate | `count`
+          p(N) :- N = min { M : ^M = max { X : n(X) } }. | nested_aggregate | its own
+          p(^X).                                    | unsafe | constants
+          p(X, ^Y) :- n(X).                         | unsafe | `Y` is needed in the head
+          p(^_) :- n(1).                            | unsafe | `_` is needed
+          p(X) :- not n(^X).                        | unsafe | under `not`
+          p(X) :- n(X), not e(X, ^_Y).              | unsafe | `_Y`
+          p(X) :- n(X), ^Y < X.                     | unsafe | comparison
+          p(X) :- X = ^Y, Y = X.                    | unsafe | comparison
+          p(X) :- n(Y), Y = ^X + 1.                 | unsafe | alone on one side
+          p(Y) :- Y = ^X + 1.                       | unsafe | `X`
+          p(X) :- e@^S(X, S).                       | unsafe | peer name
+          p(X) :- n(X), not n@^_(X).                | unsafe | peer name
+          p(X, N) :- N = count { Y : e(^X, Y) }.    | unsafe | group
+          p(N) :- N = count { X : e(X, ^N) }.       | unsafe | group
+          p(N) :- N = count { ^Y : n(X) }.          | unsafe | `Y` is needed before
+          p(N) :- N = min { X : n(X) }, _ = max { Y : n(Y), Y < ^X }. | unsafe | `X`
+          p(X) :- ^nowhere(X).                      | unknown_relation | `.decl`
+          p(X) :- ^nowhere@self(X).                 | unknown_relation | `.decl`
+          p(X) :- n(X), not ^suorce(X).             | unknown_relation | did you mean `source`?
+          p(N) :- N = count { X : ^nowhere(X) }.    | unknown_relation | `nowhere`
+          .export ^sources.                         | unknown_relation | did you mean `source`?
+          p(X) :- ^e(X).                            | wrong_arity | 2 columns, not 1
+          ^n(1, 2).                                 | wrong_arity | 1 column, not 2
+          p(1). .decl ^p().                         | wrong_arity | 1 column, not 0
+          p(X) :- n(X), not ^p(X).                  | not_stratified | itself
+          p(X) :- n(X), not ^p@self(X).             | not_stratified | itself
+          p(N) :- N = count { X : ^p(X) }.          | not_stratified | itself
+          r(X) :- p(X). p(X) :- n(X), not ^q(X). q(X) :- r(X). | not_stratified | `q`, which in turn
+          """)
+  void badRulesArePointedAt(String marked, String code, String words) {
+    assertRefused(text -> Program.parse(BASE + text), 3, marked, code, words);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ^                                         | no_goal | `?- part
+          p(1).^                                    | no_goal | `?- part
+          ?- n(X). ^?- n(Y).                        | misplaced | one goal
+          ?- n(X). ^p(1).                           | misplaced | before
+          ^.export n. ?- n(X).                      | misplaced | peer's rules
+          ?- not n(^X).                             | unsafe | `X`
+          ^n(7). ?- n(X).                           | name_clash | another name
+          ^secret(7). ?- n(X).                      | name_clash | another name
+          ?- ^secrte(X).                            | unknown_relation | did you mean `secret`?
+          p(X) :- ^nowhere(X). ?- n(X).             | unknown_relation | nowhere@acme
+          ?- ^secret(X, Y).                         | wrong_arity | 1 column
+          p(1). ?- ^p().                            | wrong_arity | 1 column
+          p(X) :- n(X), not ^p(X). ?- p(X).         | not_stratified | itself
+          """)
+  void badQueriesArePointedAt(String marked, String code, String words) {
+    assertRefused(text -> Query.parse(text, Program.parse(BASE)), 1, marked, code, words);
+  }
+
+  private static void assertRefused(
+      Consumer<String> parser, int line, String marked, String code, String words) {
+    Diagnostic refusal =
+        assertThrows(InvalidException.class, () -> parser.accept(marked.replace("^", "")))
+            .diagnostic();
+    assertThat(refusal.message()).contains(words);
+    assertThat(refusal.code()).isEqualTo(code);
+    assertThat(refusal.span()).isEqualTo(new Span(line, marked.indexOf('^') + 1));
+  }
+}
