@@ -29,7 +29,8 @@ class ReferenceTest {
         Diagnostic refusal =
             assertThrows(InvalidException.class, () -> Program.parse(text)).diagnostic();
         Span span = requireNonNull(refusal.span());
-        assertThat("line %d, column %d: %s".formatted(span.line(), span.column(), refusal.message()))
+        assertThat(
+                "line %d, column %d: %s".formatted(span.line(), span.column(), refusal.message()))
             .isEqualTo(example.group("error"));
       } else if (text.contains("?-")) {
         assertThat(Query.parse(text, first).columns()).isNotEmpty();
