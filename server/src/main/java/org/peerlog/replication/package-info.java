@@ -1,5 +1,8 @@
 /**
  * The protocol between a peer's two copies, as a state machine with no threads, sockets or clock.
- * Depends on {@code store}; {@code copy} is its shell.
+ * It depends on {@code store}, and {@code copy} is its shell.
+ *
+ * <p>Read {@link org.peerlog.replication.Replicator} first, then {@link
+ * org.peerlog.replication.Message} for the conversation.
  */
 package org.peerlog.replication;

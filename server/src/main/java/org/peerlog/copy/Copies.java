@@ -1,0 +1,181 @@
+package org.peerlog.copy;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Snapshots;
+import org.peerlog.replication.Limits;
+import org.peerlog.replication.Replicator;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Stores;
+import org.peerlog.transport.Links;
+import org.peerlog.value.MalformedException;
+
+/**
+ * All the copies on one node. They share a few threads and one lane of links.
+ *
+ * <p>Invariant: a copy hears only from the node that the directory names as its partner, so nobody
+ * else can read its log or write to it.
+ */
+public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
+  /** These threads mostly wait for the disk, so their number does not follow the cores. */
+  private static final int THREADS = 16;
+
+  private static final int IDLE_THREAD_SECONDS = 10;
+  private static final Reading NOT_HERE = new Reading.Unavailable();
+
+  private final Path dataFolder;
+  private final ThreadPoolExecutor pool;
+  private final ScheduledThreadPoolExecutor timer;
+  private final Facilities facilities;
+
+  /** By peer id. Replaced, never changed, so that queries read it without a lock. */
+  private volatile Int2ObjectMap<HostedCopy> hosted = new Int2ObjectLinkedOpenHashMap<>();
+
+  private final Map<Path, CompletableFuture<Void>> vacating = new HashMap<>();
+  private boolean closed;
+
+  /** Hosts nothing until {@link #follow} is called. */
+  public Copies(int node, Path dataFolder, Stores stores, Links links, MeterRegistry registry) {
+    this.dataFolder = dataFolder;
+    pool =
+        new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            IDLE_THREAD_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(), // At most one task for each copy.
+            Thread.ofPlatform().name("replication-", 0).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
+    timer =
+        new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("replication-timer").daemon().factory());
+    timer.setRemoveOnCancelPolicy(true);
+    timer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+    var meters = new CopyMeters(registry, this::all);
+    facilities = new Facilities(node, stores, links, pool, timer, meters, Limits.DEFAULTS);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> hosted.values().forEach(HostedCopy::tick),
+            Limits.TICK_MILLIS,
+            Limits.TICK_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Where a node keeps its copy of a peer. */
+  public static Path folderOf(Path dataFolder, String peer) {
+    return dataFolder.resolve("peers").resolve(peer);
+  }
+
+  /**
+   * Starts, stops and reassigns copies to match a directory, in the background. The folder of a
+   * copy that has moved away is left for the operator to delete.
+   */
+  public synchronized void follow(Directory directory) {
+    if (!closed) {
+      host(directory.peers().stream().filter(peer -> peer.livesOn(facilities.node())).toList());
+    }
+  }
+
+  public @Nullable Copy copy(int peerId) {
+    return hosted.get(peerId);
+  }
+
+  public Collection<Copy> all() {
+    return List.copyOf(hosted.values());
+  }
+
+  @Override
+  public Reading open(Peer peer, Pin pin) {
+    HostedCopy copy = hosted.get(peer.id());
+    return copy == null ? NOT_HERE : copy.open(pin);
+  }
+
+  @Override
+  public void received(int node, byte[] frame) {
+    HostedCopy copy = addressee(frame);
+    if (copy == null || copy.partner() != node) {
+      facilities.meters().framesRejected.increment();
+      return;
+    }
+    facilities.meters().bytesReceived.increment(frame.length);
+    copy.received(node, frame);
+  }
+
+  @Override
+  public void lost(int node) {
+    partneredWith(node).forEach(HostedCopy::lost);
+  }
+
+  @Override
+  public void restored(int node) {
+    partneredWith(node).forEach(HostedCopy::restored);
+  }
+
+  /** Fails the writes under way, and returns once every store is closed. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    host(List.of());
+    vacating.values().forEach(CompletableFuture::join);
+    timer.shutdownNow();
+    pool.shutdown();
+  }
+
+  private void host(List<Peer> peers) {
+    Int2ObjectMap<HostedCopy> previous = hosted;
+    var next = new Int2ObjectLinkedOpenHashMap<HostedCopy>();
+    for (Peer peer : peers) {
+      HostedCopy kept = previous.get(peer.id());
+      next.put(peer.id(), kept == null ? new HostedCopy(peer, facilities) : kept);
+    }
+    hosted = next; // First, so that the reply to a new copy's first frame finds it.
+    vacating.values().removeIf(CompletableFuture::isDone);
+    for (HostedCopy copy : previous.values()) {
+      if (!next.containsKey(copy.peer().id())) {
+        String reason = closed ? "its node is shutting down" : "the copy has left its node";
+        vacating.put(folderOf(copy.peer()), copy.close(reason));
+      }
+    }
+    for (Peer peer : peers) {
+      HostedCopy copy = next.get(peer.id());
+      if (previous.containsKey(peer.id())) {
+        copy.assign(peer);
+      } else {
+        Path folder = folderOf(peer);
+        copy.start(folder, vacating.getOrDefault(folder, CompletableFuture.completedFuture(null)));
+      }
+    }
+  }
+
+  private Path folderOf(Peer peer) {
+    return folderOf(dataFolder, HostedCopy.nameOf(peer));
+  }
+
+  private @Nullable HostedCopy addressee(byte[] frame) {
+    try {
+      return hosted.get(Replicator.peerOf(frame));
+    } catch (MalformedException e) {
+      return null;
+    }
+  }
+
+  private Stream<HostedCopy> partneredWith(int node) {
+    return hosted.values().stream().filter(copy -> copy.partner() == node);
+  }
+}

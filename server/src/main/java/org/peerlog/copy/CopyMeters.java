@@ -1,0 +1,102 @@
+package org.peerlog.copy;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.replication.State;
+import org.peerlog.replication.Status;
+import org.peerlog.replication.UnavailableException;
+
+/** Replication's metrics: totals for the node, and two gauges for each copy. */
+final class CopyMeters {
+  final Counter bytesSent;
+  final Counter bytesReceived;
+  final Counter framesRejected;
+  final Counter meetings;
+  final Counter checkpoints;
+
+  private final MeterRegistry registry;
+  private final Map<Copy, List<Meter>> watched = new ConcurrentHashMap<>();
+  private final Timer acknowledged;
+  private final Timer refused;
+  private final Timer unavailable;
+
+  CopyMeters(MeterRegistry registry, Supplier<Collection<Copy>> copies) {
+    this.registry = registry;
+    bytesSent = counter("sent.bytes", "Bytes sent to partners");
+    bytesReceived = counter("received.bytes", "Bytes received from partners");
+    framesRejected = counter("rejected.frames", "Frames that were malformed, or not a partner's");
+    meetings = counter("meetings", "Times that a copy came into step with its partner");
+    checkpoints = counter("checkpoints", "Catch-ups that needed a whole checkpoint from this node");
+    acknowledged = writes("acknowledged");
+    refused = writes("refused");
+    unavailable = writes("unavailable");
+    for (State state : State.values()) {
+      Gauge.builder("peerlog.copies", () -> count(copies, status -> status.state() == state))
+          .description("Copies on this node")
+          .tag("state", state.label())
+          .register(registry);
+    }
+    Gauge.builder("peerlog.copies.unpaired", () -> count(copies, status -> !status.paired()))
+        .description("Copies that are out of step with their partner, so the peer takes no writes")
+        .register(registry);
+  }
+
+  void watch(Copy copy) {
+    List<Meter> gauges =
+        List.of(
+            gauge(
+                copy, "version", "The newest version on both disks", () -> copy.status().version()),
+            gauge(copy, "paired", "1 while in step", () -> copy.status().paired() ? 1 : 0));
+    watched.put(copy, gauges);
+  }
+
+  void forget(Copy copy) {
+    watched.getOrDefault(copy, List.of()).forEach(registry::remove);
+    watched.remove(copy);
+  }
+
+  void wrote(long nanos, @Nullable Throwable failure) {
+    Timer outcome =
+        switch (failure) {
+          case null -> acknowledged;
+          case UnavailableException _ -> unavailable;
+          default -> refused;
+        };
+    outcome.record(nanos, TimeUnit.NANOSECONDS);
+  }
+
+  private Meter gauge(Copy copy, String name, String description, Supplier<Number> value) {
+    return Gauge.builder("peerlog.copy." + name, value)
+        .description(description)
+        .tag("peer", HostedCopy.nameOf(copy.peer()))
+        .register(registry);
+  }
+
+  private Counter counter(String name, String description) {
+    return Counter.builder("peerlog.replication." + name)
+        .description(description)
+        .register(registry);
+  }
+
+  private Timer writes(String outcome) {
+    return Timer.builder("peerlog.replication.writes")
+        .description("From a write's arrival at the primary to its outcome")
+        .tag("outcome", outcome)
+        .register(registry);
+  }
+
+  private static long count(Supplier<Collection<Copy>> copies, Predicate<Status> wanted) {
+    return copies.get().stream().map(Copy::status).filter(wanted).count();
+  }
+}

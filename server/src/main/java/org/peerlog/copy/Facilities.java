@@ -1,0 +1,17 @@
+package org.peerlog.copy;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import org.peerlog.replication.Limits;
+import org.peerlog.store.Stores;
+import org.peerlog.transport.Links;
+
+/** What the copies on one node share. */
+record Facilities(
+    int node,
+    Stores stores,
+    Links links,
+    Executor pool,
+    ScheduledExecutorService timer,
+    CopyMeters meters,
+    Limits limits) {}

@@ -1,0 +1,287 @@
+package org.peerlog.copy;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
+import org.peerlog.replication.Host;
+import org.peerlog.replication.Pins;
+import org.peerlog.replication.Replicator;
+import org.peerlog.replication.Role;
+import org.peerlog.replication.State;
+import org.peerlog.replication.Status;
+import org.peerlog.replication.Transfer;
+import org.peerlog.replication.UnavailableException;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.Write;
+import org.peerlog.value.MalformedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link Replicator} with its store, links and thread.
+ *
+ * <p>Invariant: the replicator is touched only from the mailbox. Queries never go there: they read
+ * the status that it last published.
+ */
+final class HostedCopy implements Copy {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedCopy.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Reading UNAVAILABLE = new Reading.Unavailable();
+
+  private final Facilities node;
+  private final Mailbox mailbox;
+  private final AtomicBoolean wantsTick = new AtomicBoolean();
+
+  private volatile Peer peer;
+  private volatile Status status;
+  private volatile @Nullable Store store;
+
+  /** Null until the store is open, if it would not open, and once closed. */
+  private @Nullable Replicator replicator;
+
+  HostedCopy(Peer peer, Facilities node) {
+    this.peer = peer;
+    this.node = node;
+    this.status = without(State.WAITING_FOR_PARTNER, "opening its store");
+    this.mailbox = new Mailbox(node.pool(), this::flush, this::crashed);
+  }
+
+  static String nameOf(Peer peer) {
+    return new String(peer.name().utf8(), StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public Peer peer() {
+    return peer;
+  }
+
+  @Override
+  public Status status() {
+    return status;
+  }
+
+  @Override
+  public Reading open(Pin pin) {
+    Status now = status;
+    Store open = store;
+    return open == null ? UNAVAILABLE : Pins.open(now, open, pin);
+  }
+
+  @Override
+  public Map<String, Long> relationSizes() {
+    Store open = store;
+    return open != null && status.serving() ? open.relationSizes() : Map.of();
+  }
+
+  @Override
+  public CompletableFuture<Long> write(Write write) {
+    var pending = new PendingWrite(node.timer(), node.meters());
+    mailbox.post(
+        () -> {
+          if (replicator == null) {
+            pending.failed(new UnavailableException(status.reason()));
+          } else {
+            replicator.write(write, pending);
+          }
+        });
+    return pending.outcome();
+  }
+
+  /**
+   * Opens the store in the background.
+   *
+   * @param vacated completes when no earlier copy has the folder open
+   */
+  void start(Path folder, CompletableFuture<Void> vacated) {
+    node.meters().watch(this);
+    mailbox.post(
+        () -> {
+          vacated.join();
+          try {
+            Store opened = node.stores().open(folder);
+            store = opened;
+            replicator =
+                Replicator.start(peer.id(), role(), opened, new Shell(opened), node.limits());
+            opened.onFailure(e -> post(copy -> copy.stop(String.valueOf(e.getMessage()))));
+          } catch (StoreFailedException e) {
+            publish(without(State.STOPPED, String.valueOf(e.getMessage())));
+          }
+        });
+  }
+
+  /** The directory may have moved this peer's other copy, or swapped their roles. */
+  void assign(Peer placed) {
+    mailbox.post(
+        () -> {
+          if (placed.equals(peer)) {
+            return;
+          }
+          if (replicator != null) {
+            replicator.close("the peer's copies are being moved"); // Said to the old partner.
+          }
+          peer = placed;
+          if (replicator != null) {
+            replicator = replicator.successor(role());
+          }
+        });
+  }
+
+  void received(int from, byte[] frame) {
+    post(
+        copy -> {
+          try {
+            if (from == partner()) {
+              copy.received(frame);
+            }
+          } catch (MalformedException e) {
+            node.meters().framesRejected.increment();
+            LOG.warn("{}: node {} sent a malformed frame: {}", nameOf(peer), from, e.getMessage());
+          }
+        });
+  }
+
+  void lost() {
+    post(Replicator::lost);
+  }
+
+  void restored() {
+    post(Replicator::restored);
+  }
+
+  /** At most one tick is ever queued, so a long sync here is not held against the partner. */
+  void tick() {
+    if (wantsTick.compareAndSet(true, false)) {
+      post(Replicator::tick);
+    }
+  }
+
+  /** Completes once the store is closed. */
+  CompletableFuture<Void> close(String reason) {
+    node.meters().forget(this);
+    var closed = new CompletableFuture<Void>();
+    mailbox.post(
+        () -> {
+          Replicator last = replicator;
+          replicator = null;
+          try (Store _ = store) {
+            if (last != null) {
+              last.close(reason);
+            }
+            status = without(State.STOPPED, reason);
+            store = null;
+            node.links().flush();
+          } finally {
+            closed.complete(null);
+          }
+        });
+    return closed;
+  }
+
+  private void post(Consumer<Replicator> event) {
+    mailbox.post(
+        () -> {
+          if (replicator != null) {
+            event.accept(replicator);
+          }
+        });
+  }
+
+  private boolean flush() {
+    if (replicator == null) {
+      return false;
+    }
+    boolean more = replicator.flush();
+    wantsTick.set(!replicator.isIdle());
+    return more;
+  }
+
+  /** Our own invariant broke, or memory ran out. Neither leaves a state that can be trusted. */
+  private void crashed(Throwable bug) {
+    LOG.error("{}: replication failed", nameOf(peer), bug);
+    String reason = "replication failed (%s); restart the node".formatted(bug);
+    if (status.state() == State.STOPPED) {
+      replicator = null; // It has failed twice, so even stopping it is beyond it.
+    } else if (replicator != null) {
+      replicator.stop(reason);
+    }
+    status = without(State.STOPPED, reason);
+  }
+
+  private void publish(Status next) {
+    Status previous = status;
+    status = next;
+    if (next.paired() && !previous.paired()) {
+      node.meters().meetings.increment();
+      LOG.info("{}: in step with the other copy, at version {}", nameOf(peer), next.version());
+    } else if (next.state() == State.STOPPED && previous.state() != State.STOPPED) {
+      LOG.error("{}: this copy has stopped: {}", nameOf(peer), next.reason());
+    } else if (!next.paired()
+        && next.partner() == null
+        && !next.reason().equals(previous.reason())) {
+      LOG.info("{}: {}, with no writes: {}", nameOf(peer), next.state().label(), next.reason());
+    }
+  }
+
+  private Status without(State state, String reason) {
+    return new Status(role(), state, 0, 0, false, null, reason);
+  }
+
+  private Role role() {
+    return peer.primary() == node.node() ? Role.PRIMARY : Role.REPLICA;
+  }
+
+  int partner() {
+    return peer.partnerOf(node.node());
+  }
+
+  private final class Shell implements Host {
+    private final Store disk;
+
+    Shell(Store disk) {
+      this.disk = disk;
+    }
+
+    @Override
+    public void send(byte[] frame) {
+      node.meters().bytesSent.increment(frame.length);
+      node.links().send(partner(), frame);
+      node.links().flush();
+    }
+
+    @Override
+    public void probe() {
+      node.links().probe(partner());
+    }
+
+    @Override
+    public boolean isCongested() {
+      return node.links().isCongested(partner());
+    }
+
+    @Override
+    public void publish(Status next) {
+      HostedCopy.this.publish(next);
+    }
+
+    @Override
+    public Transfer checkpoint() {
+      node.meters().checkpoints.increment();
+      LOG.info("{}: sending a checkpoint of version {}", nameOf(peer), disk.lastVersion());
+      return new CheckpointReader(disk.checkpoint());
+    }
+
+    @Override
+    public long random() {
+      return RANDOM.nextLong();
+    }
+  }
+}

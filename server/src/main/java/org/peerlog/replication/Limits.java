@@ -1,0 +1,25 @@
+package org.peerlog.replication;
+
+/**
+ * The bounds on one copy's queues and waits.
+ *
+ * @param frameBytes a frame closes once it holds this much
+ * @param catchUpFrames how many frames of a catch-up may be unconfirmed
+ * @param unconfirmedBytes past this, writes wait for the replica before they are logged
+ * @param queuedWrites past this many waiting, writes are refused
+ * @param retryTicks the first pause after a meeting fails; it doubles
+ * @param patienceTicks how long a partner whose node is alive may say nothing; it doubles too
+ */
+public record Limits(
+    int frameBytes,
+    int catchUpFrames,
+    int unconfirmedBytes,
+    int queuedWrites,
+    int retryTicks,
+    int patienceTicks) {
+
+  /** How often the shell calls {@link Replicator#tick}. */
+  public static final int TICK_MILLIS = 100;
+
+  public static final Limits DEFAULTS = new Limits(1 << 20, 8, 16 << 20, 10_000, 5, 300);
+}

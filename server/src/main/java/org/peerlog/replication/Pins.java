@@ -1,0 +1,37 @@
+package org.peerlog.replication;
+
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Store;
+
+/**
+ * Which versions a query may see.
+ *
+ * <p>Invariant: only a version that is on both disks is ever read. One that is on a single disk may
+ * yet be lost, and its number given to another write.
+ */
+public final class Pins {
+  private static final Reading UNAVAILABLE = new Reading.Unavailable();
+
+  private Pins() {}
+
+  /** Any thread may call, with the status that was last published. */
+  public static Reading open(Status status, Store store, Pin pin) {
+    if (!status.serving()) {
+      return UNAVAILABLE;
+    }
+    long readable = status.version();
+    long stored = status.storedVersion();
+    return switch (pin) {
+      case Pin.Latest _ -> store.snapshot(readable, readable);
+      case Pin.AsOf(long version) when version > stored ->
+          new Reading.VersionGone(
+              "version %d does not exist yet; the newest is %d".formatted(version, readable));
+      case Pin.AsOf(long version) ->
+          version <= readable ? store.snapshot(version, readable) : UNAVAILABLE;
+      // The partner served it, which proves what its lost confirmation would have said.
+      case Pin.Served(long version) ->
+          version <= stored ? store.snapshot(version, Math.max(version, readable)) : UNAVAILABLE;
+    };
+  }
+}

@@ -1,0 +1,110 @@
+package org.peerlog.replication;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.InvalidException;
+import org.peerlog.store.ConflictException;
+import org.peerlog.store.Entry;
+import org.peerlog.store.Store;
+import org.peerlog.store.Write;
+
+/**
+ * The primary's writes, from arrival to outcome. Those that queue up during one sync share the
+ * next, and several groups may be on their way to the replica at once.
+ *
+ * <p>Invariant: an outcome is told only when the version that it rests on is on both disks. That
+ * goes for a refusal too: a client takes a conflict to mean that its earlier attempt was saved.
+ */
+final class Pipeline {
+  private record Queued(Write write, Receipt receipt) {}
+
+  private record Decided(
+      long version, int bytes, Receipt receipt, @Nullable RuntimeException refusal) {
+    void tell() {
+      if (refusal == null) {
+        receipt.acknowledged(version);
+      } else {
+        receipt.failed(refusal);
+      }
+    }
+  }
+
+  private final Store store;
+  private final Limits limits;
+  private final Executor outbox;
+  private final Queue<Queued> queued = new ArrayDeque<>();
+  private final Queue<Decided> decided = new ArrayDeque<>();
+  private long unconfirmedBytes;
+
+  Pipeline(Store store, Limits limits, Executor outbox) {
+    this.store = store;
+    this.limits = limits;
+    this.outbox = outbox;
+  }
+
+  void add(Write write, Receipt receipt) {
+    if (queued.size() < limits.queuedWrites()) {
+      queued.add(new Queued(write, receipt));
+    } else {
+      fail(receipt, "too many writes are waiting; send fewer at a time");
+    }
+  }
+
+  boolean isEmpty() {
+    return queued.isEmpty() && decided.isEmpty();
+  }
+
+  boolean canCommit() {
+    return !queued.isEmpty() && unconfirmedBytes < limits.unconfirmedBytes();
+  }
+
+  /** Logs one frame's worth of writes with one sync, and returns their entries. */
+  List<Entry> commitGroup(long epoch) {
+    var group = new ArrayList<Entry>();
+    long version = store.lastVersion();
+    long limit = unconfirmedBytes + limits.frameBytes();
+    while (!queued.isEmpty() && unconfirmedBytes < limit) {
+      Queued next = queued.element();
+      try {
+        Entry entry = store.prepare(next.write, epoch);
+        group.add(entry);
+        version = entry.version();
+        unconfirmedBytes += entry.payload().length;
+        decided.add(new Decided(version, entry.payload().length, next.receipt, null));
+      } catch (InvalidException | ConflictException refusal) {
+        decided.add(new Decided(version, 0, next.receipt, refusal));
+      }
+      queued.remove();
+    }
+    if (!group.isEmpty()) {
+      store.append(group);
+    }
+    return group;
+  }
+
+  /** Everything up to this version is on both disks. */
+  void settle(long version) {
+    while (!decided.isEmpty() && decided.element().version <= version) {
+      Decided write = decided.remove();
+      unconfirmedBytes -= write.bytes;
+      outbox.execute(write::tell);
+    }
+  }
+
+  /** What was logged stays in the log, and the next meeting may adopt it. */
+  void abandon(String reason) {
+    decided.forEach(write -> fail(write.receipt, reason));
+    queued.forEach(write -> fail(write.receipt, reason));
+    decided.clear();
+    queued.clear();
+    unconfirmedBytes = 0;
+  }
+
+  private void fail(Receipt receipt, String reason) {
+    outbox.execute(() -> receipt.failed(new UnavailableException(reason)));
+  }
+}

@@ -1,0 +1,18 @@
+package org.peerlog.replication;
+
+import org.peerlog.store.Store;
+
+/**
+ * A place in a log. Only one primary ever writes in an epoch, so two logs that share a position
+ * share everything before it.
+ */
+record Position(long version, long epoch) {
+  static Position endOf(Store store) {
+    long version = store.lastVersion();
+    return new Position(version, store.epochAt(version));
+  }
+
+  boolean isIn(Store store) {
+    return version <= store.lastVersion() && store.epochAt(version) == epoch;
+  }
+}
