@@ -1,0 +1,56 @@
+import { Refusal } from "../api/client.js";
+
+/**
+ * One query, from asking to its end.
+ *
+ * `state` is `running`, and then one of `complete`, `incomplete`, `busy`, `refused`, `cancelled`
+ * and `failed`. Only the node's verdict can make it one of the first two: a stream that merely
+ * stops has `failed`, however many rows it brought.
+ */
+export class Answer {
+  state = "running";
+  askedAt = new Date();
+  columns = null;
+  rows = [];
+  verdict = null;
+  error = null;
+  #abort = new AbortController();
+
+  constructor(client, question) {
+    this.peer = client.peer;
+    this.question = question;
+    /** Resolves to this answer however it ends, and never rejects. */
+    this.ended = this.#run(client);
+  }
+
+  cancel() {
+    this.#abort.abort();
+  }
+
+  async #run(client) {
+    try {
+      this.verdict = await this.#read(client);
+      this.state = this.verdict.status === "complete" ? "complete" : "incomplete";
+    } catch (error) {
+      this.error = error;
+      if (this.#abort.signal.aborted) this.state = "cancelled";
+      else if (error instanceof Refusal) this.state = error.code === "busy" ? "busy" : "refused";
+      else this.state = "failed";
+    }
+    return this;
+  }
+
+  async #read(client) {
+    let verdict;
+    for await (const line of client.query(this.question, this.#abort.signal)) {
+      if (line.status) verdict = line;
+      else if (line.columns) this.columns = line.columns;
+      else if (line.rows) for (const row of line.rows) this.rows.push(row);
+    }
+    if (!verdict) throw new Error("The stream ended without a verdict.");
+    if (verdict.stats.rows !== this.rows.length) {
+      throw new Error(`The node sent ${verdict.stats.rows} rows, but ${this.rows.length} arrived.`);
+    }
+    return verdict;
+  }
+}

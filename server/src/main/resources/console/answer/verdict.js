@@ -1,0 +1,123 @@
+// The banner that says whether an answer is whole.
+
+import { button, fill, h } from "../ui/dom.js";
+import { sign } from "../ui/notice.js";
+import { count, duration, number, visible, words } from "../ui/text.js";
+
+const STATES = {
+  running: ["working", "Running"],
+  complete: ["good", "Complete"],
+  incomplete: ["warning", "Incomplete"],
+  busy: ["warning", "Busy"],
+  cancelled: ["plain", "Cancelled"],
+  refused: ["bad", "Not asked"],
+  failed: ["bad", "Failed"],
+};
+
+const REASONS = {
+  unreachable: "could not be reached",
+  deadline: "did not finish before the deadline",
+  unknown_peer: "is not a member",
+  unknown_relation: "has no such relation",
+  denied: "does not allow this question",
+  not_stratified: "has a rule that depends on its own negation or aggregate",
+  evaluation_error: "met an error in a rule",
+  limit: "reached a limit on memory or rows",
+  version_gone: "does not have that version",
+};
+
+export function missingList(missing) {
+  return h(
+    "ul.missing",
+    { tabindex: 0, "aria-label": "Missing peers" },
+    missing.map(({ peer, reason, detail }) =>
+      h(
+        "li",
+        {},
+        h("strong", {}, visible(peer)),
+        ` ${REASONS[reason] ?? words(reason)}`,
+        detail && h("span.hint", {}, ` (${visible(detail)})`),
+      ),
+    ),
+  );
+}
+
+export class VerdictBanner {
+  #sign = h("span");
+  #message = h("div.message", { role: "status" });
+  #progress = h("span.progress");
+  #actions = h("div.actions");
+  element = h(
+    "section",
+    { "aria-label": "Verdict" },
+    this.#sign,
+    this.#message,
+    this.#progress,
+    this.#actions,
+  );
+
+  /** @param exports the buttons to offer once there is a verdict */
+  constructor(answer, askAgain, exports) {
+    Object.assign(this, { answer, askAgain, exports });
+  }
+
+  /** Kept apart from the message, so that a screen reader is not told ten times a second. */
+  showProgress() {
+    const { rows, askedAt } = this.answer;
+    fill(this.#progress, `${count(rows.length, "row")} so far, ${duration(Date.now() - askedAt)}`);
+  }
+
+  /** @param finding what stands out among the rows, if anything does */
+  show(finding) {
+    const { state, verdict } = this.answer;
+    const [tone, title] = STATES[state];
+    const hadFocus = this.#actions.contains(document.activeElement);
+    this.element.className = `verdict ${tone}`;
+    fill(this.#sign, sign(tone));
+    fill(
+      this.#message,
+      h("h2", {}, title),
+      finding,
+      h("p", {}, this.#explanation()),
+      state === "incomplete" && missingList(verdict.missing),
+    );
+    fill(this.#progress);
+    fill(
+      this.#actions,
+      state === "running"
+        ? button("Cancel", () => this.answer.cancel())
+        : state !== "complete" && !this.#isMistake() && button("Ask again", this.askAgain),
+      verdict && this.exports,
+    );
+    if (hadFocus) this.#actions.querySelector("button")?.focus();
+  }
+
+  #isMistake() {
+    return this.answer.error?.code === "invalid";
+  }
+
+  #explanation() {
+    const { state, rows, verdict, error } = this.answer;
+    const notAnAnswer = rows.length
+      ? ` The ${count(rows.length, "row")} that arrived cannot be taken for the answer.`
+      : "";
+    switch (state) {
+      case "running":
+        return "This is not the whole answer yet.";
+      case "complete": {
+        const { peers, facts_read, elapsed_ms } = verdict.stats;
+        return `${count(rows.length, "row")} from ${count(peers, "peer")} in ${duration(elapsed_ms)}, reading ${count(facts_read, "fact")}. Nothing is missing.`;
+      }
+      case "incomplete":
+        return `Rows may be missing. Those shown (${number(rows.length)}) are all true.`;
+      case "busy":
+        return `The peers are at capacity, so the query was not started. Try again in ${count(error.retryAfterSeconds, "second")}.`;
+      case "cancelled":
+        return `You stopped the query.${notAnAnswer}`;
+      case "refused":
+        return visible(error.message);
+      default:
+        return `No verdict arrived. ${visible(error.message)}${notAnAnswer}`;
+    }
+  }
+}

@@ -1,0 +1,88 @@
+// One peer's HTTP API.
+
+import { parse, stringify } from "./json.js";
+
+/** The node said no. Carries the API's `code`, and `line` and `column` if there is a place. */
+export class Refusal extends Error {
+  constructor(response, { code, message, line, column } = {}) {
+    super(message ?? `The node answered with HTTP status ${response.status}.`);
+    Object.assign(this, { code, line, column });
+    this.retryAfterSeconds = Number(response.headers.get("Retry-After")) || 1;
+  }
+}
+
+export class Client {
+  #token;
+
+  constructor({ peer, token }) {
+    this.peer = peer;
+    this.#token = token;
+  }
+
+  async get(path) {
+    return parse(await this.getText(path));
+  }
+
+  async getText(path) {
+    return (await this.#request("GET", path)).text();
+  }
+
+  /** Sends a string as plain text, and anything else as JSON. */
+  async send(method, path, body, signal) {
+    return parse(await (await this.#request(method, path, body, signal)).text());
+  }
+
+  /** Yields an answer's lines as they arrive. Aborting hangs up, which cancels the query. */
+  async *query(question, signal) {
+    const response = await this.#request("POST", "/query", question, signal);
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    let unfinished = "";
+    for (let read = await reader.read(); !read.done; read = await reader.read()) {
+      const lines = read.value.split("\n");
+      lines[0] = unfinished + lines[0];
+      unfinished = lines.pop();
+      for (const line of lines) if (line.trim()) yield parse(line);
+    }
+  }
+
+  async #request(method, path, body, signal) {
+    const request = {
+      method,
+      signal,
+      redirect: "manual",
+      cache: "no-store",
+      headers: { Authorization: `Bearer ${this.#token}` },
+    };
+    if (body !== undefined) {
+      const isText = typeof body === "string";
+      request.headers["Content-Type"] = isText ? "text/plain; charset=utf-8" : "application/json";
+      request.body = isText ? body : stringify(body);
+    }
+    const response = await fetch(
+      `/v1/peers/${encodeURIComponent(this.peer)}${path}`,
+      request,
+    ).catch((cause) => {
+      throw new Error(
+        "The node did not answer. It may be down; the peer's other copy answers too.",
+        { cause },
+      );
+    });
+    if (response.type === "opaqueredirect") {
+      throw new Refusal(response, {
+        code: "redirect",
+        message:
+          "This node holds the replica. Make changes in the primary's console, which Data links to.",
+      });
+    }
+    if (!response.ok) {
+      throw new Refusal(
+        response,
+        await response.json().then(
+          (reply) => reply.error,
+          () => undefined,
+        ),
+      );
+    }
+    return response;
+  }
+}

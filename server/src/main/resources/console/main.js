@@ -1,0 +1,82 @@
+// Signs in, then shows the view that the address names.
+
+import { Client } from "./api/client.js";
+import { address, adoptLinkToken, endSession, savedSession } from "./api/session.js";
+import { askView } from "./ask/view.js";
+import { dataView } from "./owner/data.js";
+import { disclosuresView } from "./owner/disclosures.js";
+import { rulesView } from "./owner/rules.js";
+import { compareView } from "./record/view.js";
+import { button, h } from "./ui/dom.js";
+import { problem } from "./ui/notice.js";
+import { signInView } from "./ui/sign-in.js";
+
+/** Each view is made once, as `{element, shown}`, and keeps its state while another is on show. */
+const VIEWS = [
+  { id: "ask", title: "Ask", make: askView },
+  { id: "compare", title: "Compare", make: compareView },
+  { id: "rules", title: "Rules", make: rulesView, forOwner: true },
+  { id: "data", title: "Data", make: dataView, forOwner: true },
+  { id: "disclosures", title: "Disclosures", make: disclosuresView, forOwner: true },
+];
+
+function showConsole(client, caller) {
+  const views = VIEWS.filter((view) => !view.forOwner || caller.role === "owner").map((view) => ({
+    ...view,
+    link: h("a", { href: `#view=${view.id}` }, view.title),
+  }));
+  const main = h("main");
+  const who = caller.name === caller.role ? caller.role : `${caller.name}, ${caller.role}`;
+  document.body.replaceChildren(
+    h(
+      "header.top",
+      {},
+      h("span.brand", {}, h("img", { src: "/console/icon.svg", alt: "" }), "Peerlog"),
+      h(
+        "nav",
+        { "aria-label": "Views" },
+        views.map((view) => view.link),
+      ),
+      h("span.who", {}, h("strong", {}, client.peer), ` ${who}`),
+      button("Sign out", signOut),
+    ),
+    main,
+  );
+
+  function route() {
+    const current = views.find((view) => view.id === address().get("view")) ?? views[0];
+    if (!current.made) {
+      current.made = current.make(client);
+      main.append(current.made.element);
+    }
+    for (const view of views) {
+      view.link.ariaCurrent = view === current ? "page" : null;
+      if (view.made) view.made.element.hidden = view !== current;
+    }
+    document.title = `${current.title} · ${client.peer} · Peerlog`;
+    current.made.shown?.();
+  }
+  addEventListener("hashchange", route);
+  route();
+}
+
+function signOut() {
+  endSession();
+  location.replace("/");
+}
+
+async function start() {
+  adoptLinkToken();
+  // Pasting a sign-in link over an open console changes only the fragment, which loads nothing.
+  addEventListener("hashchange", () => adoptLinkToken() && location.reload());
+  const session = savedSession();
+  if (!session) return document.body.replaceChildren(signInView(address().get("peer")));
+  const client = new Client(session);
+  try {
+    showConsole(client, (await client.get("/status")).caller);
+  } catch (error) {
+    document.body.replaceChildren(signInView(session.peer, problem("Could not sign in", error)));
+  }
+}
+
+start();

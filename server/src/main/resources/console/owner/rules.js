@@ -1,0 +1,91 @@
+// The peer's program: read, check and install.
+
+import { Editor } from "../editor/editor.js";
+import { button, fill, h } from "../ui/dom.js";
+import { notice, problem } from "../ui/notice.js";
+import { count } from "../ui/text.js";
+
+export function rulesView(client) {
+  const editor = new Editor("Rules", check);
+  const outcome = h("div");
+  const installButton = button("Install", install, { class: "primary", disabled: true });
+  const discardButton = button("Discard changes", load, { disabled: true });
+  let installed = null;
+
+  const isEdited = () => installed !== null && editor.text !== installed;
+  const fetchInstalled = async () => (await client.getText("/rules")).replace(/\r\n?/g, "\n");
+
+  function showEdited() {
+    installButton.disabled = discardButton.disabled = !isEdited();
+  }
+
+  async function attempt(failure, action) {
+    editor.clearError();
+    try {
+      fill(outcome, await action());
+    } catch (error) {
+      fill(outcome, problem(failure, error));
+      editor.showError(error);
+    }
+    showEdited();
+  }
+
+  function load() {
+    attempt("Could not read the rules", async () => {
+      installed = await fetchInstalled();
+      if (editor.text !== installed) editor.text = installed;
+    });
+  }
+
+  function check() {
+    attempt("These rules would be refused", async () => {
+      const { relations } = await client.send("POST", "/rules/check", editor.text);
+      return notice(
+        "good",
+        "These rules are valid.",
+        `They have ${count(relations.length, "relation")}. Checking installs nothing.`,
+      );
+    });
+  }
+
+  function install() {
+    attempt("The node did not confirm the change", async () => {
+      const text = editor.text;
+      const current = await fetchInstalled();
+      if (current !== installed && current !== text) {
+        installed = current;
+        return notice(
+          "warning",
+          "Someone else has changed the rules since you opened them.",
+          "Install again to replace theirs, or discard your changes to see them.",
+        );
+      }
+      const { version } = await client.send("PUT", "/rules", text);
+      installed = text;
+      return notice("good", "Installed", `on both copies, as version ${version}.`);
+    });
+  }
+
+  editor.onChange(() => {
+    fill(outcome);
+    showEdited();
+  });
+  addEventListener("beforeunload", (event) => isEdited() && event.preventDefault());
+  return {
+    element: h(
+      "div.view.fills",
+      {},
+      h(
+        "div.heading",
+        {},
+        h("h1", {}, `Rules of ${client.peer}`),
+        discardButton,
+        button("Check", check),
+        installButton,
+      ),
+      outcome,
+      h("section.card.program", {}, editor.element),
+    ),
+    shown: () => isEdited() || load(),
+  };
+}

@@ -1,0 +1,24 @@
+// An answer for a spreadsheet (RFC 4180).
+
+/** Without it, Excel does not take the file for UTF-8. */
+const BYTE_ORDER_MARK = "\uFEFF";
+const LOOKS_LIKE_A_FORMULA = /^(?:[\t\r\n]|\s*[=+\-@＝＋－＠])/;
+
+export function toCsv({ state, columns, rows, verdict }) {
+  const missing = verdict.missing.map(({ peer, reason }) => `${peer} (${reason})`).join(", ");
+  const warning =
+    state === "complete"
+      ? []
+      : [[`INCOMPLETE ANSWER: rows may be missing. No full answer from: ${missing}`]];
+  const table = columns.length ? [columns, ...rows] : [["Result"], ...rows.map(() => ["true"])];
+  return (
+    BYTE_ORDER_MARK + [...warning, ...table].map((row) => `${row.map(cell).join(",")}\r\n`).join("")
+  );
+}
+
+/** Text that a spreadsheet would run gets a leading apostrophe. The audit record keeps it exact. */
+function cell(value) {
+  if (typeof value !== "string") return String(value);
+  const text = LOOKS_LIKE_A_FORMULA.test(value) ? `'${value}` : value;
+  return /^$|[",;\t\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+}

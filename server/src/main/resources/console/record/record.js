@@ -1,0 +1,83 @@
+// The audit record: an answer with all that it takes to repeat it. docs/console.md defines it.
+
+import { parse, stringify } from "../api/json.js";
+
+const FORMAT = "peerlog-audit-record/1";
+const UTF_8 = new TextEncoder();
+
+export async function toRecord({ peer, question, askedAt, verdict, columns, rows }) {
+  const { status, missing, versions } = verdict;
+  const record = {
+    format: FORMAT,
+    peer,
+    query: question.query,
+    asked_at: askedAt.toISOString(),
+    status,
+    missing,
+    versions,
+    columns,
+    rows,
+  };
+  return { ...record, digest: await digest(record) };
+}
+
+/** One field or row to a line, so that people and `diff` can read it. */
+export function recordText({ rows, ...rest }) {
+  const fields = Object.entries(rest).map(([name, value]) => `  "${name}": ${stringify(value)},\n`);
+  return `{\n${fields.join("")}  "rows": [\n${rows
+    .map((row) => `    ${stringify(row)}`)
+    .sort()
+    .join(",\n")}\n  ]\n}\n`;
+}
+
+/** Throws unless the text is a record that matches its digest. */
+export async function readRecord(text) {
+  let record;
+  let actual;
+  try {
+    record = parse(text);
+    if (record.format === FORMAT) actual = await digest(record);
+  } catch (cause) {
+    throw new Error("It is not an audit record, or it is damaged.", { cause });
+  }
+  if (!actual) throw new Error(`It is not an audit record in the format ${FORMAT}.`);
+  if (actual !== record.digest)
+    throw new Error("It does not match its digest: it was changed after it was exported.");
+  return record;
+}
+
+async function digest({ format, peer, query, asked_at, status, missing, versions, columns, rows }) {
+  const lines = [
+    line([format, peer, query, asked_at, status]),
+    line(missing.flatMap((each) => [each.peer, each.reason])),
+    line(
+      Object.keys(versions)
+        .sort()
+        .flatMap((name) => [name, versions[name]]),
+    ),
+    line(columns),
+    ...rows.map(line).sort(byCodePoint),
+  ];
+  const hash = await crypto.subtle.digest("SHA-256", UTF_8.encode(`${lines.join("\n")}\n`));
+  return `sha256:${Array.from(new Uint8Array(hash), (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+}
+
+/** Different rows give different lines. */
+export function line(values) {
+  return values
+    .map((value) =>
+      typeof value === "string" ? `t${utf8Length(value)}:${value}` : `i${BigInt(value)};`,
+    )
+    .join("");
+}
+
+function utf8Length(text) {
+  return /^[\0-\x7f]*$/.test(text) ? text.length : UTF_8.encode(text).length;
+}
+
+/** The order of UTF-8 bytes, which JavaScript's own differs from beyond U+FFFF. */
+function byCodePoint(a, b) {
+  let i = 0;
+  while (i < a.length && a.charCodeAt(i) === b.charCodeAt(i)) i++;
+  return (a.codePointAt(i) ?? -1) - (b.codePointAt(i) ?? -1);
+}

@@ -1,0 +1,137 @@
+// What has changed between two audits.
+
+import { Answer } from "../answer/answer.js";
+import { compareValues } from "../answer/row-order.js";
+import { Table } from "../answer/table.js";
+import { missingList } from "../answer/verdict.js";
+import { button, field, fill, h } from "../ui/dom.js";
+import { notice, problem } from "../ui/notice.js";
+import { count, moment, visible } from "../ui/text.js";
+import { difference } from "./difference.js";
+import { readRecord, toRecord } from "./record.js";
+
+export function compareView(client) {
+  const result = h("div.answer");
+  const askNow = button(
+    "Ask it again now",
+    () => later.load(answerNow(client, earlier.record), true),
+    { disabled: true },
+  );
+  const earlier = slot("Earlier record", compare);
+  const later = slot("Later record", compare, askNow);
+
+  function compare() {
+    askNow.disabled = earlier.record?.peer !== client.peer;
+    fill(
+      result,
+      earlier.record && later.record
+        ? comparison(earlier.record, later.record)
+        : h(
+            "p.empty",
+            {},
+            "Choose two exported audit records, or choose one and ask its question again. The files stay in your browser.",
+          ),
+    );
+  }
+
+  compare();
+  return {
+    element: h(
+      "div.view.fills",
+      {},
+      h("h1", {}, "What has changed?"),
+      h("div.pair", {}, earlier.element, later.element),
+      result,
+    ),
+  };
+}
+
+function slot(label, changed, alternative) {
+  const summary = h("div");
+  const input = h("input", {
+    type: "file",
+    accept: ".json",
+    onchange: () => input.files[0] && self.load(input.files[0].text().then(readRecord)),
+  });
+  let latest;
+  const self = {
+    record: null,
+    element: h(
+      "section.card.padded",
+      {},
+      h("div.controls", {}, field(label, input), alternative),
+      summary,
+    ),
+    async load(reading, isLive) {
+      latest = reading;
+      if (isLive) input.value = "";
+      self.record = null;
+      fill(summary, notice("working", isLive ? "Asking…" : "Reading…"));
+      changed();
+      const [record, shown] = await reading
+        .then((read) => [read, describe(read, isLive)])
+        .catch((error) => [null, problem("Could not use it", error)]);
+      if (latest !== reading) return;
+      self.record = record;
+      fill(summary, shown);
+      changed();
+    },
+  };
+  return self;
+}
+
+async function answerNow(client, { query }) {
+  const answer = await new Answer(client, { query }).ended;
+  if (!answer.verdict) throw answer.error;
+  return toRecord(answer);
+}
+
+function describe({ query, peer, asked_at, status, missing, rows }, isLive) {
+  const facts = `${count(rows.length, "row")}, asked at ${visible(peer)} on ${moment(asked_at)}.${isLive ? "" : " It matches its digest."}`;
+  return [
+    status === "complete"
+      ? notice("good", "Complete.", facts)
+      : notice("warning", "Incomplete.", facts, missingList(missing)),
+    h("pre.query", {}, query.split("\n").map(visible).join("\n")),
+  ];
+}
+
+function comparison(earlier, later) {
+  if (JSON.stringify(earlier.columns) !== JSON.stringify(later.columns)) {
+    return notice(
+      "bad",
+      "These records have different columns,",
+      "so their rows cannot be compared.",
+    );
+  }
+  const { added, removed, written } = difference(earlier, later);
+  const doubts = [
+    (earlier.query !== later.query || earlier.peer !== later.peer) &&
+      "The records answer different questions.",
+    earlier.status !== "complete" &&
+      "The earlier answer is incomplete, so an added row may have been true then too.",
+    later.status !== "complete" &&
+      "The later answer is incomplete, so a removed row may still be true.",
+  ].filter(Boolean);
+  // By value, so that the old and the new status of a part lie side by side.
+  const rows = [
+    ...removed.map((row) => ["− removed", ...row]),
+    ...added.map((row) => ["+ added", ...row]),
+  ].sort((a, b) => compareValues(a[1], b[1]));
+  const writers = written
+    .slice(0, 12)
+    .map(({ peer, from, to }) => `${visible(peer)} (version ${from} → ${to})`);
+  if (written.length > writers.length) writers.push(`${written.length - writers.length} more`);
+  return [
+    notice(
+      doubts.length ? "warning" : "plain",
+      rows.length
+        ? `${count(added.length, "row")} added, ${removed.length} removed.`
+        : "The rows are the same.",
+      doubts.join(" "),
+      writers.length > 0 && ` Peers that have written since: ${writers.join(", ")}.`,
+    ),
+    rows.length > 0 &&
+      h("div.panes", {}, new Table("Changes", ["Change", ...later.columns], rows).element),
+  ];
+}
