@@ -9,4 +9,11 @@
   </parent>
   <artifactId>peerlog-keelworks</artifactId>
   <description>The synthetic Keelworks consortium, as a pure function of a seed.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil</artifactId>
+    </dependency>
+  </dependencies>
 </project>

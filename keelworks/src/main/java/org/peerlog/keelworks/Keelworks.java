@@ -1,0 +1,102 @@
+package org.peerlog.keelworks;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.peerlog.keelworks.graph.Dice;
+import org.peerlog.keelworks.graph.Scale;
+import org.peerlog.keelworks.graph.SupplyGraph;
+
+/**
+ * One consortium, determined by a seed and a scale. Peers are numbered from 0. Immutable.
+ *
+ * <p>{@link Facts} writes its data, {@link Audits} and {@link Guard} ask about it, and {@link
+ * Writes} changes it.
+ */
+public final class Keelworks {
+  private final long seed;
+  private final Scale scale;
+  private final List<String> names;
+  private final int[] certifiers;
+  private final List<Practice> practices;
+  private final SupplyGraph graph;
+  private final Paperwork paperwork;
+
+  public Keelworks(long seed, Scale scale) {
+    this.seed = seed;
+    this.scale = scale;
+    int peers = scale.peers();
+    names =
+        IntStream.range(0, peers).mapToObj(p -> String.format(Locale.ROOT, "m%03d", p)).toList();
+    // The smallest members certify, so that their clients' records keep sizes within the range.
+    int firstCertifier = peers - Math.ceilDiv(peers, 50);
+    int phase = dice("practices").below(Math.min(10, firstCertifier), 0, 0);
+    certifiers =
+        IntStream.range(0, peers)
+            .map(
+                peer ->
+                    peer % 10 == phase && peer < firstCertifier
+                        ? firstCertifier + peer / 10 % (peers - firstCertifier)
+                        : peer)
+            .toArray();
+    var chosen = new ArrayList<Practice>();
+    for (int peer = 0; peer < peers; peer++) {
+      // Strides rather than throws, so that even ten peers show every variant.
+      int turn = peer + phase;
+      var standards = new ArrayList<>(List.of(Paperwork.USUAL_STANDARD));
+      if (turn % 7 < 5) {
+        standards.add(Paperwork.SPECIAL_STANDARD);
+      }
+      if (turn % 7 % 2 == 0) {
+        standards.add(Paperwork.GENERAL_STANDARD);
+      }
+      String certifier = certifiers[peer] == peer ? null : names.get(certifiers[peer]);
+      chosen.add(
+          new Practice(
+              turn % 5 == 1,
+              turn % 11 % 4 == 2,
+              List.copyOf(standards),
+              turn % 13 % 5 == 3,
+              certifier,
+              peer >= firstCertifier));
+    }
+    practices = List.copyOf(chosen);
+    graph = new SupplyGraph(new Dice(seed), scale, peer -> chosen.get(peer).substitutes());
+    paperwork = new Paperwork(dice("paperwork"));
+  }
+
+  public long seed() {
+    return seed;
+  }
+
+  public Scale scale() {
+    return scale;
+  }
+
+  /** The peers' names, in order. */
+  public List<String> peers() {
+    return names;
+  }
+
+  public Practice practice(int peer) {
+    return practices.get(peer);
+  }
+
+  /** The peer that keeps a maker's certificates: its certifier, or else itself. */
+  public int certifier(int maker) {
+    return certifiers[maker];
+  }
+
+  public SupplyGraph graph() {
+    return graph;
+  }
+
+  public Paperwork paperwork() {
+    return paperwork;
+  }
+
+  Dice dice(String purpose) {
+    return new Dice(seed).about(purpose);
+  }
+}
