@@ -56,9 +56,12 @@ export class VerdictBanner {
     this.#actions,
   );
 
-  /** @param exports the buttons to offer once there is a verdict */
-  constructor(answer, askAgain, exports) {
-    Object.assign(this, { answer, askAgain, exports });
+  /**
+   * @param subject what was asked, as the form above may have been changed since
+   * @param exports the buttons to offer once there is a verdict
+   */
+  constructor(answer, subject, askAgain, exports) {
+    Object.assign(this, { answer, subject, askAgain, exports });
   }
 
   /** Kept apart from the message, so that a screen reader is not told ten times a second. */
@@ -78,7 +81,7 @@ export class VerdictBanner {
       this.#message,
       h("h2", {}, title),
       finding,
-      h("p", {}, this.#explanation()),
+      h("p", {}, h("b", {}, `${visible(this.subject)}. `), this.#explanation()),
       state === "incomplete" && missingList(verdict.missing),
     );
     fill(this.#progress);

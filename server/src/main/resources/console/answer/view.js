@@ -22,12 +22,12 @@ export class AnswerView {
   #proof;
   #disposed = false;
 
-  /** @param inquiry `{name, flag, phrases, picture}`: how to present the rows */
+  /** @param inquiry `{name, title, flag, phrases, picture}`: how to present the rows */
   constructor(client, answer, inquiry, askAgain) {
     this.#client = client;
     this.#answer = answer;
     this.#inquiry = inquiry;
-    this.#banner = new VerdictBanner(answer, askAgain, [
+    this.#banner = new VerdictBanner(answer, inquiry.title, askAgain, [
       button("Export CSV", () => download(inquiry.name, answer, "csv", toCsv(answer))),
       button("Export audit record", async () =>
         download(inquiry.name, answer, "json", recordText(await toRecord(answer))),

@@ -16,6 +16,7 @@ export function inquiry(saved, values, peer) {
   const { parameters = [], picture } = saved;
   return {
     name: [saved.id, ...Object.values(values)].join("-"),
+    title: [saved.title, Object.values(values).join(", ")].filter(Boolean).join(": "),
     query: instantiate(saved.query, parameters, values),
     flag: saved.flag,
     phrases: saved.phrases,

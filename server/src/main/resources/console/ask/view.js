@@ -60,7 +60,7 @@ export function askView(client) {
       const query = editor.text;
       editor.clearError();
       setAddress({ peer: client.peer });
-      const { error } = await ask({ name: "query", query });
+      const { error } = await ask({ name: "query", title: "Your query", query });
       if (error && editor.text === query) editor.showError(error);
     }
     const element = form(

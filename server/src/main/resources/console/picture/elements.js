@@ -1,96 +1,97 @@
-// Chooses what to draw, so that 400 manufacturers stay as readable as 10.
+// The picture as Cytoscape's nodes and edges.
 
 import { number, visible } from "../ui/text.js";
+import { columns } from "./columns.js";
 
-const MAX_GROUPS = 24;
+const COLUMN_PIXELS = { least: 128, most: 200 };
+const ROW_PIXELS = { least: 42, most: 64 };
+const MAX_NAME_LENGTH = 15;
+/** With more links than this, only each group's main one is drawn until a group is chosen. */
+const MAX_FAINT_LINKS = 40;
 
-/** Names come from facts, so they are kept out of Cytoscape's ids and selectors. */
-export function elements(graph, selected, path) {
-  const shown = choose(graph, [selected, ...path.map((step) => step.group)]);
-  const ids = new Map([...shown].map((name, i) => [name, `g${i}`]));
+export function elements(graph, selected, path, width, height) {
   const onPath = new Set(path.map((step) => step.group));
-  const rest = [...graph.groups.values()].filter((group) => !shown.has(group.name));
-  const largest = Math.max(1, ...[...shown].map((name) => graph.groups.get(name).items));
-
-  const nodes = [...shown].map((name) => {
-    const group = graph.groups.get(name);
-    return node(ids.get(name), group, visible(name), largest, [
-      group.tier === 0 && "root",
-      name === selected && "chosen",
-      path.length > 0 && (onPath.has(name) ? "traced" : "faded"),
-    ]);
-  });
-  if (rest.length) {
-    const sum = (field) => rest.reduce((total, group) => total + group[field], 0);
-    nodes.push(
-      node(
-        "rest",
-        { items: sum("items"), flagged: sum("flagged"), tier: Infinity },
-        `${rest.length} others`,
-        largest,
-        ["rest", path.length > 0 && "faded"],
-      ),
-    );
-  }
-
-  const edge = (from, to, data, classes) => ({
-    data: { source: ids.get(from), target: ids.get(to), ...data },
-    classes,
-  });
-  const heaviest = graph.links[0]?.weight;
-  const links = graph.links
-    .filter(({ from, to }) => shown.has(from) && shown.has(to))
-    .map(({ from, to, weight }) => {
-      const isMain =
-        selected === null
-          ? graph.groups.get(to).parent === from
-          : from === selected || to === selected;
-      return edge(
-        from,
-        to,
-        { width: 1 + 4 * Math.sqrt(weight / heaviest) },
-        isMain && !path.length ? "main" : "",
-      );
-    });
-  const hops = path
-    .slice(1)
-    .map((step, i) => ({ from: path[i].group, to: step.group }))
-    .filter(({ from, to }) => from !== to && shown.has(from) && shown.has(to))
-    .map(({ from, to }) => edge(from, to, { width: 3.5 }, "traced"));
-  return [...nodes, ...links, ...hops];
-}
-
-/** The wanted groups, then the most flagged and the largest, each with those that lead to it. */
-function choose(graph, wanted) {
-  const shown = new Set();
-  const add = (name) => {
-    for (
-      let each = name;
-      graph.groups.has(each) && !shown.has(each);
-      each = graph.groups.get(each).parent
-    )
-      shown.add(each);
-  };
-  const ranked = [...graph.groups.values()].sort(
-    (a, b) => (b.tier === 0) - (a.tier === 0) || b.flagged - a.flagged || b.items - a.items,
+  const table = columns(
+    graph,
+    new Set([selected, ...onPath]),
+    Math.max(3, Math.floor(width / COLUMN_PIXELS.least)),
+    Math.max(3, Math.floor(height / ROW_PIXELS.least) - 1),
   );
-  for (const { name } of ranked) if (shown.size < MAX_GROUPS) add(name);
-  wanted.forEach(add);
-  return shown;
+  const tallest = Math.max(
+    ...table.map(({ shown, rest }) => shown.length + Math.sign(rest.length)),
+  );
+  const across = clamp(width / table.length, COLUMN_PIXELS);
+  const down = clamp(height / (tallest + 1), ROW_PIXELS);
+
+  // Names come from facts, so they are kept out of Cytoscape's ids and selectors.
+  const boxOf = new Map();
+  const nodes = table.flatMap(({ title, shown, rest }, column) => {
+    const boxes = [...shown.map((group) => [group]), ...(rest.length ? [rest] : [])].map(
+      (groups, row, all) => {
+        const node = box(groups, `n${column}-${row}`, {
+          x: column * across,
+          y: (row - (all.length - 1) / 2) * down,
+        });
+        if (groups[0].name === selected) node.classes.push("chosen");
+        if (path.length)
+          node.classes.push(groups.some(({ name }) => onPath.has(name)) ? "traced" : "faded");
+        for (const { name } of groups) boxOf.set(name, node);
+        return node;
+      },
+    );
+    const position = { x: column * across, y: (-tallest / 2) * down - 8 };
+    return title ? [{ data: { label: title }, position, classes: "title" }, ...boxes] : boxes;
+  });
+
+  const edges = new Map();
+  function link(from, to, kind, thickness) {
+    const [source, target] = [boxOf.get(from), boxOf.get(to)];
+    if (!source || !target || source === target) return;
+    const isMinor =
+      kind === "main" &&
+      selected === null &&
+      (source.data.name === null || target.data.name === null);
+    const id = `${source.data.id}>${target.data.id}`;
+    const shape =
+      target.position.x > source.position.x
+        ? "onward"
+        : target.position.x < source.position.x
+          ? "back"
+          : "beside";
+    if (!edges.has(id))
+      edges.set(id, {
+        data: { source: source.data.id, target: target.data.id, thickness },
+        classes: [isMinor ? "faint" : kind, shape],
+      });
+  }
+  const thickness = ({ weight }) => 1 + 2.5 * Math.sqrt(weight / graph.links[0].weight);
+  const isMain = ({ from, to }) =>
+    selected === null ? graph.groups.get(to).parent === from : from === selected || to === selected;
+  path.slice(1).forEach((step, i) => link(path[i].group, step.group, "traced", 3));
+  for (const each of graph.links.filter(isMain))
+    link(each.from, each.to, path.length ? "faint" : "main", thickness(each));
+  if (graph.links.length <= MAX_FAINT_LINKS)
+    for (const each of graph.links) link(each.from, each.to, "faint", thickness(each));
+  return [...nodes, ...edges.values()];
 }
 
-function node(id, { name, items, flagged, tier }, title, largest, classes) {
-  const short = title.length > 22 ? `${title.slice(0, 21)}…` : title;
+function box(groups, id, position) {
+  const sum = (field) => groups.reduce((total, group) => total + group[field], 0);
+  const name = groups.length === 1 ? groups[0].name : null;
+  const title = name === null ? `${groups.length} others` : visible(name);
+  const short = title.length > MAX_NAME_LENGTH ? `${title.slice(0, MAX_NAME_LENGTH - 1)}…` : title;
+  const flagged = sum("flagged");
   return {
     data: {
       id,
       name,
-      tier,
-      label: `${short}\n${number(items)}${flagged ? `  ▲ ${number(flagged)}` : ""}`,
-      size: 18 + 30 * Math.sqrt(Math.min(1, items / largest)),
-      // A single flagged row must still show as a slice.
-      share: flagged ? Math.max(6, (100 * flagged) / items) : 0,
+      label: `${short}\n${number(sum("items"))}${flagged ? `  ▲ ${number(flagged)}` : ""}`,
     },
-    classes: classes.filter(Boolean),
+    position,
+    classes: ["box", flagged && "flagged", name === null && "rest"].filter(Boolean),
   };
+}
+
+function clamp(pixels, { least, most }) {
+  return Math.max(least, Math.min(pixels, most));
 }

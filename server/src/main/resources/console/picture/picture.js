@@ -8,7 +8,7 @@ import { SupplyGraph } from "./supply-graph.js";
 /** Links take a second query at least as big as the first, so a huge answer goes without. */
 const MAX_ROWS_TO_LINK = 200_000;
 
-/** The supply chain, one circle for each manufacturer. */
+/** The supply chain, one box for each manufacturer. */
 export class Picture {
   #canvas = h("div.canvas", { role: "img" });
   #caption = h("span");
@@ -34,6 +34,7 @@ export class Picture {
     this.#onSelect = onSelect;
     this.#graph = new SupplyGraph(
       answer.rows.map((row) => ({
+        item: row[item],
         group: row[group],
         flagged: flagged >= 0 && row[flagged] === flag.equals,
       })),
@@ -41,7 +42,7 @@ export class Picture {
     );
     this.#names = [...this.#graph.groups.keys()].sort();
     const label = flag?.label ?? flag?.equals;
-    // The menu does for the keyboard and for screen readers what the circles do for the mouse.
+    // The menu does for the keyboard and for screen readers what the boxes do for the mouse.
     this.#menu = h(
       "select",
       {
@@ -70,7 +71,7 @@ export class Picture {
         button("Fit", () => this.#draw()),
       ),
       this.#canvas,
-      h("div.bar.foot", {}, this.#caption, flag && h("span", {}, `▲ ${label}`)),
+      h("div.bar.foot", {}, this.#caption, flag && h("span", {}, `rows, ▲ ${label}`)),
     );
     this.#connected = this.#connect(client, answer, picture.edges);
     this.#observer.observe(this.#canvas);
@@ -125,8 +126,8 @@ export class Picture {
     const cy = (this.#cytoscape ??= this.#start());
     cy.resize();
     cy.elements().remove();
-    cy.add(elements(this.#graph, this.#selected, this.#path));
-    arrange(cy);
+    cy.add(elements(this.#graph, this.#selected, this.#path, cy.width(), cy.height()));
+    cy.fit(undefined, 12);
   }
 
   #start() {
@@ -134,24 +135,12 @@ export class Picture {
       container: this.#canvas,
       style: style(),
       minZoom: 0.2,
-      maxZoom: 1.4,
+      maxZoom: 1.25,
+      autoungrabify: true,
       autounselectify: true,
       boxSelectionEnabled: false,
     });
     cy.on("tap", ({ target }) => this.select(target === cy ? null : (target.data("name") ?? null)));
     return cy;
   }
-}
-
-/** Rings by tier around the root, stretched to the shape of the pane. */
-function arrange(cy) {
-  const stretch = Math.min(1.8, Math.max(0.7, cy.width() / cy.height()));
-  cy.layout({
-    name: "concentric",
-    concentric: (node) => -Math.min(node.data("tier"), 3),
-    levelWidth: () => 1,
-    minNodeSpacing: 56,
-    padding: 16,
-    transform: (_, { x, y }) => ({ x: x * stretch, y }),
-  }).run();
 }

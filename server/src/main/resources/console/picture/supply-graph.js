@@ -10,10 +10,12 @@ export class SupplyGraph {
   links = [];
   #root;
   #reachedFrom = new Map();
+  #members;
 
-  /** @param members `{group, flagged}` for each row */
+  /** @param members `{item, group, flagged}` for each row */
   constructor(members, root) {
     this.#root = root;
+    this.#members = root ? [root, ...members] : members;
     if (root) this.#group(root.group).tier = 0;
     for (const { group, flagged } of members) {
       this.#group(group).items++;
@@ -21,11 +23,18 @@ export class SupplyGraph {
     }
   }
 
-  /** @param edges rows of (item, its group, next item, its group), pointing away from the root */
-  connect(edges) {
+  /**
+   * @param rows (item, its group, next item, its group), pointing away from the root. Those that
+   *     leave the answer are ignored.
+   */
+  connect(rows) {
+    const inside = new Set(this.#members.map(({ item, group }) => key(item, group)));
+    const edges = rows.filter(
+      (row) => inside.has(key(row[0], row[1])) && inside.has(key(row[2], row[3])),
+    );
     const weights = new Map();
     for (const [, from, , to] of edges) {
-      if (from === to || !this.groups.has(from) || !this.groups.has(to)) continue;
+      if (from === to) continue;
       const link = weights.get(key(from, to)) ?? { from, to, weight: 0 };
       link.weight++;
       weights.set(key(from, to), link);

@@ -15,7 +15,17 @@ const OPEN_DEPTH = 2;
 
 /** @param phrases by relation, such as `"{1} is made by {peer}"`; `"not certified"` words an absence */
 export function proofSteps(proof, phrases = {}) {
-  return list(proof.from ?? [], phrases, 0);
+  // A chain can be long, and would push what else there is to say out of sight.
+  const isChain = (step) => Boolean(recursion(step));
+  return list(
+    proof.from.toSorted((a, b) => isChain(a) - isChain(b)),
+    phrases,
+    0,
+  );
+}
+
+function recursion({ from = [], relation }) {
+  return from.findLast((premise) => premise.by === "rule" && premise.relation === relation);
 }
 
 /** Recursion nests a step in the step before. Listing them side by side makes it read as a chain. */
@@ -23,10 +33,8 @@ function list(premises, phrases, depth) {
   const items = [];
   for (let step of premises) {
     while (step) {
-      const { from = [], relation } = step;
-      const next = from.findLast(
-        (premise) => premise.by === "rule" && premise.relation === relation,
-      );
+      const { from = [] } = step;
+      const next = recursion(step);
       items.push(
         item(
           step,
