@@ -83,9 +83,10 @@ final class Replica extends Replicator {
     send(confirm);
   }
 
+  /** A knock may be lost too, and only a probe is sure to show it. */
   @Override
   boolean isWaiting() {
-    return meeting != null && meeting.phase != Phase.OPEN;
+    return meeting == null || meeting.phase != Phase.OPEN;
   }
 
   @Override

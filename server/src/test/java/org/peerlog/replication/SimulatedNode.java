@@ -1,0 +1,146 @@
+package org.peerlog.replication;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+
+/** One copy's process, disk and end of the link, driven by hand. */
+final class SimulatedNode implements Host {
+  /** Kills the process wherever it is thrown. */
+  static final class Crash extends RuntimeException {
+    Crash() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** Sent, and not yet delivered or lost. They outlive the process. */
+  final Deque<byte[]> inFlight = new ArrayDeque<>();
+
+  /** Runs around each sync and each send: the moments at which the world can see a change. */
+  Runnable diskHazard = () -> {};
+
+  Runnable sendHazard = () -> {};
+  Role role;
+  boolean congested;
+
+  /** A frame of this process was lost, and it has yet to hear so. */
+  boolean owedLoss;
+
+  boolean owedRestoration;
+  boolean probed;
+
+  private final RandomGenerator random;
+  private final Limits limits;
+  private final int logEntries;
+  private SimulatedStore store;
+  private @Nullable Replicator replicator;
+  private Status status;
+
+  SimulatedNode(Role role, Limits limits, int logEntries, RandomGenerator random) {
+    this.role = role;
+    this.limits = limits;
+    this.logEntries = logEntries;
+    this.random = random;
+    this.store = new SimulatedStore(Image.EMPTY, logEntries, () -> {});
+    this.status = new Status(role, State.STOPPED, 0, 0, false, null, "not running");
+  }
+
+  boolean isUp() {
+    return replicator != null;
+  }
+
+  Status status() {
+    return status;
+  }
+
+  SimulatedStore store() {
+    return store;
+  }
+
+  Image disk() {
+    return store.image();
+  }
+
+  void start() {
+    replaceDisk(disk());
+    replicator = Replicator.start(7, role, store, this, limits);
+    flush();
+  }
+
+  void crash() {
+    replicator = null;
+    status = new Status(role, State.STOPPED, 0, 0, false, null, "not running");
+    owedLoss = false;
+    owedRestoration = false;
+    probed = false;
+  }
+
+  void replaceDisk(Image image) {
+    crash();
+    store = new SimulatedStore(image, logEntries, () -> diskHazard.run());
+  }
+
+  void assume(Role newRole) {
+    role = newRole;
+    event(
+        copy -> {
+          copy.close("moved");
+          replicator = copy.successor(newRole);
+        });
+  }
+
+  /** Does nothing while the process is down. */
+  void event(Consumer<Replicator> event) {
+    try {
+      if (replicator != null) {
+        event.accept(replicator);
+      }
+    } catch (Crash crash) {
+      crash();
+    }
+  }
+
+  void flush() {
+    event(Replicator::flush);
+  }
+
+  Reading open(Pin pin) {
+    return Pins.open(status, store, pin);
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    inFlight.add(frame);
+    sendHazard.run();
+  }
+
+  @Override
+  public void probe() {
+    probed = true;
+  }
+
+  @Override
+  public boolean isCongested() {
+    return congested;
+  }
+
+  @Override
+  public void publish(Status next) {
+    status = next;
+  }
+
+  @Override
+  public Transfer checkpoint() {
+    return store.transfer();
+  }
+
+  @Override
+  public long random() {
+    return random.nextLong();
+  }
+}

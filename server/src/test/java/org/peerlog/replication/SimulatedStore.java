@@ -1,0 +1,260 @@
+package org.peerlog.replication;
+
+import static org.peerlog.value.Invariants.check;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Index;
+import org.peerlog.language.Program;
+import org.peerlog.store.Checkpoint;
+import org.peerlog.store.ConflictException;
+import org.peerlog.store.Entry;
+import org.peerlog.store.Installation;
+import org.peerlog.store.Page;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.Write;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Value;
+
+/** A store in memory, whose writes are just names, and which can fail in the middle of any sync. */
+final class SimulatedStore implements Store {
+  /** All that survives a crash. */
+  record Image(List<Entry> entries, long firstLogged, byte[] metadata) {
+    static final Image EMPTY = new Image(List.of(), 1, new byte[0]);
+
+    List<String> content() {
+      return entries.stream().map(e -> new String(e.payload(), StandardCharsets.UTF_8)).toList();
+    }
+  }
+
+  /** What a reader sees: the names of the writes up to its version. */
+  record View(long version, List<String> content) implements Snapshot {
+    @Override
+    public Program program() {
+      return Program.EMPTY;
+    }
+
+    @Override
+    public Program currentProgram() {
+      return Program.EMPTY;
+    }
+
+    @Override
+    public Page read(Index index, Value[] key) {
+      return Page.EMPTY;
+    }
+  }
+
+  private final int logEntries;
+  private final Runnable hazard;
+  private Image image;
+  private int prepared;
+  private int openFiles;
+
+  /**
+   * @param hazard runs just before and just after each change reaches the disk, and may throw
+   */
+  SimulatedStore(Image image, int logEntries, Runnable hazard) {
+    this.image = image;
+    this.logEntries = logEntries;
+    this.hazard = hazard;
+  }
+
+  static Write write(String name) {
+    return new Write.Rules(name);
+  }
+
+  /** A write that applies only on top of a version. */
+  static Write write(String name, long ifVersion) {
+    return new Write.Facts(Map.of(), Map.of(name, List.of()), OptionalLong.of(ifVersion));
+  }
+
+  Image image() {
+    return image;
+  }
+
+  /** Checkpoints and installations that have not been closed. */
+  int openFiles() {
+    return openFiles;
+  }
+
+  @Override
+  public long lastVersion() {
+    return image.entries.size();
+  }
+
+  @Override
+  public long epochAt(long version) {
+    return version == 0 ? 0 : image.entries.get((int) version - 1).epoch();
+  }
+
+  @Override
+  public Entry prepare(Write write, long epoch) {
+    long newest = lastVersion() + prepared;
+    if (write instanceof Write.Facts facts && facts.ifVersion().orElse(newest) != newest) {
+      throw new ConflictException(facts.ifVersion().getAsLong(), newest);
+    }
+    String name =
+        switch (write) {
+          case Write.Rules(String source) -> source;
+          case Write.Facts facts -> facts.add().keySet().iterator().next();
+        };
+    prepared++;
+    return new Entry(newest + 1, epoch, name.getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Override
+  public void abandonPrepared() {
+    prepared = 0;
+  }
+
+  @Override
+  public void append(List<Entry> entries) {
+    var all = new ArrayList<>(image.entries);
+    for (Entry entry : entries) {
+      check(entry.version() == all.size() + 1, "version %d is out of order", entry.version());
+      all.add(entry);
+    }
+    prepared = Math.max(0, prepared - entries.size());
+    sync(new Image(all, Math.max(image.firstLogged, all.size() + 1 - logEntries), image.metadata));
+  }
+
+  @Override
+  public long firstLoggedVersion() {
+    return image.firstLogged;
+  }
+
+  @Override
+  public List<Entry> readLog(long fromVersion, int maxBytes) {
+    var entries = new ArrayList<Entry>();
+    int bytes = 0;
+    for (long v = fromVersion;
+        v >= image.firstLogged && v <= lastVersion() && bytes < maxBytes;
+        v++) {
+      entries.add(image.entries.get((int) v - 1));
+      bytes += entries.getLast().payload().length;
+    }
+    return entries;
+  }
+
+  @Override
+  public byte[] metadata() {
+    return image.metadata;
+  }
+
+  @Override
+  public void saveMetadata(byte[] metadata) {
+    sync(new Image(image.entries, image.firstLogged, metadata));
+  }
+
+  /** A checkpoint as one file, which is cut into a few parts whatever its size. */
+  Transfer transfer() {
+    var out = new ByteWriter(64).putVarint(image.firstLogged).putVarint(lastVersion());
+    image.entries.forEach(entry -> out.putVarint(entry.epoch()).putBytes(entry.payload()));
+    byte[] file = out.toArray();
+    openFiles++;
+    return new Transfer() {
+      private int offset;
+
+      @Override
+      public @Nullable Part next(int maxBytes) {
+        int from = offset;
+        offset = Math.min(file.length, from + 1 + file.length / 3);
+        return from == offset ? null : new Part("state", Arrays.copyOfRange(file, from, offset));
+      }
+
+      @Override
+      public void close() {
+        openFiles--;
+      }
+    };
+  }
+
+  @Override
+  public Installation install() {
+    var file = new ByteArrayOutputStream();
+    openFiles++;
+    return new Installation() {
+      @Override
+      public void write(String name, byte[] bytes, int offset, int length) {
+        if (!name.equals("state")) {
+          throw new MalformedException("no such file");
+        }
+        file.write(bytes, offset, length);
+      }
+
+      @Override
+      public void commit() {
+        var in = new ByteReader(file.toByteArray());
+        long firstLogged = in.getVarint();
+        var entries = new ArrayList<Entry>();
+        for (int left = in.getCount(); left > 0; left--) {
+          entries.add(new Entry(entries.size() + 1, in.getVarint(), in.getBytes()));
+        }
+        sync(new Image(entries, firstLogged, image.metadata));
+      }
+
+      @Override
+      public void close() {
+        openFiles--;
+      }
+    };
+  }
+
+  @Override
+  public Reading snapshot(long version, long newestVersion) {
+    check(version <= newestVersion && newestVersion <= lastVersion(), "%d is not here", version);
+    return new Reading.Ready(new View(version, image.content().subList(0, (int) version)));
+  }
+
+  private void sync(Image next) {
+    hazard.run();
+    image = next;
+    hazard.run();
+  }
+
+  // The protocol uses nothing below.
+
+  @Override
+  public void trimLog(long throughVersion) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Checkpoint checkpoint() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void discard() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long oldestVersion() {
+    return 0;
+  }
+
+  @Override
+  public Map<String, Long> relationSizes() {
+    return Map.of();
+  }
+
+  @Override
+  public void onFailure(Consumer<StoreFailedException> listener) {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,277 @@
+package org.peerlog.replication;
+
+import static org.peerlog.value.Invariants.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.store.ConflictException;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.Write;
+
+/**
+ * Two shipping replicators under a seeded storm of faults, and then a calm in which they must
+ * recover. Each seed draws its own mix of faults and its own limits (swarm testing), since a
+ * uniform mix never gets deep into any one corner.
+ *
+ * <p>The one thing ruled out is what two copies can't survive: a disk going back in time while the
+ * other has yet to recover from the same.
+ */
+final class Simulation {
+  private static final int STORM_STEPS = 1500;
+  private static final int CALM_ROUNDS = 3000;
+
+  /**
+   * A full storm leaves few writes standing, so a second follows with this many times fewer faults.
+   */
+  private static final int THINNING = 8;
+
+  private record Action(int weight, Runnable run) {}
+
+  private final SplittableRandom random;
+  private final Witness witness = new Witness();
+  private final List<SimulatedNode> nodes;
+  private final List<List<Image>> oldDisks = List.of(new ArrayList<>(), new ArrayList<>());
+  private final List<Action> actions;
+  private @Nullable SimulatedNode tampered;
+  private SimulatedNode primaryInDirectory;
+  private boolean stormy = true;
+  private int thinning = 1;
+  private int writes;
+  private int acknowledgements;
+
+  Simulation(long seed) {
+    random = new SplittableRandom(seed);
+    var limits =
+        new Limits(oneOf(1, 8, 100), oneOf(1, 2, 8), oneOf(1, 12, 1000), oneOf(2, 100), 2, 20);
+    int logEntries = oneOf(0, 2, 1000);
+    nodes =
+        List.of(
+            new SimulatedNode(Role.PRIMARY, limits, logEntries, random),
+            new SimulatedNode(Role.REPLICA, limits, logEntries, random));
+    primaryInDirectory = nodes.getFirst();
+    int crashesInThousand = oneOf(0, 10, 60, 150);
+    int failuresInThousand = oneOf(0, 0, 10);
+    for (SimulatedNode node : nodes) {
+      node.sendHazard = () -> maybeCrash(crashesInThousand / 4);
+      node.diskHazard =
+          () -> {
+            maybeCrash(crashesInThousand);
+            if (strikes() && random.nextInt(1000) < failuresInThousand) {
+              throw new StoreFailedException("the disk is full", null);
+            }
+          };
+    }
+    actions =
+        List.of(
+            new Action(200, () -> deliver(any())),
+            new Action(200, () -> any().flush()),
+            new Action(40, () -> revive(any())),
+            new Action(30, () -> report(any())),
+            new Action(oneOf(5, 40), () -> any().event(Replicator::tick)),
+            new Action(oneOf(5, 20, 60), () -> write(any())),
+            new Action(oneOf(10, 100), () -> query(any())),
+            new Action(oneOf(0, 2, 10), fault(() -> any().crash())),
+            new Action(oneOf(0, 2, 10), fault(() -> loseFrame(any()))),
+            new Action(oneOf(0, 2), fault(() -> any().owedLoss = true)),
+            new Action(oneOf(0, 5), () -> any().congested = random.nextBoolean()),
+            new Action(oneOf(0, 2, 10), fault(() -> tamper(any(), Image.EMPTY))),
+            new Action(oneOf(0, 5, 20), fault(() -> rollBack(any()))),
+            new Action(oneOf(0, 0, 1), fault(() -> primaryInDirectory = any())));
+  }
+
+  /** Returns how many writes were acknowledged; throws if a promise is broken. */
+  int run() {
+    storm();
+    thinning = THINNING;
+    storm();
+    recover();
+    return acknowledgements;
+  }
+
+  private void storm() {
+    int totalWeight = actions.stream().mapToInt(Action::weight).sum();
+    for (int step = 0; step < STORM_STEPS; step++) {
+      int draw = random.nextInt(totalWeight);
+      for (Action action : actions) {
+        draw -= action.weight;
+        if (draw < 0) {
+          action.run.run();
+          break;
+        }
+      }
+      observe();
+    }
+  }
+
+  private Runnable fault(Runnable fault) {
+    return () -> {
+      if (strikes()) {
+        fault.run();
+      }
+    };
+  }
+
+  private boolean strikes() {
+    return stormy && (thinning == 1 || random.nextInt(thinning) == 0);
+  }
+
+  /** With the faults over, both copies serve and a write is acknowledged. */
+  private void recover() {
+    stormy = false;
+    int before = acknowledgements;
+    for (int round = 0; acknowledgements == before; round++) {
+      check(round < CALM_ROUNDS, "no recovery: %s", nodes.stream().map(n -> n.status()).toList());
+      for (SimulatedNode node : nodes) {
+        revive(node);
+        while (!node.inFlight.isEmpty()) {
+          deliver(node);
+        }
+        report(node);
+        node.event(Replicator::tick);
+        write(node);
+        node.flush();
+        observe();
+      }
+    }
+    for (SimulatedNode node : nodes) {
+      query(node);
+      check(node.store().openFiles() == 0 || !node.status().paired(), "a checkpoint was left open");
+    }
+  }
+
+  private void observe() {
+    if (tampered != null && tampered.status().serving()) {
+      tampered = null;
+    }
+    for (int i = 0; i < nodes.size(); i++) {
+      SimulatedNode node = nodes.get(i);
+      List<Image> history = oldDisks.get(i);
+      if (history.isEmpty() || !history.getLast().equals(node.disk())) {
+        history.add(node.disk());
+      }
+      if (!node.equals(tampered)) {
+        witness.checkDurable(node.disk().content());
+      }
+    }
+  }
+
+  private void deliver(SimulatedNode from) {
+    byte[] frame = from.inFlight.poll();
+    if (frame == null) {
+      return;
+    }
+    from.owedLoss |= !other(from).isUp();
+    other(from).event(copy -> copy.received(frame));
+  }
+
+  /** Later frames may still arrive, as they do over a new connection. */
+  private void loseFrame(SimulatedNode from) {
+    from.owedLoss |= from.inFlight.poll() != null;
+  }
+
+  /** Links promise to report a loss only after a probe, so in the calm that is all that they do. */
+  private void report(SimulatedNode node) {
+    if (node.owedRestoration && other(node).isUp()) {
+      node.owedRestoration = false;
+      node.event(Replicator::restored);
+    } else if (node.probed ? node.owedLoss || !other(node).isUp() : node.owedLoss && stormy) {
+      node.owedLoss = false;
+      node.owedRestoration = true;
+      node.event(Replicator::lost);
+    }
+    node.probed = false;
+  }
+
+  private void revive(SimulatedNode node) {
+    Role role = node.equals(primaryInDirectory) ? Role.PRIMARY : Role.REPLICA;
+    if (node.role != role) {
+      node.assume(role);
+    }
+    if (!node.isUp() || node.status().state() == State.STOPPED) {
+      node.start();
+    }
+  }
+
+  private void write(SimulatedNode node) {
+    String name = "w" + ++writes;
+    Write write =
+        random.nextInt(4) == 0
+            ? SimulatedStore.write(name, witness.newestSeen())
+            : SimulatedStore.write(name);
+    node.event(copy -> copy.write(write, new Client(name, node)));
+  }
+
+  private void query(SimulatedNode node) {
+    witness.query(node, Math.max(0, witness.newestSeen() + random.nextInt(-2, 4)));
+  }
+
+  /** Mostly to a recent state, where the near misses are. */
+  private void rollBack(SimulatedNode node) {
+    List<Image> history = oldDisks.get(nodes.indexOf(node));
+    if (!history.isEmpty()) {
+      int back = random.nextInt(Math.min(history.size(), oneOf(4, 12, 1000)));
+      tamper(node, history.get(history.size() - 1 - back));
+    }
+  }
+
+  private void tamper(SimulatedNode node, Image disk) {
+    if (tampered == null || tampered.equals(node)) {
+      tampered = node;
+      node.replaceDisk(disk);
+    }
+  }
+
+  private void maybeCrash(int inThousand) {
+    if (strikes() && random.nextInt(1000) < inThousand) {
+      throw new SimulatedNode.Crash();
+    }
+  }
+
+  private SimulatedNode any() {
+    return nodes.get(random.nextInt(2));
+  }
+
+  private SimulatedNode other(SimulatedNode node) {
+    return nodes.get(1 - nodes.indexOf(node));
+  }
+
+  private int oneOf(int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  private final class Client implements Receipt {
+    private final String write;
+    private final SimulatedNode primary;
+    private boolean told;
+
+    Client(String write, SimulatedNode primary) {
+      this.write = write;
+      this.primary = primary;
+    }
+
+    /** It queries both copies at once, as a real client may. */
+    @Override
+    public void acknowledged(long version) {
+      tell();
+      acknowledgements++;
+      witness.acknowledged(version, write, primary.disk().content());
+      nodes.forEach(Simulation.this::query);
+    }
+
+    @Override
+    public void failed(RuntimeException reason) {
+      tell();
+      if (reason instanceof ConflictException conflict) {
+        witness.saw(primary.disk().content().subList(0, (int) conflict.newest()));
+      }
+    }
+
+    private void tell() {
+      check(!told, "%s had two outcomes", write);
+      told = true;
+    }
+  }
+}
