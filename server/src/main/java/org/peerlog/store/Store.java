@@ -37,7 +37,9 @@ public interface Store extends AutoCloseable {
   void abandonPrepared();
 
   /**
-   * Logs and applies entries, all or none, and returns when they are synced.
+   * Logs and applies entries, and returns when they are synced. Facts share one sync, and survive a
+   * crash all or none. A change of rules is synced on its own, in its turn, after building any
+   * index that it adds.
    *
    * @param entries with consecutive versions from {@code lastVersion() + 1}, prepared here or at
    *     the other copy

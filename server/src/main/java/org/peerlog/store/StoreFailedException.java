@@ -10,4 +10,9 @@ public final class StoreFailedException extends RuntimeException {
   public StoreFailedException(String problem, @Nullable Throwable cause) {
     super(problem, cause);
   }
+
+  /** The same failure, as a reader of a snapshot meets it. */
+  public UnreadableException asUnreadable() {
+    return new UnreadableException(String.valueOf(getMessage()), this);
+  }
 }

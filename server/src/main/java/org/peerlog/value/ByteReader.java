@@ -32,6 +32,26 @@ public final class ByteReader {
     return end - position;
   }
 
+  /** The place in the array of the next byte to read. */
+  public int position() {
+    return position;
+  }
+
+  public void skip(int length) {
+    advance(length);
+  }
+
+  /** Passes over a value without building it, and says what it was. */
+  public Type skipValue() {
+    int tag = getInt();
+    if (tag != ByteWriter.INT_TAG) {
+      advance(tag - 1);
+      return Type.TEXT;
+    }
+    getVarint();
+    return Type.INT;
+  }
+
   /** From 0 to 255. */
   public int getByte() {
     return bytes[advance(1)] & 0xFF;

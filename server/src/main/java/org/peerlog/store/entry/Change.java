@@ -1,0 +1,67 @@
+package org.peerlog.store.entry;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.language.InvalidException;
+import org.peerlog.language.Program;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+
+/** What a log entry does: a write that has passed its checks. */
+public sealed interface Change {
+  int RULES = 1;
+  int FACTS = 2;
+
+  record Rules(Program program) implements Change {}
+
+  /** Removals come before additions. */
+  record Facts(List<Rows> parts) implements Change {}
+
+  default byte[] encode() {
+    return switch (this) {
+      case Rules(var program) ->
+          new ByteWriter(64).putByte(RULES).putString(program.source()).toArray();
+      case Facts(var parts) -> {
+        var out = new ByteWriter(64 + parts.stream().mapToInt(Rows::bytes).sum());
+        out.putByte(FACTS).putVarint(parts.size());
+        parts.forEach(part -> part.encode(out));
+        yield out.toArray();
+      }
+    };
+  }
+
+  /**
+   * @param program the rules that the change comes after
+   * @throws MalformedException unless the payload is a change that fits them
+   */
+  static Change decode(byte[] payload, Program program) {
+    var in = new ByteReader(payload);
+    Change change =
+        switch (in.getByte()) {
+          case RULES -> decodeRules(in);
+          case FACTS -> decodeFacts(payload, in, program);
+          default -> throw new MalformedException("a log entry is of no known kind");
+        };
+    if (in.remaining() > 0) {
+      throw new MalformedException("a log entry goes on after its end");
+    }
+    return change;
+  }
+
+  private static Rules decodeRules(ByteReader in) {
+    try {
+      return new Rules(Program.parse(in.getString()));
+    } catch (InvalidException e) {
+      throw new MalformedException("a log entry has bad rules: " + e.getMessage());
+    }
+  }
+
+  private static Facts decodeFacts(byte[] payload, ByteReader in, Program program) {
+    List<Rows> parts = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      parts.add(Rows.decode(payload, in, program));
+    }
+    return new Facts(parts);
+  }
+}

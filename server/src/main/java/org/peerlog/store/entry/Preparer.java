@@ -1,0 +1,196 @@
+package org.peerlog.store.entry;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Declaration;
+import org.peerlog.language.Diagnostic;
+import org.peerlog.language.InvalidException;
+import org.peerlog.language.Program;
+import org.peerlog.language.Relation;
+import org.peerlog.language.Span;
+import org.peerlog.store.ConflictException;
+import org.peerlog.store.Entry;
+import org.peerlog.store.Page;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.Write;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Value;
+
+/**
+ * Turns writes into entries.
+ *
+ * <p>Invariant: a write is checked against the state just before its own version, which is the disk
+ * plus the entries that are prepared but not yet synced. So writes can be pipelined, and applying
+ * an entry never fails.
+ */
+public final class Preparer {
+  /**
+   * @param program the rules after the change
+   */
+  private record Pending(long version, Change change, Program program) {}
+
+  private final Deque<Pending> pending = new ArrayDeque<>();
+
+  /**
+   * @param synced the newest version on disk, which never goes back until {@link #abandon}
+   */
+  public Entry prepare(Write write, long epoch, Snapshot synced) {
+    forgetThrough(synced.version());
+    Pending last = pending.peekLast();
+    long version = last == null ? synced.version() : last.version();
+    Program program = last == null ? synced.program() : last.program();
+    Change change =
+        switch (write) {
+          case Write.Rules(var source) -> checkRules(Program.parse(source), program, synced);
+          case Write.Facts facts -> checkFacts(facts, program, version);
+        };
+    Program after = change instanceof Change.Rules(var next) ? next : program;
+    pending.add(new Pending(version + 1, change, after));
+    return new Entry(version + 1, epoch, change.encode());
+  }
+
+  public void forgetThrough(long syncedVersion) {
+    while (!pending.isEmpty() && pending.getFirst().version() <= syncedVersion) {
+      pending.removeFirst();
+    }
+  }
+
+  public void abandon() {
+    pending.clear();
+  }
+
+  private static Change checkFacts(Write.Facts facts, Program program, long version) {
+    if (facts.ifVersion().isPresent() && facts.ifVersion().getAsLong() != version) {
+      throw new ConflictException(facts.ifVersion().getAsLong(), version);
+    }
+    List<Rows> parts = new ArrayList<>();
+    facts.remove().forEach((name, rows) -> parts.add(checkRows(program, name, false, rows)));
+    facts.add().forEach((name, rows) -> parts.add(checkRows(program, name, true, rows)));
+    return new Change.Facts(parts);
+  }
+
+  private static Rows checkRows(Program program, String name, boolean added, List<Value[]> rows) {
+    Declaration declaration = Rows.declaration(program, name);
+    if (declaration == null) {
+      throw invalid(
+          "undeclared_relation",
+          null,
+          program.relation(name) == null
+              ? "there is no relation called " + name
+              : name + " is defined by rules alone, and stores no facts",
+          "declare it with .decl in the rules first");
+    }
+    List<Declaration.Column> columns = declaration.columns();
+    var cells = new ByteWriter(16 + 8 * Math.min(rows.size() * columns.size(), 1 << 20));
+    int number = 0;
+    for (Value[] row : rows) {
+      number++;
+      if (row.length != columns.size()) {
+        throw invalid(
+            "wrong_arity",
+            null,
+            "row %d of %s has %d values, not %d"
+                .formatted(number, name, row.length, columns.size()),
+            "give one for each column of " + signature(name, declaration));
+      }
+      for (int i = 0; i < row.length; i++) {
+        Declaration.Column column = columns.get(i);
+        if (!column.type().admits(row[i])) {
+          throw invalid(
+              "wrong_type",
+              null,
+              "in row %d of %s, %s is not of type %s"
+                  .formatted(number, name, column.name(), column.type()),
+              "make the row fit " + signature(name, declaration));
+        }
+        cells.putValue(row[i]);
+      }
+    }
+    return Rows.of(name, added, columns.isEmpty() ? Math.min(1, number) : number, cells);
+  }
+
+  private Change checkRules(Program next, Program program, Snapshot synced) {
+    for (Relation relation : program.relations()) {
+      Declaration old = relation.declaration();
+      Declaration replacement = Rows.declaration(next, relation.name());
+      if (old == null || (replacement != null && Rows.types(old).equals(Rows.types(replacement)))) {
+        continue;
+      }
+      if (hasFacts(relation.name(), synced)) {
+        throw invalid(
+            "relation_has_facts",
+            replacement == null ? null : replacement.span(),
+            "%s still has facts, so it can't be %s"
+                .formatted(relation.name(), replacement == null ? "dropped" : "retyped"),
+            "keep .decl %s, or remove its facts first".formatted(signature(relation.name(), old)));
+      }
+    }
+    return new Change.Rules(next);
+  }
+
+  private boolean hasFacts(String name, Snapshot synced) {
+    Map<List<Value>, Boolean> unsynced = unsyncedFacts(name);
+    if (unsynced.containsValue(true)) {
+      return true;
+    }
+    Declaration stored = Rows.declaration(synced.program(), name);
+    if (stored == null) {
+      return false;
+    }
+    int arity = stored.columns().size();
+    Page page = synced.read(stored.indexes().getFirst(), Value.NONE);
+    while (true) {
+      for (int row = 0; row < page.rows(); row++) {
+        List<Value> fact = Arrays.asList(page.cells()).subList(row * arity, (row + 1) * arity);
+        if (!unsynced.containsKey(fact)) {
+          return true;
+        }
+      }
+      if (page.rest() == null) {
+        return false;
+      }
+      page = page.rest().get();
+    }
+  }
+
+  /** Each fact that a pending entry names, and whether it holds after the last of them. */
+  private Map<List<Value>, Boolean> unsyncedFacts(String name) {
+    Map<List<Value>, Boolean> facts = new HashMap<>();
+    for (Pending entry : pending) {
+      if (!(entry.change() instanceof Change.Facts(var parts))) {
+        continue;
+      }
+      for (Rows rows : parts) {
+        if (rows.relation().equals(name)) {
+          int arity = requireNonNull(entry.program().relation(name)).arity();
+          ByteReader cells = rows.cells();
+          for (int row = 0; row < rows.count(); row++) {
+            facts.put(Rows.nextRow(cells, arity), rows.added());
+          }
+        }
+      }
+    }
+    return facts;
+  }
+
+  private static String signature(String name, Declaration declaration) {
+    return declaration.columns().stream()
+        .map(column -> column.name() + ": " + column.type())
+        .collect(Collectors.joining(", ", name + "(", ")"));
+  }
+
+  private static InvalidException invalid(
+      String code, @Nullable Span span, String problem, String fix) {
+    return new InvalidException(new Diagnostic(code, span, problem, fix));
+  }
+}
