@@ -1,0 +1,5 @@
+/**
+ * A node's cache of facts, as bytes in a few large arrays. Depends on nothing. Start at {@link
+ * org.peerlog.store.cache.FactCache}.
+ */
+package org.peerlog.store.cache;
