@@ -1,0 +1,102 @@
+package org.peerlog.store.rocks;
+
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.peerlog.store.entry.Rows;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Value;
+
+/**
+ * Every retained version's {@link Schema}. The newest is at hand; older ones are read on demand.
+ */
+final class Catalog {
+  private static final int MOST_PARSED = 8;
+
+  /** How much of a relation is in memory at once while an index is built. */
+  private static final int BUILD_BYTES = 2 << 20;
+
+  private final Database database;
+
+  /** Plans are cached by program, so the same version should give the same one. */
+  private final ConcurrentNavigableMap<Long, Schema> parsed = new ConcurrentSkipListMap<>();
+
+  private volatile Schema newest;
+
+  Catalog(Database database) {
+    this.database = database;
+    this.newest = read(Long.MAX_VALUE);
+  }
+
+  Schema newest() {
+    return newest;
+  }
+
+  Schema at(long version) {
+    Schema schema = newest;
+    return schema.version() <= version ? schema : read(version);
+  }
+
+  /** To be called once the schema is on disk, and before its version is shown. */
+  void installed(Schema schema) {
+    remember(newest);
+    newest = schema;
+  }
+
+  private Schema read(long version) {
+    return database.iterate(
+        iterator -> {
+          iterator.seekForPrev(Keys.SCHEMA.at(version));
+          if (!Database.isAt(iterator, Keys.SCHEMA.prefix())) {
+            return Schema.EMPTY;
+          }
+          long installed = Keys.version(iterator.key());
+          Schema known = parsed.get(installed);
+          return known != null ? known : remember(Schema.decode(installed, iterator.value()));
+        });
+  }
+
+  private Schema remember(Schema schema) {
+    if (parsed.size() >= MOST_PARSED) {
+      parsed.pollFirstEntry();
+    }
+    parsed.put(schema.version(), schema);
+    return schema;
+  }
+
+  /**
+   * Fills the indexes that a schema adds to existing relations. Until that schema is saved, nothing
+   * refers to their ids, so a crash leaves only litter, which the next call clears.
+   */
+  void buildIndexes(Schema next) {
+    database.clear(Keys.space(newest.nextId()), Keys.space(Integer.MAX_VALUE));
+    for (StoredIndex index : next.indexes()) {
+      if (index.id() >= newest.nextId()) {
+        newest.indexes(index.relation()).stream()
+            .filter(index::sameRelation)
+            .findFirst()
+            .ifPresent(source -> copy(source, index, next.version()));
+      }
+    }
+  }
+
+  private void copy(StoredIndex source, StoredIndex target, long version) {
+    byte[] prefix = Keys.space(source.id());
+    var cells = new ByteWriter(4096);
+    long seed = 0;
+    for (byte[] from = prefix; from != null; ) {
+      cells.clear();
+      int count = 0;
+      while (from != null && cells.size() < BUILD_BYTES) {
+        Scan scan = Scan.of(database, source, prefix, from, version);
+        for (Value cell : scan.cells(source)) {
+          cells.putValue(cell);
+        }
+        count += scan.facts().size();
+        from = scan.resume();
+      }
+      var writer = new FactWriter(database, 0, seed++);
+      writer.add(target, Rows.of(target.relation(), true, count, cells), version);
+      database.writeUnsynced(writer::writeTo);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package org.peerlog.store.rocks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.peerlog.store.Checkpoint;
+
+/**
+ * RocksDB's checkpoint, which is mostly hard links, and a list of its contents. RocksDB's checksums
+ * show a damaged file, but only the list shows every short or missing one.
+ */
+record CheckpointFiles(Path scratch, long version, List<Path> files) implements Checkpoint {
+  static final String CONTENTS = "CONTENTS";
+
+  /** No write may run meanwhile. */
+  static CheckpointFiles of(State state, Path scratch) throws IOException {
+    Path folder = scratch.resolve("checkpoint");
+    long version =
+        state
+            .database()
+            .call(
+                db -> {
+                  try (var checkpoint = org.rocksdb.Checkpoint.create(db)) {
+                    checkpoint.createCheckpoint(folder.toString());
+                  }
+                  return state.progress().lastVersion();
+                });
+    Files.writeString(folder.resolve(CONTENTS), describe(folder, version));
+    return new CheckpointFiles(scratch, version, list(folder));
+  }
+
+  /** What the list of contents should say. Empty files are left out, so they need not be sent. */
+  static String describe(Path folder, long version) throws IOException {
+    return describeFiles(folder) + "version " + version + "\n";
+  }
+
+  static String describeFiles(Path folder) throws IOException {
+    var text = new StringBuilder(StoreFolder.FORMAT).append('\n');
+    for (Path file : list(folder)) {
+      if (!file.endsWith(CONTENTS) && Files.size(file) > 0) {
+        text.append(file.getFileName()).append(' ').append(Files.size(file)).append('\n');
+      }
+    }
+    return text.toString();
+  }
+
+  static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.sorted().toList();
+    }
+  }
+
+  @Override
+  public void close() {
+    StoreFolder.deleteScratch(scratch);
+  }
+}

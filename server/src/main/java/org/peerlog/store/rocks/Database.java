@@ -1,0 +1,217 @@
+package org.peerlog.store.rocks;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.StoreFailedException;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * One open RocksDB.
+ *
+ * <p>Invariant: every native call goes through {@link #call}. So none runs during or after closing,
+ * which would crash the process, and every error stops the store.
+ */
+final class Database implements AutoCloseable {
+  interface Call<A, R extends @Nullable Object> {
+    R on(A argument) throws RocksDBException;
+  }
+
+  interface Changes {
+    void writeTo(WriteBatch batch) throws RocksDBException;
+  }
+
+  /** About what a write buffer spends on a record, besides its bytes. */
+  private static final int RECORD_OVERHEAD = 24;
+
+  private final Tuning tuning;
+  private final Health health;
+  private final RocksDB db;
+  private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  private final StampedLock inUse = new StampedLock();
+  private final AtomicLong bufferedBytes = new AtomicLong();
+  private volatile long lastWriteNanos;
+  private volatile boolean closed;
+
+  /** Creates it if the folder is empty. */
+  Database(Path folder, Tuning tuning, Health health) {
+    this.tuning = tuning;
+    this.health = health;
+    try {
+      db = RocksDB.open(tuning.database(), folder.toString(), tuning.families(), families);
+    } catch (RocksDBException e) {
+      throw health.stop(e);
+    }
+  }
+
+  <R extends @Nullable Object> R call(Call<RocksDB, R> call) {
+    // Never waits: only closing takes the lock for writing.
+    long stamp = inUse.tryReadLock();
+    if (stamp == 0) {
+      throw health.closed();
+    }
+    try {
+      checkOpen();
+      return call.on(db);
+    } catch (RocksDBException e) {
+      throw health.stop(e);
+    } finally {
+      inUse.unlockRead(stamp);
+    }
+  }
+
+  /**
+   * @throws StoreFailedException if it is closed, or the store has stopped
+   */
+  void checkOpen() {
+    health.check();
+    if (closed) {
+      throw health.closed();
+    }
+  }
+
+  ColumnFamilyHandle logFamily() {
+    return families.getLast();
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    return this.<byte @Nullable []>call(db -> db.get(tuning.reads(), key));
+  }
+
+  /** The iterator sees one moment, and must be tested with {@link #isValid}. */
+  <R extends @Nullable Object> R iterate(Call<RocksIterator, R> call) {
+    return call(
+        db -> {
+          try (RocksIterator iterator = db.newIterator(tuning.reads())) {
+            return call.on(iterator);
+          }
+        });
+  }
+
+  /** An iterator that meets an error looks as if it had reached the end; this tells them apart. */
+  static boolean isValid(RocksIterator iterator) throws RocksDBException {
+    if (iterator.isValid()) {
+      return true;
+    }
+    iterator.status();
+    return false;
+  }
+
+  static boolean isAt(RocksIterator iterator, byte[] prefix) throws RocksDBException {
+    return isValid(iterator) && Keys.startsWith(iterator.key(), prefix);
+  }
+
+  static byte[] number(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+  }
+
+  /** All the records of a kind whose values are a {@link #number}, by version. */
+  NavigableMap<Long, Long> numbers(Keys kind) {
+    return iterate(
+        iterator -> {
+          NavigableMap<Long, Long> numbers = new TreeMap<>();
+          for (iterator.seek(kind.prefix()); isAt(iterator, kind.prefix()); iterator.next()) {
+            numbers.put(Keys.version(iterator.key()), ByteBuffer.wrap(iterator.value()).getLong());
+          }
+          return numbers;
+        });
+  }
+
+  /** Atomic, and durable on return, as are all the writes before it. */
+  void write(Changes changes) {
+    write(tuning.syncedWrites(), changes);
+  }
+
+  /** Atomic. A crash may lose it, but then loses every later write too. */
+  void writeUnsynced(Changes changes) {
+    write(tuning.unsyncedWrites(), changes);
+  }
+
+  private void write(WriteOptions options, Changes changes) {
+    long bytes =
+        call(
+            db -> {
+              try (var batch = new WriteBatch()) {
+                changes.writeTo(batch);
+                db.write(options, batch);
+                return batch.getDataSize() + (long) RECORD_OVERHEAD * batch.count();
+              }
+            });
+    bufferedBytes.addAndGet(bytes);
+    lastWriteNanos = System.nanoTime();
+    tuning.writeBuffers().wrote(this, bytes);
+  }
+
+  /** Deletes a range. It looks first, since even a tombstone over nothing slows reads. */
+  void clear(byte[] from, byte[] until) {
+    boolean any =
+        iterate(
+            iterator -> {
+              iterator.seek(from);
+              return isValid(iterator) && Events.ORDER.compare(iterator.key(), until) < 0;
+            });
+    if (any) {
+      writeUnsynced(batch -> batch.deleteRange(from, until));
+    }
+  }
+
+  /** About how much has been written since the last {@link #startFlush}. */
+  long bufferedBytes() {
+    return bufferedBytes.get();
+  }
+
+  long lastWriteNanos() {
+    return lastWriteNanos;
+  }
+
+  /** Starts to move the write buffers to disk, and returns about how many bytes that frees. */
+  long startFlush() {
+    long bytes = bufferedBytes.getAndSet(0);
+    try (var options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+      return call(
+          db -> {
+            try {
+              db.flush(options, families);
+              return bytes;
+            } catch (RocksDBException e) {
+              if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.TryAgain) {
+                throw e;
+              }
+              // Earlier flushes are behind, and RocksDB is holding writes back until they end.
+              bufferedBytes.addAndGet(bytes);
+              return 0L;
+            }
+          });
+    } catch (StoreFailedException _) {
+      return bytes; // Its own store has been told; whoever needed the room is not at fault.
+    }
+  }
+
+  @Override
+  public void close() {
+    long stamp = inUse.writeLock();
+    try {
+      if (!closed) {
+        closed = true;
+        families.forEach(ColumnFamilyHandle::close);
+        db.close();
+      }
+    } finally {
+      inUse.unlockWrite(stamp);
+    }
+    tuning.writeBuffers().forget(this, bufferedBytes.getAndSet(0));
+  }
+}

@@ -1,0 +1,77 @@
+package org.peerlog.store.rocks;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/** The events with some prefix, in order, whether they are packed in buckets or have spilled. */
+final class EventCursor {
+  private final RocksIterator iterator;
+  private final StoredIndex index;
+  private final byte[] prefix;
+  private final byte[] from;
+  private final Deque<byte[]> unpacked = new ArrayDeque<>();
+  private byte @Nullable [] key;
+
+  /**
+   * @param from the prefix itself, or a fact that starts with it
+   */
+  EventCursor(RocksIterator iterator, StoredIndex index, byte[] prefix, byte[] from)
+      throws RocksDBException {
+    this.iterator = iterator;
+    this.index = index;
+    this.prefix = prefix;
+    this.from = from;
+    if (from.length == Keys.SPACE_BYTES) {
+      iterator.seek(from);
+    } else {
+      byte[] bucket = Arrays.copyOf(from, Events.bucketLength(from));
+      iterator.seek(bucket);
+      if (Database.isValid(iterator) && Arrays.equals(iterator.key(), bucket)) {
+        boolean oneSlot = prefix.length > bucket.length;
+        int slots = oneSlot ? 1 << prefix[bucket.length] : BucketImage.ALL_SLOTS;
+        if ((unpack(bucket, slots) & slots) == 0 && oneSlot) {
+          return;
+        }
+        iterator.seek(from);
+      }
+    }
+    readKey();
+  }
+
+  /** Null after the last. */
+  byte @Nullable [] next() throws RocksDBException {
+    while (key != null && (unpacked.isEmpty() || Events.ORDER.compare(key, unpacked.peek()) < 0)) {
+      byte[] taken = key;
+      boolean isBucket = Events.bucketLength(taken) == taken.length;
+      if (isBucket) {
+        unpack(taken, BucketImage.ALL_SLOTS);
+      }
+      iterator.next();
+      readKey();
+      if (!isBucket) {
+        return taken;
+      }
+    }
+    return unpacked.poll();
+  }
+
+  /** Returns the bucket's spilled slots. */
+  private int unpack(byte[] bucketKey, int slots) {
+    var bucket = new Bucket(iterator.value());
+    for (byte[] event : bucket.events(bucketKey, index, slots)) {
+      if (Keys.startsWith(event, prefix) && Events.ORDER.compare(event, from) >= 0) {
+        unpacked.add(event);
+      }
+    }
+    return bucket.spilled();
+  }
+
+  private void readKey() throws RocksDBException {
+    byte[] found = Database.isValid(iterator) ? iterator.key() : null;
+    key = found != null && Keys.startsWith(found, prefix) ? found : null;
+  }
+}

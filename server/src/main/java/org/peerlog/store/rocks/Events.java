@@ -1,0 +1,166 @@
+package org.peerlog.store.rocks;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Int;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/**
+ * An event says that a fact was added or removed at a version. A fact holds at a version if its
+ * last event up to then added it, so writing never needs to read. An event is a byte string:
+ *
+ * <pre>
+ * | index id | leading value, less its last 4 bits | those bits | other cells | version, added |
+ * |--------------------- bucket -------------------|--- slot ---|--- rest ----|---- stamp -----|
+ * </pre>
+ *
+ * <p>Invariant: each part delimits itself. So in byte order the events of a bucket, of a key and of
+ * a fact are contiguous, a fact's are oldest first, and a removal is before an addition of the same
+ * version.
+ */
+final class Events {
+  static final int SLOTS = 16;
+  static final int STAMP_BYTES = Long.BYTES;
+  static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
+
+  /** Stands for the leading value of a relation with no columns. */
+  static final Value NO_LEAD = Value.of("");
+
+  private static final int SLOT_MASK = SLOTS - 1;
+
+  /** A leading value starts with a varint: this for an integer, or its text's length plus one. */
+  private static final int INT_TAG = 0;
+
+  private static final int LEAD = Keys.SPACE_BYTES;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private Events() {}
+
+  /** The bucket of a leading value, with room for more bytes after it. */
+  static byte[] bucket(int indexId, Value lead, int room) {
+    return switch (lead) {
+      case Text text -> textBucket(indexId, text.utf8(), room);
+      case Int(long number) -> {
+        var key = new byte[LEAD + 1 + Long.BYTES + room];
+        INTS.set(key, 0, indexId);
+        LONGS.set(key, LEAD + 1, number & ~SLOT_MASK);
+        yield key;
+      }
+    };
+  }
+
+  private static byte[] textBucket(int indexId, byte[] utf8, int room) {
+    int tag = utf8.length + 1;
+    int from = LEAD + (Integer.SIZE + 6 - Integer.numberOfLeadingZeros(tag)) / 7;
+    var key = new byte[from + utf8.length + room];
+    INTS.set(key, 0, indexId);
+    for (int at = LEAD; at < from; at++, tag >>>= 7) {
+      key[at] = (byte) (at == from - 1 ? tag : tag | 0x80);
+    }
+    if (utf8.length > 0) {
+      System.arraycopy(utf8, 0, key, from, utf8.length);
+      key[from + utf8.length - 1] &= (byte) ~SLOT_MASK;
+    }
+    return key;
+  }
+
+  static int slot(Value lead) {
+    return switch (lead) {
+      case Text text ->
+          text.utf8().length == 0 ? 0 : text.utf8()[text.utf8().length - 1] & SLOT_MASK;
+      case Int(long number) -> (int) number & SLOT_MASK;
+    };
+  }
+
+  /** What the events of the facts that match a key start with. */
+  static byte[] prefix(int indexId, Value[] key) {
+    if (key.length == 0) {
+      return Keys.space(indexId);
+    }
+    byte[] bucket = bucket(indexId, key[0], 0);
+    var out = new ByteWriter(64).putRaw(bucket, 0, bucket.length).putByte(slot(key[0]));
+    for (int i = 1; i < key.length; i++) {
+      out.putValue(key[i]);
+    }
+    return out.toArray();
+  }
+
+  /** Where the slot is in an event; the length of a bucket's own key. */
+  static int bucketLength(byte[] key) {
+    var in = new ByteReader(key, LEAD, key.length);
+    int tag = in.getInt();
+    return in.position() + (tag == INT_TAG ? Long.BYTES : tag - 1);
+  }
+
+  static Value lead(byte[] event) {
+    var in = new ByteReader(event, LEAD, event.length);
+    int tag = in.getInt();
+    if (tag == INT_TAG) {
+      return new Int(in.getLong() | in.getByte());
+    }
+    byte[] utf8 = in.getRaw(tag - 1);
+    if (utf8.length > 0) {
+      utf8[utf8.length - 1] |= (byte) in.getByte();
+    }
+    return new Text(utf8);
+  }
+
+  static long stamp(long version, boolean added) {
+    return version << 1 | (added ? 1 : 0);
+  }
+
+  static long stamp(byte[] event) {
+    return (long) LONGS.get(event, factLength(event));
+  }
+
+  static void setStamp(byte[] event, long stamp) {
+    LONGS.set(event, factLength(event), stamp);
+  }
+
+  static long version(long stamp) {
+    return stamp >>> 1;
+  }
+
+  static boolean added(long stamp) {
+    return (stamp & 1) == 1;
+  }
+
+  static int factLength(byte[] event) {
+    return event.length - STAMP_BYTES;
+  }
+
+  static boolean sameFact(byte[] a, byte[] b) {
+    return a.length == b.length && Arrays.equals(a, 0, factLength(a), b, 0, factLength(b));
+  }
+
+  /**
+   * The events that some version from {@code oldestVersion} on depends on.
+   *
+   * @param events in order, with each fact's whole history so far
+   */
+  static List<byte[]> needed(List<byte[]> events, long oldestVersion) {
+    List<byte[]> needed = new ArrayList<>(events.size());
+    for (byte[] event : events) {
+      long stamp = stamp(event);
+      boolean holds =
+          !needed.isEmpty() && sameFact(needed.getLast(), event) && added(stamp(needed.getLast()));
+      if (holds && !added(stamp) && version(stamp) <= oldestVersion) {
+        needed.removeLast();
+      } else if (holds != added(stamp)) {
+        needed.add(event);
+      }
+    }
+    return needed;
+  }
+}

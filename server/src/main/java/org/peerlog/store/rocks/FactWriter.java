@@ -1,0 +1,157 @@
+package org.peerlog.store.rocks;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.peerlog.store.cache.FactCache;
+import org.peerlog.store.entry.Rows;
+import org.peerlog.value.ByteWriter;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Gathers the events of one atomic write, and appends them to their buckets.
+ *
+ * <p>Appending is blind, so nobody knows how large a bucket has grown. Instead a random sample of
+ * appends, in proportion to their size, reads the bucket and rewrites it, spilling the slots that
+ * are too large. A bucket that grows is soon found, at the cost of a read for every few hundred
+ * facts.
+ */
+final class FactWriter {
+  /** A slot with more bytes than this spills. */
+  private static final int SLOT_BYTES = 2048;
+
+  /** On average, a bucket is rewritten once for this many bytes appended to it. */
+  private static final int SAMPLE_BYTES = 4096;
+
+  /** A small write counts as this much, so that a busy key never has a long chain to merge. */
+  private static final int SMALL_WRITE_BYTES = 512;
+
+  private static final byte[] NO_VALUE = {};
+
+  private final Database database;
+  private final long oldestVersion;
+  private final SplittableRandom random;
+  private final Map<StoredIndex, List<byte[]>> events = new LinkedHashMap<>();
+  private final ByteWriter packed = new ByteWriter(256);
+
+  /** An event of each slot written. */
+  private final List<byte[]> touched = new ArrayList<>();
+
+  FactWriter(Database database, long oldestVersion, long seed) {
+    this.database = database;
+    this.oldestVersion = oldestVersion;
+    this.random = new SplittableRandom(seed);
+  }
+
+  void add(StoredIndex index, Rows rows, long version) {
+    index.addEvents(rows, version, events.computeIfAbsent(index, _ -> new ArrayList<>()));
+  }
+
+  void writeTo(WriteBatch batch) throws RocksDBException {
+    for (var each : events.entrySet()) {
+      List<byte[]> sorted = each.getValue();
+      sorted.sort(Events.ORDER);
+      int leastBytes = SMALL_WRITE_BYTES / Math.max(1, sorted.size());
+      List<byte[]> distinct = new ArrayList<>();
+      for (int i = 0; i < sorted.size(); ) {
+        byte[] key = Arrays.copyOf(sorted.get(i), Events.bucketLength(sorted.get(i)));
+        int bytes = 0;
+        distinct.clear();
+        for (; i < sorted.size() && Keys.startsWith(sorted.get(i), key); i++) {
+          byte[] event = sorted.get(i);
+          if (distinct.isEmpty() || event[key.length] != distinct.getLast()[key.length]) {
+            touched.add(event);
+          } else if (Arrays.equals(event, distinct.getLast())) {
+            continue;
+          }
+          distinct.add(event);
+          bytes += packedBytes(event, key);
+        }
+        if (random.nextInt(SAMPLE_BYTES) < Math.max(bytes, leastBytes)) {
+          byte[] stored = database.get(key);
+          rewrite(batch, each.getKey(), key, stored == null ? NO_VALUE : stored, distinct);
+        } else {
+          batch.merge(key, pack(batch, key, distinct, 0));
+        }
+      }
+    }
+  }
+
+  /** To be called once the batch is written, and before its versions are shown. */
+  void invalidate(FactCache.Region cache) {
+    byte[] previous = NO_VALUE;
+    for (byte[] event : touched) {
+      int bucketLength = Events.bucketLength(event);
+      if (Arrays.mismatch(event, previous) < bucketLength) {
+        cache.invalidate(event, bucketLength);
+      }
+      cache.invalidate(event, bucketLength + 1);
+      previous = event;
+    }
+  }
+
+  /**
+   * Replaces a bucket by one without needless events, and with none left in its spilled slots.
+   *
+   * @param more events to add to it
+   * @return whether it had spilled slots
+   */
+  boolean rewrite(WriteBatch batch, StoredIndex index, byte[] key, byte[] stored, List<byte[]> more)
+      throws RocksDBException {
+    var bucket = new Bucket(stored);
+    List<byte[]> all = bucket.events(key, index, BucketImage.ALL_SLOTS);
+    all.addAll(more);
+    all.sort(Events.ORDER);
+    // A spilled slot's history is not all here, so none of its events can be judged needless.
+    List<byte[]> whole = new ArrayList<>(all.size());
+    for (byte[] event : all) {
+      if ((bucket.spilled() >> event[key.length] & 1) == 1) {
+        batch.put(event, NO_VALUE);
+      } else {
+        whole.add(event);
+      }
+    }
+    byte[] value = pack(batch, key, Events.needed(whole, oldestVersion), bucket.spilled());
+    if (value.length == 0) {
+      batch.delete(key);
+    } else if (!Arrays.equals(value, stored)) {
+      batch.put(key, value);
+    }
+    return bucket.spilled() != 0;
+  }
+
+  /** Packs a bucket's events, but for those of large slots, which go to the batch one by one. */
+  private byte[] pack(WriteBatch batch, byte[] key, List<byte[]> events, int spilledBefore)
+      throws RocksDBException {
+    packed.clear();
+    int spilled = spilledBefore;
+    for (int from = 0, to = 0; from < events.size(); from = to) {
+      int slot = events.get(from)[key.length];
+      int bytes = 0;
+      for (; to < events.size() && events.get(to)[key.length] == slot; to++) {
+        bytes += packedBytes(events.get(to), key);
+      }
+      if (bytes <= SLOT_BYTES) {
+        Bucket.putRuns(packed, events.subList(from, to), key.length);
+      } else {
+        spilled |= 1 << slot;
+        for (byte[] event : events.subList(from, to)) {
+          batch.put(event, NO_VALUE);
+        }
+      }
+    }
+    for (; spilled != 0; spilled &= spilled - 1) {
+      Bucket.putSpillMark(packed, Integer.numberOfTrailingZeros(spilled));
+    }
+    return packed.toArray();
+  }
+
+  /** About what an event adds to its bucket: its rest, and a share of a run's header. */
+  private static int packedBytes(byte[] event, byte[] key) {
+    return Events.factLength(event) - key.length + 2;
+  }
+}

@@ -1,0 +1,74 @@
+package org.peerlog.store.rocks;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.StoreFailedException;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * Whether a store has stopped, and why. It never starts again in the same process: after a failed
+ * sync, nobody knows what the disk holds.
+ */
+final class Health {
+  private final Path folder;
+  private final CompletableFuture<StoreFailedException> reported = new CompletableFuture<>();
+  private volatile @Nullable StoreFailedException failure;
+
+  Health(Path folder) {
+    this.folder = folder;
+  }
+
+  void check() {
+    StoreFailedException known = failure;
+    if (known != null) {
+      throw known;
+    }
+  }
+
+  void onFailure(Consumer<StoreFailedException> listener) {
+    var _ = reported.thenAccept(listener);
+  }
+
+  StoreFailedException stop(Exception cause) {
+    return stop(advice(cause) + " (" + cause.getMessage() + ")", cause);
+  }
+
+  /** Returns the first failure, to be thrown. */
+  StoreFailedException stop(String problem, @Nullable Exception cause) {
+    StoreFailedException first;
+    synchronized (this) {
+      first = failure;
+      if (first == null) {
+        first = new StoreFailedException("the store in " + folder + " " + problem, cause);
+        failure = first;
+      }
+    }
+    reported.complete(first);
+    return first;
+  }
+
+  /** For a caller that came too late. This is no failure of the store's. */
+  StoreFailedException closed() {
+    return new StoreFailedException("the store in " + folder + " was closed or replaced", null);
+  }
+
+  private static String advice(Exception cause) {
+    String message = String.valueOf(cause.getMessage());
+    if (message.contains("No space left") || message.contains("quota exceeded")) {
+      return "has stopped because the disk is full; free some space, and restart the node";
+    }
+    if (message.contains("LOCK")) {
+      return "is already in use; stop the other node, or give this one a folder of its own";
+    }
+    if (cause instanceof RocksDBException e
+        && e.getStatus() != null
+        && e.getStatus().getCode() == Status.Code.Corruption) {
+      return StoreFolder.CORRUPT;
+    }
+    return "has stopped because the disk could not be read or written; check the disk and the"
+        + " folder's permissions, and restart the node";
+  }
+}

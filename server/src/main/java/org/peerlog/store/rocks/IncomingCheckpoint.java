@@ -1,0 +1,88 @@
+package org.peerlog.store.rocks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.peerlog.store.Installation;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.value.MalformedException;
+
+/** Gathers a checkpoint in a scratch folder, and hands it over only if it proves sound. */
+final class IncomingCheckpoint implements Installation {
+  private static final Pattern FILE_NAME =
+      Pattern.compile("CONTENTS|CURRENT|(MANIFEST|OPTIONS)-\\d{1,20}|\\d{1,20}\\.(sst|log)");
+
+  private final Path folder;
+  private final Tuning tuning;
+  private final Health health;
+  private final Consumer<Path> adopt;
+
+  IncomingCheckpoint(Path folder, Tuning tuning, Health health, Consumer<Path> adopt) {
+    this.folder = folder;
+    this.tuning = tuning;
+    this.health = health;
+    this.adopt = adopt;
+  }
+
+  @Override
+  public void write(String file, byte[] bytes, int offset, int length) {
+    if (!FILE_NAME.matcher(file).matches()) {
+      throw new MalformedException("no checkpoint has a file called %.60s".formatted(file));
+    }
+    try (OutputStream out =
+        Files.newOutputStream(
+            folder.resolve(file), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      out.write(bytes, offset, length);
+    } catch (IOException e) {
+      throw health.stop(e);
+    }
+  }
+
+  @Override
+  public void commit() {
+    try {
+      for (Path file : CheckpointFiles.list(folder)) {
+        StoreFolder.sync(file);
+      }
+      verify();
+      StoreFolder.sync(folder);
+    } catch (IOException e) {
+      throw health.stop(e);
+    }
+    adopt.accept(folder);
+  }
+
+  private void verify() throws IOException {
+    Path list = folder.resolve(CheckpointFiles.CONTENTS);
+    String contents = Files.exists(list) ? new String(Files.readAllBytes(list), UTF_8) : "";
+    String files = CheckpointFiles.describeFiles(folder);
+    if (!contents.startsWith(files + "version ")) {
+      throw new MalformedException("the checkpoint is incomplete, or of another disk format");
+    }
+    Files.delete(list);
+    try (var database = new Database(folder, tuning, new Health(folder))) {
+      long version =
+          database.call(
+              db -> {
+                db.verifyChecksum();
+                return new State(database, null, 0).progress().lastVersion();
+              });
+      if (!contents.equals(files + "version " + version + "\n")) {
+        throw new MalformedException("the checkpoint is not of the version that it claims");
+      }
+    } catch (StoreFailedException e) {
+      throw new MalformedException("the checkpoint can't be read: " + e.getCause());
+    }
+  }
+
+  @Override
+  public void close() {
+    StoreFolder.deleteScratch(folder);
+  }
+}

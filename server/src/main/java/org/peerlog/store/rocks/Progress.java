@@ -1,0 +1,49 @@
+package org.peerlog.store.rocks;
+
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+
+/**
+ * How far a store has got, saved atomically with every change to it.
+ *
+ * <p>The log is two halves. When the newer has used its share of the budget, the older is dropped.
+ *
+ * @param newerHalf the first version of the log's newer half
+ */
+record Progress(
+    long lastVersion, long oldestVersion, long firstLogged, long newerHalf, long newerHalfBytes) {
+  static final Progress NONE = new Progress(0, 0, 1, 1, 0);
+
+  static Progress decode(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    return new Progress(
+        in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint());
+  }
+
+  byte[] encode() {
+    return new ByteWriter(64)
+        .putVarint(lastVersion)
+        .putVarint(oldestVersion)
+        .putVarint(firstLogged)
+        .putVarint(newerHalf)
+        .putVarint(newerHalfBytes)
+        .toArray();
+  }
+
+  Progress appended(int entries, long bytes, long logBudgetBytes) {
+    long last = lastVersion + entries;
+    return newerHalfBytes + bytes <= logBudgetBytes / 2
+        ? new Progress(last, oldestVersion, firstLogged, newerHalf, newerHalfBytes + bytes)
+        : new Progress(
+            last, oldestVersion, Math.max(firstLogged, newerHalf), lastVersion + 1, bytes);
+  }
+
+  Progress trimmed(long throughVersion) {
+    long first = Math.max(firstLogged, Math.min(throughVersion, lastVersion) + 1);
+    return new Progress(lastVersion, oldestVersion, first, newerHalf, newerHalfBytes);
+  }
+
+  Progress retaining(long version) {
+    return new Progress(lastVersion, version, firstLogged, newerHalf, newerHalfBytes);
+  }
+}

@@ -1,0 +1,57 @@
+package org.peerlog.store.rocks;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.rocksdb.Range;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+
+/**
+ * Counts facts. Writes are blind, so no count is kept: a small relation is counted exactly, and a
+ * large one is estimated from the disk space that its first facts take.
+ */
+final class RelationSizes {
+  private static final int MOST_PAGES = 128;
+
+  private RelationSizes() {}
+
+  static Map<String, Long> of(State state) {
+    long version = state.progress().lastVersion();
+    Map<String, Long> sizes = new LinkedHashMap<>();
+    for (StoredIndex index : state.catalog().at(version).indexes()) {
+      sizes.computeIfAbsent(index.relation(), _ -> count(state.database(), index, version));
+    }
+    return sizes;
+  }
+
+  private static long count(Database database, StoredIndex index, long version) {
+    byte[] start = Keys.space(index.id());
+    byte[] from = start;
+    long facts = 0;
+    for (int page = 0; page < MOST_PAGES; page++) {
+      Scan scan = Scan.of(database, index, start, from, version);
+      facts += scan.facts().size();
+      from = scan.resume();
+      if (from == null) {
+        return facts;
+      }
+    }
+    double counted = Math.max(1, bytes(database, start, from));
+    return (long)
+        (facts * Math.max(1, bytes(database, start, Keys.space(index.id() + 1)) / counted));
+  }
+
+  private static long bytes(Database database, byte[] from, byte[] until) {
+    return database.call(
+        db -> {
+          try (var start = new Slice(from);
+              var limit = new Slice(until)) {
+            return db.getApproximateSizes(
+                    List.of(new Range(start, limit)),
+                    SizeApproximationFlag.INCLUDE_FILES,
+                    SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+          }
+        });
+  }
+}

@@ -1,0 +1,148 @@
+package org.peerlog.store.rocks;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Forgets the versions that were replaced more than the retention time ago. Each pass marks the
+ * newest version with the time; a mark that has grown old says that all before it may go.
+ *
+ * <p>Invariant: the oldest version is raised, durably, before any event is dropped, and dropping
+ * changes no fact at any version from there on. So a sweep may stop anywhere, and leaves the cache
+ * right.
+ */
+final class Retention {
+  /** A sweep reads every fact, so it waits until this part of the retention time is overdue. */
+  static final int SWEEPS_PER_RETENTION = 8;
+
+  /** Writes wait while a slice is swept. */
+  private static final int SLICE_BYTES = 64 << 10;
+
+  private final State state;
+  private final Database database;
+  private final Lock writing;
+
+  Retention(State state, Lock writing) {
+    this.state = state;
+    this.database = state.database();
+    this.writing = writing;
+  }
+
+  /**
+   * @param keptVersion stays readable however old its successor is
+   */
+  void pass(long nowMillis, Duration retention, long keptVersion) {
+    NavigableMap<Long, Long> marks = database.numbers(Keys.MARK);
+    Progress progress = state.progress();
+    long last = progress.lastVersion();
+    if (last > progress.oldestVersion() && !marks.containsKey(last)) {
+      database.writeUnsynced(batch -> batch.put(Keys.MARK.at(last), Database.number(nowMillis)));
+    }
+    long expiry = nowMillis - retention.toMillis();
+    long overdue = expiry - retention.toMillis() / SWEEPS_PER_RETENTION;
+    if (marks.isEmpty() || marks.firstEntry().getValue() > overdue) {
+      return;
+    }
+    long expired = 0;
+    for (Map.Entry<Long, Long> mark : marks.entrySet()) {
+      if (mark.getValue() > expiry) {
+        break;
+      }
+      expired = mark.getKey();
+    }
+    long oldest = Math.min(expired, keptVersion);
+    if (oldest > progress.oldestVersion() || marks.firstKey() <= progress.oldestVersion()) {
+      forgetBefore(Math.max(oldest, progress.oldestVersion()));
+    }
+  }
+
+  private void forgetBefore(long oldest) {
+    writing.lock();
+    try {
+      state.retainFrom(oldest);
+    } finally {
+      writing.unlock();
+    }
+    Schema schema = state.catalog().at(oldest);
+    // Ids rise, so the indexes that no retained schema has are the gaps in the oldest one's.
+    int unused = 1;
+    for (int id : schema.indexes().stream().mapToInt(StoredIndex::id).sorted().toArray()) {
+      database.clear(Keys.space(unused), Keys.space(id));
+      unused = id + 1;
+    }
+    database.clear(Keys.space(unused), Keys.space(schema.nextId()));
+    database.clear(Keys.SCHEMA.at(0), Keys.SCHEMA.at(schema.version()));
+    for (StoredIndex index : schema.indexes()) {
+      for (byte[] from = Keys.space(index.id()); from != null; ) {
+        from = sweep(index, from, oldest);
+      }
+    }
+    // Last, so that a sweep that was interrupted is repeated.
+    database.clear(Keys.MARK.at(0), Keys.MARK.at(oldest + 1));
+  }
+
+  /** Sweeps one slice, and returns where the next starts. */
+  private byte @Nullable [] sweep(StoredIndex index, byte[] from, long oldest) {
+    writing.lock();
+    try {
+      return database.<byte @Nullable []>iterate(
+          iterator -> {
+            iterator.seek(from);
+            database.writeUnsynced(batch -> sweepSlice(iterator, batch, index, oldest));
+            return Database.isAt(iterator, Keys.space(index.id())) ? iterator.key() : null;
+          });
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  private void sweepSlice(RocksIterator iterator, WriteBatch batch, StoredIndex index, long oldest)
+      throws RocksDBException {
+    var writer = new FactWriter(database, oldest, 0);
+    byte[] space = Keys.space(index.id());
+    for (int bytes = 0; bytes < SLICE_BYTES && Database.isAt(iterator, space); ) {
+      byte[] key = iterator.key();
+      bytes += key.length;
+      if (Events.bucketLength(key) == key.length) {
+        byte[] value = iterator.value();
+        boolean spilled = writer.rewrite(batch, index, key, value, List.of());
+        bytes = spilled ? SLICE_BYTES : bytes + value.length; // The next slice sees what it moved.
+        iterator.next();
+      } else {
+        bytes += key.length * sweepSpilledFact(iterator, batch, oldest);
+      }
+    }
+  }
+
+  /**
+   * Its bucket has been rewritten, so all of this fact's events up to the oldest version are here.
+   * Later ones may be in the bucket, so those are left alone. Returns how many events it passed.
+   */
+  private static int sweepSpilledFact(RocksIterator iterator, WriteBatch batch, long oldest)
+      throws RocksDBException {
+    byte[] fact = iterator.key();
+    List<byte[]> expired = new ArrayList<>();
+    int events = 0;
+    for (; Database.isValid(iterator) && Events.sameFact(iterator.key(), fact); iterator.next()) {
+      events++;
+      if (Events.version(Events.stamp(iterator.key())) <= oldest) {
+        expired.add(iterator.key());
+      }
+    }
+    if (!expired.isEmpty() && Events.added(Events.stamp(expired.getLast()))) {
+      expired.removeLast();
+    }
+    for (byte[] event : expired) {
+      batch.delete(event);
+    }
+    return events;
+  }
+}

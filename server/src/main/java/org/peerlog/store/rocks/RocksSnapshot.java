@@ -1,0 +1,138 @@
+package org.peerlog.store.rocks;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Index;
+import org.peerlog.language.Program;
+import org.peerlog.store.Page;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.cache.Cached;
+import org.peerlog.store.cache.FactCache;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Value;
+
+/**
+ * Reads one version. A lookup is served from its bucket's image; what an image can't give (a whole
+ * relation, a large group, a group that has changed since this version) is scanned.
+ *
+ * <p>Invariant: a page is returned only if the version was still retained <i>after</i> it was read.
+ * Nothing pins a version, so that is what keeps compaction from making a page wrong.
+ */
+final class RocksSnapshot implements Snapshot {
+  private final State state;
+  private final FactCache.@Nullable Region cache;
+  private final long version;
+  private final Schema schema;
+  private final Program currentProgram;
+
+  RocksSnapshot(State state, long version, Schema schema, Program currentProgram) {
+    this.state = state;
+    this.cache = state.cache();
+    this.version = version;
+    this.schema = schema;
+    this.currentProgram = currentProgram;
+  }
+
+  @Override
+  public long version() {
+    return version;
+  }
+
+  @Override
+  public Program program() {
+    return schema.program();
+  }
+
+  @Override
+  public Program currentProgram() {
+    return currentProgram;
+  }
+
+  @Override
+  public Page read(Index index, Value[] key) {
+    StoredIndex stored = schema.index(index.ordinal());
+    try {
+      Page page = key.length == 0 ? null : lookUp(stored, key);
+      if (page != null) {
+        state.checkReadable(version);
+        return page;
+      }
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+    byte[] prefix = Events.prefix(stored.id(), key);
+    return scan(stored, prefix, prefix);
+  }
+
+  /** Null if it takes a scan. */
+  private @Nullable Page lookUp(StoredIndex index, Value[] key) {
+    byte[] bucket = Events.bucket(index.id(), key[0], 0);
+    int slot = Events.slot(key[0]);
+    Cached hit = cache == null ? null : cache.find(bucket);
+    byte[] array = hit == null ? load(index, bucket, slot) : hit.array();
+    int image = hit == null ? 0 : hit.offset();
+    int group = BucketImage.groupOffset(array, image, slot);
+    return switch (group) {
+      case BucketImage.EMPTY -> Page.EMPTY;
+      case BucketImage.LARGE -> lookUpLarge(index, key);
+      default -> BucketImage.read(array, image + group, index, key, version);
+    };
+  }
+
+  private byte[] load(StoredIndex index, byte[] bucket, int slot) {
+    Database database = state.database();
+    if (cache == null) {
+      return BucketImage.of(bucket, database.get(bucket), index, 1 << slot);
+    }
+    return requireNonNull(
+        cache.fill(
+            bucket,
+            () -> BucketImage.of(bucket, database.get(bucket), index, BucketImage.ALL_SLOTS)));
+  }
+
+  /** A large group is cached on its own, if it fits in a page. */
+  private @Nullable Page lookUpLarge(StoredIndex index, Value[] key) {
+    if (cache == null || key.length > 1) {
+      return null;
+    }
+    byte[] prefix = Events.prefix(index.id(), key);
+    Cached hit = cache.find(prefix);
+    if (hit != null) {
+      return BucketImage.read(hit.array(), hit.offset(), index, key, version);
+    }
+    var found = new Scan[1];
+    cache.fill(
+        prefix,
+        () -> {
+          Scan scan = Scan.of(state.database(), index, prefix, prefix, version);
+          found[0] = scan;
+          if (scan.resume() != null || scan.lastChange() > version) {
+            return null;
+          }
+          var group = new ByteWriter(4096);
+          BucketImage.putGroup(group, scan.lastChange(), scan.facts(), prefix.length - 1);
+          return group.toArray();
+        });
+    return page(index, prefix, found[0]);
+  }
+
+  private Page scan(StoredIndex index, byte[] prefix, byte[] from) {
+    try {
+      Scan scan = Scan.of(state.database(), index, prefix, from, version);
+      state.checkReadable(version);
+      return page(index, prefix, scan);
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
+  }
+
+  private Page page(StoredIndex index, byte[] prefix, Scan scan) {
+    byte[] resume = scan.resume();
+    return new Page(
+        scan.cells(index),
+        scan.facts().size(),
+        resume == null ? null : () -> scan(index, prefix, resume));
+  }
+}

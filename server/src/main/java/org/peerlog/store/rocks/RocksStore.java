@@ -1,0 +1,265 @@
+package org.peerlog.store.rocks;
+
+import static org.peerlog.value.Invariants.check;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Checkpoint;
+import org.peerlog.store.Entry;
+import org.peerlog.store.Installation;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.StoreSettings;
+import org.peerlog.store.UnreadableException;
+import org.peerlog.store.Write;
+import org.peerlog.store.cache.FactCache;
+import org.peerlog.store.entry.Preparer;
+
+/** One copy's folder and the {@link State} in it; and the turns that its writers take. */
+final class RocksStore implements Store {
+  private interface Turn {
+    void take() throws IOException;
+  }
+
+  private final StoreSettings settings;
+  private final Tuning tuning;
+  private final @Nullable FactCache cache;
+  private final Consumer<RocksStore> onClose;
+  private final Health health;
+  private final StoreFolder folder;
+
+  /** Fair, so that a sweep, which takes it again and again, lets appends in. */
+  private final ReentrantLock writing = new ReentrantLock(true);
+
+  /** Also its own lock, which is taken after {@link #writing}. */
+  private final Preparer preparer = new Preparer();
+
+  private volatile State state;
+  private volatile byte[] metadata;
+
+  /** It may lag the last version for as long as the partner is down, and must stay readable. */
+  private volatile long newestShown = Long.MAX_VALUE;
+
+  RocksStore(
+      Path root,
+      StoreSettings settings,
+      Tuning tuning,
+      @Nullable FactCache cache,
+      Consumer<RocksStore> onClose) {
+    this.settings = settings;
+    this.tuning = tuning;
+    this.cache = cache;
+    this.onClose = onClose;
+    this.health = new Health(root);
+    this.folder = new StoreFolder(root, health);
+    try {
+      this.metadata = folder.readMetadata();
+      this.state = openState();
+    } catch (IOException e) {
+      throw health.stop(e);
+    }
+    // Only now is it known that no other process has the folder.
+    folder.clearScratch();
+  }
+
+  private State openState() throws IOException {
+    var database = new Database(folder.recover(), tuning, health);
+    try {
+      return new State(database, cache == null ? null : cache.newRegion(), settings.logBytes());
+    } catch (RuntimeException e) {
+      database.close();
+      throw health.stop(StoreFolder.CORRUPT + " (" + e.getMessage() + ")", e);
+    }
+  }
+
+  @Override
+  public long lastVersion() {
+    return state.progress().lastVersion();
+  }
+
+  @Override
+  public long epochAt(long version) {
+    State current = state;
+    long last = current.progress().lastVersion();
+    check(version <= last, "asked for the epoch of version %s, at %s", version, last);
+    return current.log().epochAt(version);
+  }
+
+  @Override
+  public Entry prepare(Write write, long epoch) {
+    synchronized (preparer) {
+      State current = state;
+      current.database().checkOpen();
+      long version = current.progress().lastVersion();
+      try {
+        return preparer.prepare(write, epoch, current.snapshot(version, version));
+      } catch (UnreadableException e) {
+        current.database().checkOpen();
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public void abandonPrepared() {
+    writing.lock();
+    try {
+      synchronized (preparer) {
+        preparer.abandon();
+      }
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  @Override
+  public void append(List<Entry> entries) {
+    inTurn(
+        () -> {
+          state.append(entries);
+          synchronized (preparer) {
+            preparer.forgetThrough(lastVersion());
+          }
+        });
+  }
+
+  @Override
+  public long firstLoggedVersion() {
+    return state.progress().firstLogged();
+  }
+
+  @Override
+  public List<Entry> readLog(long fromVersion, int maxBytes) {
+    State current = state;
+    return current.log().read(fromVersion, current.progress().lastVersion(), maxBytes);
+  }
+
+  @Override
+  public void trimLog(long throughVersion) {
+    inTurn(() -> state.trimLog(throughVersion));
+  }
+
+  @Override
+  public byte[] metadata() {
+    return metadata.clone();
+  }
+
+  @Override
+  public void saveMetadata(byte[] bytes) {
+    inTurn(
+        () -> {
+          folder.writeMetadata(bytes);
+          metadata = bytes.clone();
+        });
+  }
+
+  @Override
+  public Checkpoint checkpoint() {
+    var made = new Checkpoint[1];
+    inTurn(() -> made[0] = CheckpointFiles.of(state, folder.newScratch()));
+    return made[0];
+  }
+
+  @Override
+  public Installation install() {
+    state.database().checkOpen();
+    try {
+      return new IncomingCheckpoint(
+          folder.newScratch(), tuning, health, arrived -> inTurn(() -> replaceState(arrived)));
+    } catch (IOException e) {
+      throw health.stop(e);
+    }
+  }
+
+  @Override
+  public void discard() {
+    inTurn(() -> replaceState(folder.newScratch()));
+  }
+
+  private void replaceState(Path replacement) throws IOException {
+    synchronized (preparer) {
+      preparer.abandon();
+      state.database().close();
+      folder.supersede(replacement);
+      state = openState();
+      newestShown = Long.MAX_VALUE;
+    }
+  }
+
+  @Override
+  public Reading snapshot(long version, long newestVersion) {
+    State current = state;
+    if (Math.max(version, newestVersion) > current.progress().lastVersion()) {
+      return new Reading.Unavailable();
+    }
+    if (newestShown != newestVersion) {
+      newestShown = newestVersion;
+    }
+    try {
+      current.database().checkOpen();
+      Snapshot snapshot = current.snapshot(version, newestVersion);
+      // Afterwards, since a sweep may have dropped this version's rules meanwhile.
+      long oldest = current.progress().oldestVersion();
+      return version >= oldest
+          ? new Reading.Ready(snapshot)
+          : new Reading.VersionGone(
+              "version %d has been compacted away; the oldest is %d".formatted(version, oldest));
+    } catch (StoreFailedException _) {
+      return new Reading.Unavailable();
+    }
+  }
+
+  @Override
+  public long oldestVersion() {
+    return state.progress().oldestVersion();
+  }
+
+  @Override
+  public Map<String, Long> relationSizes() {
+    return RelationSizes.of(state);
+  }
+
+  @Override
+  public void onFailure(Consumer<StoreFailedException> listener) {
+    health.onFailure(listener);
+  }
+
+  /** One pass of {@link Retention}. Passes must not overlap. */
+  void forgetOldVersions(long nowMillis) {
+    try {
+      new Retention(state, writing).pass(nowMillis, settings.retention(), newestShown);
+    } catch (StoreFailedException _) {
+      // It was closed or replaced meanwhile; or it stopped, and the listener has been told.
+    }
+  }
+
+  @Override
+  public void close() {
+    writing.lock();
+    try {
+      state.database().close();
+    } finally {
+      writing.unlock();
+    }
+    onClose.accept(this);
+  }
+
+  private void inTurn(Turn turn) {
+    writing.lock();
+    try {
+      state.database().checkOpen();
+      turn.take();
+    } catch (IOException e) {
+      throw health.stop(e);
+    } finally {
+      writing.unlock();
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package org.peerlog.store.rocks;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Stores;
+import org.peerlog.store.cache.FactCache;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's stores: a RocksDB for each copy, so that one can be checkpointed, replaced or lost
+ * alone, with one set of caches, buffers and threads for them all.
+ */
+public final class RocksStores implements Stores {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksStores.class);
+
+  private final StoreSettings settings;
+  private final Tuning tuning;
+  private final @Nullable FactCache cache;
+  private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService upkeep =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("store-upkeep").daemon().factory());
+
+  public RocksStores(StoreSettings settings) {
+    NativeLibrary.load();
+    this.settings = settings;
+    long memory = settings.memoryBytes();
+    long cacheBytes = Math.min(memory / 2, Runtime.getRuntime().maxMemory() / 3);
+    this.cache = settings.factCache() ? new FactCache(cacheBytes) : null;
+    this.tuning = new Tuning(memory / 6 + (settings.factCache() ? 0 : memory / 2), memory / 3);
+    repeat(1000, tuning.writeBuffers()::flushIdle);
+    long sweepMillis = settings.retention().toMillis() / Retention.SWEEPS_PER_RETENTION;
+    repeat(
+        Math.clamp(sweepMillis, 100, Duration.ofHours(1).toMillis()),
+        () -> open.forEach(store -> store.forgetOldVersions(System.currentTimeMillis())));
+  }
+
+  private void repeat(long periodMillis, Runnable chore) {
+    Runnable guarded =
+        () -> {
+          try {
+            chore.run();
+          } catch (RuntimeException e) {
+            LOG.error("the upkeep of a store failed, and will be tried again", e);
+          }
+        };
+    var _ =
+        upkeep.scheduleWithFixedDelay(guarded, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public Store open(Path folder) {
+    var store = new RocksStore(folder, settings, tuning, cache, open::remove);
+    open.add(store);
+    return store;
+  }
+
+  @Override
+  public void close() {
+    open.parallelStream().forEach(RocksStore::close);
+    upkeep.close();
+    tuning.close();
+  }
+}

@@ -1,0 +1,112 @@
+package org.peerlog.store.rocks;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.peerlog.language.Index;
+import org.peerlog.language.Program;
+import org.peerlog.store.entry.Rows;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+
+/**
+ * A program, and where the facts of each of its indexes are.
+ *
+ * <p>Invariant: an id is never given twice. An index that is dropped stops being written, and stays
+ * readable for the versions that had it; if it comes back, it is built anew under another id.
+ */
+final class Schema {
+  static final Schema EMPTY = new Schema(0, Program.EMPTY, List.of(), 1);
+
+  private final long version;
+  private final Program program;
+  private final StoredIndex[] byOrdinal;
+  private final List<StoredIndex> distinct;
+  private final Map<String, List<StoredIndex>> byRelation;
+  private final int nextId;
+
+  private Schema(long version, Program program, List<StoredIndex> indexes, int nextId) {
+    this.version = version;
+    this.program = program;
+    this.byOrdinal = indexes.toArray(StoredIndex[]::new);
+    this.distinct = indexes.stream().distinct().toList();
+    this.byRelation = distinct.stream().collect(Collectors.groupingBy(StoredIndex::relation));
+    this.nextId = nextId;
+  }
+
+  /** Indexes that both programs have keep their ids. */
+  Schema followedBy(Program next, long nextVersion) {
+    List<StoredIndex> known = new ArrayList<>(distinct);
+    List<StoredIndex> indexes = new ArrayList<>();
+    int id = nextId;
+    for (Index index : next.indexes()) {
+      StoredIndex fresh = stored(next, index, id);
+      StoredIndex chosen = known.stream().filter(fresh::sameShape).findFirst().orElse(fresh);
+      if (chosen.id() == id) {
+        known.add(fresh);
+        id++;
+      }
+      indexes.add(chosen);
+    }
+    return new Schema(nextVersion, next, indexes, id);
+  }
+
+  static Schema decode(long version, byte[] bytes) {
+    var in = new ByteReader(bytes);
+    Program program = Program.parse(in.getString());
+    int nextId = in.getInt();
+    List<StoredIndex> indexes = new ArrayList<>();
+    for (Index index : program.indexes()) {
+      int id = in.getInt();
+      indexes.add(
+          indexes.stream()
+              .filter(other -> other.id() == id)
+              .findFirst()
+              .orElseGet(() -> stored(program, index, id)));
+    }
+    return new Schema(version, program, indexes, nextId);
+  }
+
+  byte[] encode() {
+    var out = new ByteWriter(256).putString(program.source()).putVarint(nextId);
+    for (StoredIndex index : byOrdinal) {
+      out.putVarint(index.id());
+    }
+    return out.toArray();
+  }
+
+  private static StoredIndex stored(Program program, Index index, int id) {
+    var declaration = requireNonNull(Rows.declaration(program, index.relation()));
+    return new StoredIndex(id, index.relation(), index.columns(), Rows.types(declaration));
+  }
+
+  /** The version that installed it. */
+  long version() {
+    return version;
+  }
+
+  Program program() {
+    return program;
+  }
+
+  /** No id from this one on has been given. */
+  int nextId() {
+    return nextId;
+  }
+
+  StoredIndex index(int ordinal) {
+    return byOrdinal[ordinal];
+  }
+
+  List<StoredIndex> indexes() {
+    return distinct;
+  }
+
+  /** Empty unless the relation is stored. */
+  List<StoredIndex> indexes(String relation) {
+    return byRelation.getOrDefault(relation, List.of());
+  }
+}

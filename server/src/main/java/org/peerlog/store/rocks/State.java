@@ -1,0 +1,175 @@
+package org.peerlog.store.rocks;
+
+import static org.peerlog.value.Invariants.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Program;
+import org.peerlog.store.Entry;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.UnreadableException;
+import org.peerlog.store.cache.FactCache;
+import org.peerlog.store.entry.Change;
+import org.peerlog.store.entry.Rows;
+
+/**
+ * What one database holds: a log, and what it adds up to. Installing a checkpoint replaces a
+ * store's state by another. One thread at a time changes it, while any may read.
+ *
+ * <p>Invariant: an entry, its effects and the new {@link Progress} reach the disk in one atomic
+ * write, and its version is shown only after the sync and after the cache has been invalidated.
+ */
+final class State {
+  /** About what the log spends on an entry, besides its payload. */
+  private static final int ENTRY_OVERHEAD = 24;
+
+  private final Database database;
+  private final FactCache.@Nullable Region cache;
+  private final long logBudgetBytes;
+  private final Log log;
+  private final Catalog catalog;
+  private volatile Progress progress;
+
+  /** A copy of the progress's, which every read checks; this one is seldom written. */
+  private volatile long oldestVersion;
+
+  State(Database database, FactCache.@Nullable Region cache, long logBudgetBytes) {
+    this.database = database;
+    this.cache = cache;
+    this.logBudgetBytes = logBudgetBytes;
+    this.log = new Log(database);
+    this.catalog = new Catalog(database);
+    byte[] saved = database.get(Keys.PROGRESS.prefix());
+    this.progress = saved == null ? Progress.NONE : Progress.decode(saved);
+    this.oldestVersion = progress.oldestVersion();
+  }
+
+  Database database() {
+    return database;
+  }
+
+  FactCache.@Nullable Region cache() {
+    return cache;
+  }
+
+  Log log() {
+    return log;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  Progress progress() {
+    return progress;
+  }
+
+  Snapshot snapshot(long version, long newestVersion) {
+    Schema schema = catalog.at(version);
+    Program current = (version == newestVersion ? schema : catalog.at(newestVersion)).program();
+    return new RocksSnapshot(this, version, schema, current);
+  }
+
+  void checkReadable(long version) {
+    database.checkOpen();
+    if (version < oldestVersion) {
+      throw new UnreadableException("version " + version + " has been compacted away", null);
+    }
+  }
+
+  void append(List<Entry> entries) {
+    List<Change> changes = decode(entries);
+    for (int from = 0, to = 0; from < entries.size(); from = to) {
+      if (changes.get(from) instanceof Change.Rules(var program)) {
+        appendRules(entries.get(to++), program);
+      } else {
+        var writer = new FactWriter(database, oldestVersion, entries.get(from).version());
+        for (; to < entries.size() && changes.get(to) instanceof Change.Facts(var parts); to++) {
+          for (Rows rows : parts) {
+            for (StoredIndex index : catalog.newest().indexes(rows.relation())) {
+              writer.add(index, rows, entries.get(to).version());
+            }
+          }
+        }
+        appendFacts(entries.subList(from, to), writer);
+      }
+    }
+  }
+
+  /** Decodes them all first, so that a malformed one changes nothing. */
+  private List<Change> decode(List<Entry> entries) {
+    List<Change> changes = new ArrayList<>();
+    Program program = catalog.newest().program();
+    long version = progress.lastVersion();
+    for (Entry entry : entries) {
+      check(entry.version() == version + 1, "appending %s after %s", entry.version(), version);
+      version++;
+      changes.add(Change.decode(entry.payload(), program));
+      if (changes.getLast() instanceof Change.Rules(var next)) {
+        program = next;
+      }
+    }
+    return changes;
+  }
+
+  private void appendRules(Entry entry, Program program) {
+    Schema schema = catalog.newest().followedBy(program, entry.version());
+    catalog.buildIndexes(schema);
+    Progress next =
+        commit(
+            List.of(entry), batch -> batch.put(Keys.SCHEMA.at(entry.version()), schema.encode()));
+    catalog.installed(schema);
+    progress = next;
+  }
+
+  private void appendFacts(List<Entry> entries, FactWriter writer) {
+    Progress next = commit(entries, writer::writeTo);
+    if (cache != null) {
+      writer.invalidate(cache);
+    }
+    progress = next;
+  }
+
+  private Progress commit(List<Entry> entries, Database.Changes effects) {
+    long bytes = 0;
+    for (Entry entry : entries) {
+      bytes += ENTRY_OVERHEAD + entry.payload().length;
+    }
+    Progress next = progress.appended(entries.size(), bytes, logBudgetBytes);
+    save(
+        next,
+        batch -> {
+          effects.writeTo(batch);
+          for (Entry entry : entries) {
+            log.append(batch, entry);
+          }
+        });
+    return next;
+  }
+
+  void trimLog(long throughVersion) {
+    Progress next = progress.trimmed(throughVersion);
+    if (!next.equals(progress)) {
+      save(next, _ -> {});
+      progress = next;
+    }
+  }
+
+  /** Gives up the versions before one. Only after this may their events be dropped. */
+  void retainFrom(long version) {
+    Progress next = progress.retaining(version);
+    save(next, _ -> {});
+    oldestVersion = version;
+    progress = next;
+  }
+
+  private void save(Progress next, Database.Changes changes) {
+    database.write(
+        batch -> {
+          changes.writeTo(batch);
+          log.trim(batch, progress.firstLogged(), next.firstLogged());
+          batch.put(Keys.PROGRESS.prefix(), next.encode());
+        });
+  }
+}

@@ -1,0 +1,95 @@
+package org.peerlog.store.rocks;
+
+import java.util.Arrays;
+import java.util.List;
+import org.peerlog.store.entry.Rows;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.Type;
+import org.peerlog.value.Value;
+
+/** An index as it is on disk: a key space, and the order of columns in its events. */
+final class StoredIndex {
+  private final int id;
+  private final String relation;
+  private final int[] columns;
+  private final List<Type> types;
+
+  /**
+   * @param types in declared order
+   */
+  StoredIndex(int id, String relation, List<Integer> columns, List<Type> types) {
+    this.id = id;
+    this.relation = relation;
+    this.columns = columns.stream().mapToInt(Integer::intValue).toArray();
+    this.types = types;
+  }
+
+  int id() {
+    return id;
+  }
+
+  String relation() {
+    return relation;
+  }
+
+  int arity() {
+    return columns.length;
+  }
+
+  /** Whether the two hold the same facts in the same order, whatever their ids. */
+  boolean sameShape(StoredIndex other) {
+    return sameRelation(other) && Arrays.equals(columns, other.columns);
+  }
+
+  boolean sameRelation(StoredIndex other) {
+    return relation.equals(other.relation) && types.equals(other.types);
+  }
+
+  /** Adds this index's event for each row. */
+  void addEvents(Rows rows, long version, List<byte[]> events) {
+    long stamp = Events.stamp(version, rows.added());
+    ByteReader cells = rows.cells();
+    var starts = new int[columns.length + 1];
+    for (int row = 0; row < rows.count(); row++) {
+      Value lead = Events.NO_LEAD;
+      int restBytes = 0;
+      starts[0] = cells.position();
+      for (int column = 0; column < columns.length; column++) {
+        if (column == columns[0]) {
+          lead = cells.getValue();
+        } else {
+          cells.skipValue();
+          restBytes += cells.position() - starts[column];
+        }
+        starts[column + 1] = cells.position();
+      }
+      byte[] event = Events.bucket(id, lead, 1 + restBytes + Events.STAMP_BYTES);
+      int at = Events.factLength(event) - restBytes;
+      event[at - 1] = (byte) Events.slot(lead);
+      for (int i = 1; i < columns.length; i++) {
+        int length = starts[columns[i] + 1] - starts[columns[i]];
+        System.arraycopy(rows.array(), starts[columns[i]], event, at, length);
+        at += length;
+      }
+      Events.setStamp(event, stamp);
+      events.add(event);
+    }
+  }
+
+  void skipRest(ByteReader rests) {
+    for (int i = 1; i < columns.length; i++) {
+      rests.skipValue();
+    }
+  }
+
+  /** Reads one rest, and puts its fact in a row of {@code cells}, in declared order. */
+  void readRow(Value lead, ByteReader rests, Value[] cells, int row) {
+    if (columns.length > 0) {
+      int base = row * columns.length;
+      cells[base + columns[0]] = lead;
+      for (int i = 1; i < columns.length; i++) {
+        cells[base + columns[i]] = rests.getValue();
+      }
+    }
+  }
+}

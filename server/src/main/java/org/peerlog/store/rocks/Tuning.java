@@ -1,0 +1,122 @@
+package org.peerlog.store.rocks;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.StringAppendOperator;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteOptions;
+
+/**
+ * RocksDB's settings, and the native memory that all of a node's databases share. They also share
+ * RocksDB's background threads, which belong to the process.
+ */
+final class Tuning implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+
+  private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
+  private final DBOptions database;
+  private final List<ColumnFamilyDescriptor> families;
+  private final ReadOptions reads;
+  private final WriteOptions syncedWrites;
+  private final WriteOptions unsyncedWrites;
+  private final WriteBuffers writeBuffers;
+
+  Tuning(long blockCacheBytes, long writeBufferBytes) {
+    // As much again may be on its way to the disk.
+    long fillingBytes = writeBufferBytes / 2;
+    long largestBuffer = Math.clamp(fillingBytes / 2, MIB, 64 * MIB);
+    writeBuffers = new WriteBuffers(fillingBytes, largestBuffer);
+    reads = own(new ReadOptions());
+    syncedWrites = own(new WriteOptions()).setSync(true).setMemtableInsertHintPerBatch(true);
+    unsyncedWrites = own(new WriteOptions()).setMemtableInsertHintPerBatch(true);
+    database =
+        own(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            // Power loss may tear the last record. Damage further back looks like an old disk,
+            // which a copy finds out when it meets its partner.
+            .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+            .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 4))
+            .setMaxFileOpeningThreads(1)
+            .setAllowFAllocate(false)
+            .setBytesPerSync(4 * MIB)
+            .setMaxManifestFileSize(8 * MIB)
+            .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL)
+            .setKeepLogFileNum(2)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0);
+    var facts =
+        family(largestBuffer)
+            .setMergeOperator(own(new StringAppendOperator("")))
+            .setLevel0SlowdownWritesTrigger(32)
+            .setLevel0StopWritesTrigger(48)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig()
+                    .setBlockCache(own(new LRUCache(blockCacheBytes)))
+                    .setFilterPolicy(own(new BloomFilter(10))));
+    var log =
+        family(largestBuffer)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig().setNoBlockCache(true).setBlockSize(64 << 10));
+    families =
+        List.of(
+            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, facts),
+            new ColumnFamilyDescriptor("log".getBytes(StandardCharsets.UTF_8), log));
+  }
+
+  /** {@link WriteBuffers} flushes before RocksDB would. */
+  private ColumnFamilyOptions family(long largestBuffer) {
+    return own(new ColumnFamilyOptions())
+        .setWriteBufferSize(2 * largestBuffer)
+        .setArenaBlockSize(64 << 10)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION);
+  }
+
+  private <T extends AbstractNativeReference> T own(T object) {
+    owned.push(object);
+    return object;
+  }
+
+  DBOptions database() {
+    return database;
+  }
+
+  /** The facts and records, then the log. */
+  List<ColumnFamilyDescriptor> families() {
+    return families;
+  }
+
+  ReadOptions reads() {
+    return reads;
+  }
+
+  WriteOptions syncedWrites() {
+    return syncedWrites;
+  }
+
+  WriteOptions unsyncedWrites() {
+    return unsyncedWrites;
+  }
+
+  WriteBuffers writeBuffers() {
+    return writeBuffers;
+  }
+
+  @Override
+  public void close() {
+    owned.forEach(AbstractNativeReference::close);
+  }
+}
