@@ -50,7 +50,7 @@ public final class TokenFile {
     }
   }
 
-  void write(Collection<Token> tokens) throws IOException {
+  public void write(Collection<Token> tokens) throws IOException {
     Path folder = Files.createDirectories(path.resolveSibling(""));
     Path draft = Files.createTempFile(folder, "draft", null); // Readable only by its owner.
     Files.write(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(tokens));

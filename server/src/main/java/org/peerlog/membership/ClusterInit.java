@@ -1,0 +1,205 @@
+package org.peerlog.membership;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.peerlog.access.Role;
+import org.peerlog.access.Token;
+import org.peerlog.access.TokenFile;
+import org.peerlog.config.ConfigException;
+import org.peerlog.config.Configuration;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.config.TextFiles;
+import org.peerlog.directory.Peer;
+import org.peerlog.trust.Authority;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Pem;
+import org.peerlog.trust.Register;
+import org.peerlog.trust.SignedDirectory;
+import org.peerlog.trust.TrustException;
+
+/**
+ * Founds a consortium and joins every member, all in one folder: for trials and tests, where one
+ * person may hold every key. Nothing is written until all the input has been checked.
+ *
+ * @param hosts one for each node; a host may repeat
+ */
+public record ClusterInit(Path folder, List<String> peers, List<String> hosts, int basePort) {
+  private static final int PORTS_FOR_EACH_NODE = 2;
+
+  private record Member(JoinRequest request, KeyPair keys) {}
+
+  public static List<String> loopback(int nodes) {
+    return Collections.nCopies(Math.max(nodes, 0), "127.0.0.1");
+  }
+
+  /** One name a line. Blank lines, and those that start with #, are skipped. */
+  public static List<String> readPeers(Path file) {
+    List<String> lines = TextFiles.read(file).lines().map(String::strip).toList();
+    var peers = new ArrayList<String>();
+    for (int line = 0; line < lines.size(); line++) {
+      String name = lines.get(line);
+      if (name.isEmpty() || name.startsWith("#")) {
+        continue;
+      }
+      String place = file + ":" + (line + 1) + ": ";
+      try {
+        Claims.checkName("peer", name);
+      } catch (TrustException e) {
+        throw new ConfigException(place + e.getMessage(), e);
+      }
+      if (lines.indexOf(name) < line) {
+        throw new ConfigException(
+            place + name + " is on line " + (lines.indexOf(name) + 1) + " too; remove one of them");
+      }
+      peers.add(name);
+    }
+    if (peers.isEmpty()) {
+      throw new ConfigException(file + " names no peer; write one name on each line");
+    }
+    return peers;
+  }
+
+  /**
+   * @throws ConfigException if the input is wrong, or the folder is in use
+   */
+  public void run() {
+    if (hosts.size() < 2) {
+      throw new ConfigException("a cluster needs 2 nodes or more, since each peer has two copies");
+    }
+    if (peers.stream().distinct().count() < peers.size()) {
+      throw new ConfigException("a peer is named twice; each needs a name of its own");
+    }
+    for (String name : List.of("cluster.json", "ca.pem", "authority", "nodes")) {
+      if (Files.exists(folder.resolve(name))) {
+        throw new ConfigException(
+            folder.resolve(name) + " exists already; choose another folder, or delete this one");
+      }
+    }
+    try {
+      Register placed = placePeers();
+      List<Endpoint> endpoints = endpoints();
+      write(
+          placed,
+          IntStream.range(0, hosts.size())
+              .mapToObj(node -> member(node, endpoints.get(node), placed.peersOn(node)))
+              .toList());
+    } catch (TrustException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private Register placePeers() {
+    Register register = Register.EMPTY;
+    for (int i = 0; i < peers.size(); i++) {
+      register = register.withPeer(peers.get(i), i % hosts.size(), (i + 1) % hosts.size());
+    }
+    return register;
+  }
+
+  private List<Endpoint> endpoints() {
+    var nodesOnHost = new HashMap<String, Integer>();
+    var endpoints = new ArrayList<Endpoint>();
+    for (String host : hosts) {
+      String machine = host.equalsIgnoreCase("localhost") ? "127.0.0.1" : host;
+      int port = basePort + PORTS_FOR_EACH_NODE * (nodesOnHost.merge(machine, 1, Integer::sum) - 1);
+      endpoints.add(new Endpoint(host, port, port + 1));
+    }
+    return endpoints;
+  }
+
+  private static Member member(int node, Endpoint endpoint, List<String> peers) {
+    KeyPair keys = Keys.generate();
+    return new Member(
+        new JoinRequest(Claims.of(name(node), peers), endpoint, keys.getPublic()), keys);
+  }
+
+  private void write(Register placed, List<Member> members) {
+    Register register = placed;
+    for (JoinRequest request : members.stream().map(Member::request).toList()) {
+      String key = Keys.fingerprint(request.key());
+      register = register.withNode(request.claims().node(), request.endpoint(), key);
+    }
+    Instant now = Instant.now();
+    Authority authority = Authority.create(now);
+    SignedDirectory directory = authority.publish(register);
+    String authorityPem = Pem.of(authority.certificate());
+    var admin = new Layout(folder.resolve("authority"));
+    TextFiles.createSecret(admin.key(), Pem.of(authority.keys()));
+    TextFiles.create(admin.certificate(), authorityPem);
+    TextFiles.create(admin.directory(), directory.text());
+    TextFiles.create(folder.resolve("ca.pem"), authorityPem);
+
+    String settings = Configuration.template();
+    members.parallelStream()
+        .forEach(
+            member -> {
+              String node = member.request().claims().node();
+              String certificate =
+                  Pem.of(authority.issue(member.request(), now, Layout.CERTIFICATE_LIFETIME));
+              Path home = home(node);
+              TextFiles.create(admin.issued(node), certificate);
+              TextFiles.createSecret(home.resolve(NodeFolder.KEY), Pem.of(member.keys()));
+              TextFiles.create(home.resolve(NodeFolder.CERTIFICATE), certificate);
+              TextFiles.create(home.resolve(NodeFolder.AUTHORITY), authorityPem);
+              TextFiles.create(home.resolve(NodeFolder.DIRECTORY), directory.text());
+              TextFiles.create(home.resolve(NodeFolder.CONFIGURATION), settings);
+            });
+    // Last, and secret because of its tokens: a folder that has this file is whole.
+    TextFiles.createSecret(folder.resolve("cluster.json"), describe(register) + "\n");
+  }
+
+  private String describe(Register register) {
+    ObjectNode cluster = JsonNodeFactory.instance.objectNode().put("ca", "ca.pem");
+    ObjectNode nodes = cluster.putObject("nodes");
+    for (Register.Node node : register.nodes()) {
+      String name = node.address().name();
+      nodes.putObject(name).put("url", node.address().url()).put("dir", "nodes/" + name);
+    }
+    List<ObjectNode> entries = register.peers().parallelStream().map(this::mintTokens).toList();
+    ObjectNode byName = cluster.putObject("peers");
+    for (int i = 0; i < peers.size(); i++) {
+      byName.set(peers.get(i), entries.get(i));
+    }
+    return cluster.toPrettyString();
+  }
+
+  private ObjectNode mintTokens(Peer peer) {
+    Token.Minted owner = Token.mint("owner", Role.OWNER, null);
+    Token.Minted auditor = Token.mint("auditor", Role.AUDITOR, null);
+    for (Path home : Stream.of(peer.primary(), peer.replica()).map(n -> home(name(n))).toList()) {
+      try {
+        TokenFile.of(home, peer.name().toString()).write(List.of(owner.token(), auditor.token()));
+      } catch (IOException e) {
+        throw new ConfigException("cannot write tokens in " + home + ": " + e.getMessage(), e);
+      }
+    }
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("primary", name(peer.primary()))
+        .put("replica", name(peer.replica()))
+        .put("owner_token", owner.secret())
+        .put("auditor_token", auditor.secret());
+  }
+
+  private Path home(String node) {
+    return folder.resolve("nodes").resolve(node);
+  }
+
+  private static String name(int node) {
+    return "n" + node;
+  }
+}
