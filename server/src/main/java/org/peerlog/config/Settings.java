@@ -42,7 +42,13 @@ public final class Settings {
                   + " directory."));
 
   public static final Setting<Integer> LINKS_THREADS =
-      add(number("links.threads", 0, 0, 64, "Threads for links. 0: one for every four cores."));
+      add(
+          number(
+              "links.threads",
+              0,
+              0,
+              64,
+              "Threads for links. 0: one for every four cores, up to four."));
 
   public static final Setting<Boolean> LINKS_PREDIAL =
       add(

@@ -1,0 +1,66 @@
+package org.peerlog.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.value.MalformedException;
+
+/**
+ * Cuts a stream of hostile bytes into frames, copying each byte straight into its payload.
+ *
+ * <p>Invariant: memory follows the bytes that came, not the length that was claimed.
+ */
+final class FrameDecoder {
+  private static final int FIRST_ALLOCATION_BYTES = 64 << 10;
+  private static final byte[] NOTHING = new byte[0];
+  private static final Frame.@Nullable Kind[] KINDS = new Frame.Kind[16];
+
+  static {
+    for (Frame.Kind kind : Frame.Kind.values()) {
+      KINDS[kind.code] = kind;
+    }
+  }
+
+  private int limitBytes = Frame.MAX_CONTROL_BYTES;
+  private int header;
+  private int headerBytes;
+  private byte[] payload = NOTHING;
+  private int filled;
+
+  void allow(int bytes) {
+    limitBytes = bytes;
+  }
+
+  /** The next whole frame, or null once the input is used up. */
+  @Nullable Frame next(ByteBuf input) {
+    for (; headerBytes < Frame.HEADER_BYTES; headerBytes++) {
+      if (!input.isReadable()) {
+        return null;
+      }
+      header = header << Byte.SIZE | input.readUnsignedByte();
+    }
+    Frame.Kind kind = KINDS[header >>> Frame.LENGTH_BITS];
+    int length = header & ((1 << Frame.LENGTH_BITS) - 1);
+    if (kind == null) {
+      throw new MalformedException("a frame is of an unknown kind");
+    }
+    if (length > limitBytes) {
+      throw new MalformedException("a frame has " + length + " bytes; the limit is " + limitBytes);
+    }
+    int taken = Math.min(length - filled, input.readableBytes());
+    if (filled + taken > payload.length) {
+      int room = Math.max(FIRST_ALLOCATION_BYTES, 4 * (filled + taken));
+      payload = Arrays.copyOf(payload, Math.min(length, room));
+    }
+    input.readBytes(payload, filled, taken);
+    filled += taken;
+    if (filled < length) {
+      return null;
+    }
+    var frame = new Frame(kind, payload);
+    payload = NOTHING;
+    filled = 0;
+    headerBytes = 0;
+    return frame;
+  }
+}

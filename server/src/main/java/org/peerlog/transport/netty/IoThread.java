@@ -1,0 +1,103 @@
+package org.peerlog.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+
+/** An event loop that ticks only while somebody is waiting for something: at rest, it sleeps. */
+// Netty logs a task that fails, so nobody needs the futures of tasks.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class IoThread implements Executor {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Netty's default lets tasks keep sockets, and so pings, waiting for a whole second. */
+  private static final long TASK_QUANTUM_MILLIS = 2;
+
+  interface Watched {
+    /** Returns whether it wants another tick. */
+    boolean tick(long now);
+  }
+
+  private final EventLoop loop;
+  private final WakingClock clock = new WakingClock(System::nanoTime, 2 * TICK_NANOS);
+  private final Set<Watched> watched = new LinkedHashSet<>();
+  private boolean ticking;
+
+  IoThread(String name, IoHandlerFactory handlers) {
+    loop =
+        new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory(name, /* daemon= */ true),
+            handlers,
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_QUANTUM_MILLIS);
+  }
+
+  EventLoop loop() {
+    return loop;
+  }
+
+  /** From any thread. After {@link #stop}, the task is dropped. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException stopped) {
+      // Nobody is left to hear of it.
+    }
+  }
+
+  /** Only on this thread. Sockets get their turn first, even with no delay. */
+  void after(long nanos, Runnable task) {
+    if (!loop.isShuttingDown()) {
+      loop.schedule(task, nanos, NANOSECONDS);
+    }
+  }
+
+  /** Only on this thread. */
+  long now() {
+    return clock.now();
+  }
+
+  /** Only on this thread. */
+  void watch(Watched waiter) {
+    watched.add(waiter);
+    if (!ticking) {
+      ticking = true;
+      clock.tick(/* anotherIsDue= */ true);
+      after(TICK_NANOS, this::tick);
+    }
+  }
+
+  /** Closes its channels too. */
+  void stop() {
+    loop.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly(3000);
+  }
+
+  private void tick() {
+    long now = clock.now();
+    List<Watched> due = List.copyOf(watched);
+    watched.clear();
+    for (Watched waiter : due) {
+      if (waiter.tick(now)) {
+        watched.add(waiter);
+      }
+    }
+    ticking = !watched.isEmpty();
+    clock.tick(ticking);
+    if (ticking) {
+      after(TICK_NANOS, this::tick);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package org.peerlog.transport.netty;
+
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.config.Settings;
+import org.peerlog.transport.Lane;
+import org.peerlog.transport.Links;
+import org.peerlog.value.MalformedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The links of one lane, each made when it is first named, and the lane's listener. */
+final class LaneLinks implements Links {
+  /** A number this far beyond our directory may be from a newer one; any other is made up. */
+  private static final int UNHEARD_OF_NODES = 1024;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LaneLinks.class);
+
+  private final Lane lane;
+  private final Lobby lobby;
+  private final int self;
+  private final List<Flusher> flushers;
+  private final Map<Integer, Link> links = new ConcurrentHashMap<>();
+  private final LinkMetrics.OfLane metrics;
+  private final long congestionBytes;
+  private final long incarnation = new SecureRandom().nextLong();
+  private volatile @Nullable Listener listener;
+  private volatile boolean closed;
+
+  LaneLinks(Lane lane, Lobby lobby, List<Flusher> flushers, LinkMetrics metrics) {
+    this.lane = lane;
+    this.lobby = lobby;
+    this.self = lobby.folder().id();
+    this.flushers = flushers;
+    this.metrics = metrics.register(lane, links.values());
+    // A node has hundreds of query links but few others, and those carry bulk.
+    long usual = lane == Lane.QUERY ? 1 << 20 : 8 << 20;
+    this.congestionBytes = Math.min(usual, lobby.folder().get(Settings.LINKS_BACKLOG) / 2);
+  }
+
+  @Override
+  public void send(int node, byte[] frame) {
+    if (frame.length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException("a frame of " + frame.length + " bytes is too large");
+    }
+    metrics.framesSent().increment();
+    if (node == self) {
+      flusherOf(node).thread().execute(() -> deliver(node, frame));
+      return;
+    }
+    Link link = plausibleLink(node);
+    if (link != null) {
+      link.send(frame);
+    }
+  }
+
+  @Override
+  public void flush() {
+    flushers.forEach(Flusher::flush);
+  }
+
+  @Override
+  public void probe(int node) {
+    Link link = node == self ? null : plausibleLink(node);
+    if (link != null) {
+      link.probe();
+    }
+  }
+
+  @Override
+  public boolean isCongested(int node) {
+    Link link = links.get(node);
+    return link != null && link.isCongested();
+  }
+
+  Link link(int node) {
+    Link known = links.get(node);
+    return known != null
+        ? known
+        : links.computeIfAbsent(node, n -> new Link(this, n, flusherOf(n)));
+  }
+
+  /** Reports a made-up number as lost, without keeping anything for it. */
+  private @Nullable Link plausibleLink(int node) {
+    int beyond = lobby.folder().signedDirectory().register().nextNode() + UNHEARD_OF_NODES;
+    if (node >= 0 && node < beyond) {
+      return link(node);
+    }
+    flusherOf(node).thread().execute(() -> lost(node));
+    return null;
+  }
+
+  private Flusher flusherOf(int node) {
+    return flushers.get(Math.floorMod(node, flushers.size()));
+  }
+
+  /** If the listener fails, the frame has not arrived, and hanging up is how its sender hears. */
+  void deliver(int node, byte[] frame) {
+    metrics.framesReceived().increment();
+    try {
+      Listener current = listener;
+      if (current != null) {
+        current.received(node, frame);
+      }
+    } catch (MalformedException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      LOG.error("A {} frame from node {} could not be handled", lane, node, e);
+      throw new MalformedException("a frame could not be handled");
+    }
+  }
+
+  void lost(int node) {
+    try {
+      Listener current = listener;
+      if (current != null) {
+        current.lost(node);
+      }
+    } catch (RuntimeException e) {
+      LOG.error("The loss of the {} link to node {} could not be handled", lane, node, e);
+    }
+  }
+
+  void restored(int node) {
+    try {
+      Listener current = listener;
+      if (current != null) {
+        current.restored(node);
+      }
+    } catch (RuntimeException e) {
+      LOG.error("The return of the {} link to node {} could not be handled", lane, node, e);
+    }
+  }
+
+  void listen(Listener newListener) {
+    listener = newListener;
+  }
+
+  void close() {
+    closed = true;
+    listener = null;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  Collection<Link> all() {
+    return links.values();
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  Lobby lobby() {
+    return lobby;
+  }
+
+  LinkMetrics.OfLane metrics() {
+    return metrics;
+  }
+
+  long congestionBytes() {
+    return congestionBytes;
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+}

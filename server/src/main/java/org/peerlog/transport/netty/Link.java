@@ -1,0 +1,355 @@
+package org.peerlog.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.config.Settings;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.transport.Lane;
+import org.peerlog.trust.TrustException;
+import org.peerlog.value.MalformedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One lane to one node, through any number of connections, one at a time. Confined to one thread,
+ * but for the methods that say otherwise.
+ *
+ * <p>Invariant: frames are dropped only in {@link #lose}, before the listener is told; and they are
+ * written only to the connection that both ends agreed on. So dialling each other at the same
+ * moment loses nothing, and reports nothing.
+ */
+final class Link implements Connection.Owner, IoThread.Watched {
+  private static final long SOONEST_REDIAL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long LATEST_REDIAL_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A refusal costs both ends a handshake, and takes a person to put right. */
+  private static final long REFUSED_REDIAL_NANOS = MILLISECONDS.toNanos(2000);
+
+  private static final int MAX_CANDIDATES = 4;
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+
+  private record Waiting(Candidate candidate, long since) {}
+
+  private final LaneLinks lane;
+  private final NodeFolder folder;
+  private final int node;
+  private final Flusher flusher;
+  private final IoThread thread;
+  private final Outbox outbox;
+  private final AtomicBoolean probed = new AtomicBoolean();
+  private final SequencedMap<Connection, Waiting> candidates = new LinkedHashMap<>();
+  private volatile @Nullable Session session;
+  private volatile boolean down;
+  private volatile boolean dialling;
+  private @Nullable Offer accepted;
+  private long losses;
+  private long redialDelay = SOONEST_REDIAL_NANOS;
+  private boolean redialPlanned;
+  private @Nullable Long neededSince;
+  private String lastRefusal = "";
+
+  Link(LaneLinks lane, int node, Flusher flusher) {
+    this.lane = lane;
+    this.folder = lane.lobby().folder();
+    this.node = node;
+    this.flusher = flusher;
+    this.thread = flusher.thread();
+    this.outbox = new Outbox(folder.get(Settings.LINKS_BACKLOG), () -> flusher.enlist(this));
+  }
+
+  /** From any thread. */
+  void send(byte[] payload) {
+    outbox.add(new Frame(Frame.Kind.DATA, payload));
+    if (isCongested()) {
+      flusher.flush();
+    }
+  }
+
+  /** From any thread. */
+  void probe() {
+    if (!probed.get() && probed.compareAndSet(false, true)) {
+      wake();
+    }
+  }
+
+  /** From any thread. */
+  void wake() {
+    outbox.enlist();
+    flusher.flush();
+  }
+
+  /** From any thread. Dials though nothing is to be sent, and tells nobody if that fails. */
+  void predial() {
+    thread.execute(
+        () -> {
+          if (!down) {
+            dial();
+          }
+        });
+  }
+
+  /** From any thread. */
+  void dialFailed(String why, boolean refused) {
+    thread.execute(
+        () -> {
+          dialling = false;
+          attemptFailed(why, refused);
+        });
+  }
+
+  /** From the lobby's thread. */
+  void take(Candidate candidate) {
+    candidate.connection().moveTo(thread, () -> consider(candidate));
+  }
+
+  /** From any thread, when the directory has changed or certificates may have expired. */
+  void review() {
+    thread.execute(this::checkAgainstDirectory);
+  }
+
+  /** Does what senders have asked for since the last time. */
+  void attend() {
+    outbox.attend();
+    Session current = session;
+    if (outbox.hasOverflowed()) {
+      lose("more waits to be sent than links.backlog allows");
+    } else if (current != null) {
+      current.attend();
+    } else if (isNeeded() && !down) {
+      dial();
+    } else if (isNeeded() && neededSince == null) {
+      neededSince = thread.now();
+      thread.watch(this);
+    }
+  }
+
+  @Override
+  public boolean tick(long now) {
+    long patience = lane.lobby().patienceNanos();
+    for (Waiting waiting : List.copyOf(candidates.values())) {
+      if (now - waiting.since() >= Greeting.HANDSHAKE_PATIENCE * patience) {
+        waiting.candidate().connection().abort("the handshake took too long");
+      }
+    }
+    // Whoever sends to a lost node should not have to wait out a redial that hangs.
+    if (neededSince != null && now - neededSince >= patience) {
+      lose("it still does not answer");
+    }
+    return neededSince != null || !candidates.isEmpty();
+  }
+
+  private void dial() {
+    if (session != null
+        || dialling
+        || candidates.values().stream().anyMatch(waiting -> waiting.candidate().dialled())) {
+      return;
+    }
+    dialling = true;
+    NodeAddress address = folder.get().node(node);
+    if (address != null) {
+      lane.lobby().dial(this, address);
+    } else {
+      dialFailed("it is not in the directory", /* refused= */ true);
+    }
+  }
+
+  private void consider(Candidate candidate) {
+    Connection connection = candidate.connection();
+    if (candidate.dialled()) {
+      dialling = false;
+      if (session != null) {
+        connection.abort("the other end dialled first");
+        return;
+      }
+    }
+    if (candidates.size() == MAX_CANDIDATES) {
+      candidates.pollFirstEntry().getKey().abort("too many connections at once");
+    }
+    candidates.put(connection, new Waiting(candidate, thread.now()));
+    thread.watch(this);
+    connection.whenClosed(thread, () -> closed(connection));
+    if (!isChooser()) {
+      connection.send(new Offer(lane.incarnation(), losses).frame());
+    }
+    connection.adopt(this);
+  }
+
+  @Override
+  public void heard(Connection from, int bytes) {}
+
+  @Override
+  public void received(Connection from, Frame frame) {
+    Waiting waiting = candidates.get(from);
+    Frame.Kind expected = isChooser() ? Frame.Kind.OFFER : Frame.Kind.ACCEPT;
+    if (waiting == null || frame.kind() != expected) {
+      throw new MalformedException("a frame of kind " + frame.kind() + " came out of turn");
+    }
+    if (isChooser()) {
+      Offer offer = Offer.read(frame.payload());
+      if (session != null && accepted != null && !offer.supersedes(accepted)) {
+        from.abort("we dialled first");
+        return;
+      }
+      accepted = offer;
+      from.send(Frame.ACCEPT);
+    }
+    establish(waiting.candidate());
+  }
+
+  private void establish(Candidate chosen) {
+    candidates.remove(chosen.connection());
+    if (session != null) {
+      lose("it made a new connection, so it has lost the old one");
+    }
+    candidates.keySet().forEach(other -> other.abort("another connection was chosen"));
+    candidates.clear();
+    var fresh = new Session(this, lane, chosen, outbox, probed);
+    session = fresh;
+    neededSince = null;
+    fresh.begin();
+    if (chosen.sharedSerial() != folder.get().serial()
+        || chosen.credence().serial() != folder.get().serial()) {
+      checkAgainstDirectory();
+    }
+    if (session == null) {
+      return;
+    }
+    redialDelay = SOONEST_REDIAL_NANOS;
+    lastRefusal = "";
+    if (down) {
+      down = false;
+      LOG.info("The {} link to {} is up", lane(), name());
+      lane.restored(node);
+    }
+    wake();
+  }
+
+  private void checkAgainstDirectory() {
+    Session current = session;
+    if (current == null) {
+      planRedial();
+      return;
+    }
+    try {
+      Credence.check(folder, current.credence().certificate(), lane());
+      if (lane() == Lane.QUERY) {
+        current.announceDirectory();
+      }
+    } catch (TrustException e) {
+      lose(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void closed(Connection connection) {
+    Session current = session;
+    if (current != null && current.connection().equals(connection)) {
+      lose(connection.failure());
+    } else if (candidates.remove(connection) != null) {
+      attemptFailed(connection.failure(), connection.wasRefused());
+    }
+  }
+
+  private void attemptFailed(String why, boolean refused) {
+    if (session != null || dialling || !candidates.isEmpty()) {
+      return;
+    }
+    if (refused && !why.equals(lastRefusal)) {
+      lastRefusal = why;
+      LOG.warn("No {} link to {}: {}", lane(), name(), why);
+    }
+    redialDelay = refused ? REFUSED_REDIAL_NANOS : Math.min(2 * redialDelay, LATEST_REDIAL_NANOS);
+    if (isNeeded()) {
+      lose(why);
+    } else {
+      planRedial();
+    }
+  }
+
+  /** Drops the connection and all that waits, and says so: again, if the link was down already. */
+  void lose(String why) {
+    Session current = session;
+    if (current != null) {
+      session = null;
+      losses++;
+      current.end(why);
+      // They carry offers from before this loss, which the chooser would take for duplicates.
+      candidates.keySet().forEach(stale -> stale.abort(why));
+      candidates.clear();
+    }
+    probed.set(false);
+    outbox.clear();
+    neededSince = null;
+    if (!down && !lane.isClosed()) {
+      down = true;
+      lane.metrics().losses().increment();
+      LOG.info("The {} link to {} is down: {}", lane(), name(), why);
+    }
+    planRedial();
+    lane.lost(node);
+  }
+
+  /** A node that is not in the directory is left alone until the directory changes. */
+  private void planRedial() {
+    if (down && !redialPlanned && folder.get().node(node) != null) {
+      redialPlanned = true;
+      thread.after(
+          ThreadLocalRandom.current().nextLong(redialDelay / 2, redialDelay),
+          () -> {
+            redialPlanned = false;
+            dial();
+          });
+    }
+  }
+
+  private boolean isNeeded() {
+    return outbox.heldBytes() > 0 || probed.get();
+  }
+
+  private boolean isChooser() {
+    return folder.id() < node;
+  }
+
+  private String name() {
+    NodeAddress known = folder.get().node(node);
+    return known != null ? known.name() : "node " + node;
+  }
+
+  int node() {
+    return node;
+  }
+
+  Lane lane() {
+    return lane.lane();
+  }
+
+  IoThread thread() {
+    return thread;
+  }
+
+  boolean isUp() {
+    return session != null;
+  }
+
+  boolean isDown() {
+    return down;
+  }
+
+  boolean isDialling() {
+    return dialling;
+  }
+
+  boolean isCongested() {
+    return outbox.heldBytes() > lane.congestionBytes() || outbox.hasOverflowed();
+  }
+
+  long backlogBytes() {
+    return outbox.heldBytes();
+  }
+}

@@ -1,0 +1,214 @@
+package org.peerlog.transport.netty;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.config.ConfigException;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.config.Settings;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.trust.TrustException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Dials, accepts and greets, on a thread of its own: however many handshakes are owed, and whatever
+ * strangers send, the threads of established links are free to answer pings.
+ */
+final class Lobby {
+  /** Enough for every node of a large consortium to dial at once. */
+  static final int MAX_VISITORS = 1024;
+
+  /** From one key, which may be that of a removed member. */
+  private static final int MAX_AWAITED_DIRECTORIES = 4;
+
+  private static final long LOG_GAP_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(64 << 10, 256 << 10);
+  private static final Logger LOG = LoggerFactory.getLogger(Lobby.class);
+
+  private final NodeFolder folder;
+  private final Stack stack;
+  private final IoThread thread;
+  private final Gossip gossip;
+  private final LinkMetrics metrics;
+  private final Consumer<Candidate> admitted;
+  private final long patienceNanos;
+  private final SequencedSet<Greeting> visitors = new LinkedHashSet<>();
+  private final Map<Greeting, PublicKey> awaitedDirectories = new HashMap<>();
+  private volatile Tls tls;
+  private long quietUntil = System.nanoTime();
+
+  Lobby(
+      NodeFolder folder,
+      Stack stack,
+      Gossip gossip,
+      LinkMetrics metrics,
+      Consumer<Candidate> admitted) {
+    this.folder = folder;
+    this.stack = stack;
+    this.thread = new IoThread("peerlog-lobby", stack.handlers());
+    this.gossip = gossip;
+    this.metrics = metrics;
+    this.admitted = admitted;
+    this.patienceNanos = folder.get(Settings.LINKS_PATIENCE).toNanos();
+    this.tls = Tls.of(folder.credentials(), stack.tls());
+  }
+
+  void open() {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(thread.loop())
+            .channelFactory(stack.servers())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(greeter(null))
+            .bind(new InetSocketAddress(folder.listenHost(), folder.linkPort()))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new ConfigException(
+          ("cannot listen for other nodes on %s port %d: %s. Stop whatever uses the port, or set"
+                  + " listen or links.port in %s.")
+              .formatted(
+                  folder.listenHost(),
+                  folder.linkPort(),
+                  Connection.describe(bound.cause()),
+                  folder.root().resolve(NodeFolder.CONFIGURATION)),
+          bound.cause());
+    }
+  }
+
+  /** Connections that exist keep the certificate that they were made with. */
+  void renewCredentials() {
+    tls = Tls.of(folder.credentials(), stack.tls());
+  }
+
+  /** From any thread. The link later hears either of a candidate or that the dial failed. */
+  void dial(Link link, NodeAddress to) {
+    // Looking up a name blocks, and one slow name must not hold up the others.
+    Thread.startVirtualThread(
+        () -> {
+          var address = new InetSocketAddress(to.host(), to.linkPort());
+          if (address.isUnresolved()) {
+            link.dialFailed("its host name " + to.host() + " is unknown", /* refused= */ false);
+          } else {
+            thread.execute(() -> connect(link, address));
+          }
+        });
+  }
+
+  private void connect(Link link, InetSocketAddress address) {
+    ChannelFuture registered =
+        new Bootstrap()
+            .group(thread.loop())
+            .channelFactory(stack.clients())
+            .handler(greeter(link))
+            .register();
+    if (registered.isSuccess()) {
+      Channel channel = registered.channel();
+      channel
+          .connect(address)
+          .addListener(
+              done -> {
+                if (!done.isSuccess()) {
+                  channel.pipeline().fireExceptionCaught(done.cause());
+                }
+              });
+    } else {
+      link.dialFailed("no socket can be opened; is the limit on files too low?", false);
+    }
+  }
+
+  private ChannelInitializer<Channel> greeter(@Nullable Link dialler) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setWriteBufferWaterMark(WATER_MARK);
+        // The greeting keeps the time, by a clock that leaves out our own pauses.
+        channel.config().setConnectTimeoutMillis(0);
+        SslHandler handler =
+            (dialler == null ? tls.server() : tls.client()).newHandler(channel.alloc());
+        handler.setHandshakeTimeoutMillis(0);
+        var greeting = new Greeting(Lobby.this, channel, handler, dialler);
+        greeting.begin();
+        if (dialler == null) {
+          makeRoom();
+          visitors.add(greeting);
+        }
+      }
+    };
+  }
+
+  /** Turning away the newest instead would let a few idle sockets lock every member out. */
+  private void makeRoom() {
+    if (visitors.size() >= MAX_VISITORS) {
+      Greeting oldest =
+          visitors.stream().filter(v -> !v.isCertified()).findFirst().orElse(visitors.getFirst());
+      visitors.remove(oldest);
+      oldest.connection().refuse(new TrustException("too many handshakes are under way"));
+    }
+  }
+
+  void awaitDirectory(Greeting greeting, X509Certificate from) {
+    PublicKey key = from.getPublicKey();
+    if (Collections.frequency(awaitedDirectories.values(), key) >= MAX_AWAITED_DIRECTORIES) {
+      throw new TrustException("too many directories are on their way from one node");
+    }
+    awaitedDirectories.put(greeting, key);
+  }
+
+  void admit(Greeting greeting, Candidate candidate) {
+    forget(greeting);
+    metrics.handshakes().increment();
+    admitted.accept(candidate);
+  }
+
+  void leave(Greeting greeting, String why, boolean turnedAway) {
+    forget(greeting);
+    if (turnedAway) {
+      metrics.refusals().increment();
+      if (System.nanoTime() - quietUntil >= 0) {
+        quietUntil = System.nanoTime() + LOG_GAP_NANOS;
+        Channel channel = greeting.connection().channel();
+        LOG.warn("No link with {}: {}", channel.remoteAddress(), why);
+      }
+    }
+  }
+
+  private void forget(Greeting greeting) {
+    visitors.remove(greeting);
+    awaitedDirectories.remove(greeting);
+  }
+
+  NodeFolder folder() {
+    return folder;
+  }
+
+  IoThread thread() {
+    return thread;
+  }
+
+  Gossip gossip() {
+    return gossip;
+  }
+
+  long patienceNanos() {
+    return patienceNanos;
+  }
+}

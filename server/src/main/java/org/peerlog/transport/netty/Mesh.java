@@ -1,0 +1,125 @@
+package org.peerlog.transport.netty;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.IntStream;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.config.Settings;
+import org.peerlog.transport.Lane;
+import org.peerlog.transport.Links;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's links to all others. Make it, give each lane its listener, and start it. While it
+ * runs, it also keeps the node's directory and certificate up to date.
+ */
+public final class Mesh implements AutoCloseable {
+  private static final int CORES_FOR_EACH_THREAD = 4;
+  private static final int MOST_THREADS = 4;
+  private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
+
+  private final NodeFolder folder;
+  private final Stack stack;
+  private final ScheduledExecutorService housekeeper =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("peerlog-directory").daemon().factory());
+  private final List<Flusher> flushers;
+  private final Map<Lane, LaneLinks> lanes = new EnumMap<>(Lane.class);
+  private final Lobby lobby;
+
+  public Mesh(NodeFolder folder, MeterRegistry registry) {
+    this(folder, registry, Stack.choose(folder.get(Settings.LINKS_NATIVE)));
+  }
+
+  Mesh(NodeFolder folder, MeterRegistry registry, Stack stack) {
+    this.folder = folder;
+    this.stack = stack;
+    flushers =
+        IntStream.range(0, threads(folder))
+            .mapToObj(i -> new Flusher(new IoThread("peerlog-links-" + i, stack.handlers())))
+            .toList();
+    LinkMetrics metrics = LinkMetrics.register(registry, folder);
+    lobby = new Lobby(folder, stack, new Gossip(folder, housekeeper), metrics, this::admit);
+    for (Lane lane : Lane.values()) {
+      lanes.put(lane, new LaneLinks(lane, lobby, flushers, metrics));
+    }
+  }
+
+  /** May be used at once; what is sent waits for {@link #start}. */
+  public Links links(Lane lane) {
+    return lane(lane);
+  }
+
+  /** Before {@link #start}. */
+  public void listen(Lane lane, Links.Listener listener) {
+    lane(lane).listen(listener);
+  }
+
+  /**
+   * @throws org.peerlog.config.ConfigException if the port cannot be had
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Both run until the housekeeper is shut down.
+  public void start() {
+    lobby.open();
+    LOG.info("Links on {} port {}, with {}", folder.listenHost(), folder.linkPort(), stack);
+    var predialler = new Predialler(folder, lane(Lane.QUERY), lobby.thread());
+    folder.onCredentialsChange(lobby::renewCredentials);
+    folder.onDirectoryChange(
+        _ -> {
+          reviewLinks();
+          // Even with predialling off: this is how the news reaches nodes that we never talk to.
+          predialler.beginRound();
+        });
+    housekeeper.scheduleWithFixedDelay(this::refreshFolder, 1, 1, SECONDS);
+    housekeeper.scheduleWithFixedDelay(this::reviewLinks, 10, 10, MINUTES);
+    flushers.forEach(Flusher::start);
+    if (folder.get(Settings.LINKS_PREDIAL)) {
+      predialler.beginRound();
+    }
+  }
+
+  /** What is queued gets one last write. Listeners hear nothing more. */
+  @Override
+  public void close() {
+    lanes.values().forEach(LaneLinks::close);
+    flushers.forEach(Flusher::flush);
+    lobby.thread().stop();
+    flushers.forEach(flusher -> flusher.thread().stop());
+    housekeeper.shutdown();
+  }
+
+  private void admit(Candidate candidate) {
+    lane(candidate.credence().lane()).link(candidate.credence().node()).take(candidate);
+  }
+
+  private void reviewLinks() {
+    lanes.values().forEach(lane -> lane.all().forEach(Link::review));
+  }
+
+  private void refreshFolder() {
+    try {
+      folder.refresh();
+    } catch (RuntimeException e) {
+      LOG.error("A change in {} could not be applied", folder.root(), e);
+    }
+  }
+
+  private LaneLinks lane(Lane lane) {
+    return Objects.requireNonNull(lanes.get(lane));
+  }
+
+  private static int threads(NodeFolder folder) {
+    int chosen = folder.get(Settings.LINKS_THREADS);
+    int cores = Runtime.getRuntime().availableProcessors();
+    return chosen != 0 ? chosen : Math.clamp(cores / CORES_FOR_EACH_THREAD, 1, MOST_THREADS);
+  }
+}

@@ -1,0 +1,104 @@
+package org.peerlog.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames that wait for one link. Any thread adds; the link's thread takes.
+ *
+ * <p>Invariant: past its limit it drops everything and takes nothing more until it is cleared, so
+ * no frame overtakes a dropped one before the link has been reported lost.
+ */
+final class Outbox {
+  /** What the heap spends on a frame beside its payload, so that empty frames are bounded too. */
+  private static final int OVERHEAD_BYTES = 48;
+
+  private final long limitBytes;
+  private final Runnable enlist;
+  private final ArrayDeque<Frame> frames = new ArrayDeque<>();
+  private volatile long heldBytes;
+  private volatile boolean overflowed;
+  private boolean enlisted;
+
+  /** How much of the first frame's payload has been taken; -1 if not even its header has. */
+  private int taken = -1;
+
+  /**
+   * @param enlist asks for the link's thread; not called again until {@link #attend}
+   */
+  Outbox(long limitBytes, Runnable enlist) {
+    this.limitBytes = limitBytes;
+    this.enlist = enlist;
+  }
+
+  synchronized void add(Frame frame) {
+    if (!frames.isEmpty() && heldBytes + weight(frame) > limitBytes) {
+      clear();
+      overflowed = true;
+    }
+    if (!overflowed) {
+      frames.add(frame);
+      heldBytes = heldBytes + weight(frame);
+    }
+    enlist();
+  }
+
+  /** Under the lock, so that a second sender's flush cannot miss the first one's enlisting. */
+  synchronized void enlist() {
+    if (!enlisted) {
+      enlisted = true;
+      enlist.run();
+    }
+  }
+
+  synchronized void attend() {
+    enlisted = false;
+  }
+
+  /** As many frames and parts of frames as fit, in one buffer; null if there are none. */
+  synchronized @Nullable ByteBuf take(ByteBufAllocator allocator, int maxBytes) {
+    if (frames.isEmpty()) {
+      return null;
+    }
+    int capacity = (int) Math.min(heldBytes, maxBytes);
+    ByteBuf out = allocator.directBuffer(capacity, capacity);
+    long released = 0;
+    while (!frames.isEmpty() && out.writableBytes() >= Frame.HEADER_BYTES) {
+      Frame frame = frames.getFirst();
+      if (taken < 0) {
+        out.writeInt(frame.header());
+        taken = 0;
+      }
+      int length = Math.min(frame.payload().length - taken, out.writableBytes());
+      out.writeBytes(frame.payload(), taken, length);
+      taken += length;
+      if (taken == frame.payload().length) {
+        released += weight(frames.removeFirst());
+        taken = -1;
+      }
+    }
+    heldBytes = heldBytes - released;
+    return out;
+  }
+
+  synchronized void clear() {
+    frames.clear();
+    heldBytes = 0;
+    taken = -1;
+    overflowed = false;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  boolean hasOverflowed() {
+    return overflowed;
+  }
+
+  private static long weight(Frame frame) {
+    return frame.payload().length + (long) OVERHEAD_BYTES;
+  }
+}

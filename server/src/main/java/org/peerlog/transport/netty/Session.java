@@ -1,0 +1,147 @@
+package org.peerlog.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.peerlog.transport.Links;
+import org.peerlog.value.MalformedException;
+
+/** A link while it has a connection: writing, reading and pinging. On the link's thread. */
+final class Session implements Connection.Owner, IoThread.Watched {
+  /** Four TLS records. */
+  private static final int WRITE_BYTES = 64 << 10;
+
+  /** After this many, other links and the sockets get a turn. */
+  private static final int WRITES_IN_A_TURN = 4;
+
+  private final Link link;
+  private final LaneLinks lane;
+  private final Candidate chosen;
+  private final Connection connection;
+  private final Outbox outbox;
+  private final AtomicBoolean probed;
+  private final IoThread thread;
+  private final Liveness liveness;
+  private final Gossip.Exchange gossip;
+  private boolean over;
+
+  Session(Link link, LaneLinks lane, Candidate chosen, Outbox outbox, AtomicBoolean probed) {
+    this.link = link;
+    this.lane = lane;
+    this.chosen = chosen;
+    this.connection = chosen.connection();
+    this.outbox = outbox;
+    this.probed = probed;
+    this.thread = link.thread();
+    this.liveness = new Liveness(lane.lobby().patienceNanos(), thread.now());
+    this.gossip = lane.lobby().gossip().new Exchange(thread, this::send, chosen.sharedSerial());
+  }
+
+  void begin() {
+    connection.allowFrames(Links.MAX_FRAME_BYTES);
+    connection.adopt(this);
+  }
+
+  void end(String why) {
+    over = true;
+    connection.abort(why);
+  }
+
+  Connection connection() {
+    return connection;
+  }
+
+  Credence credence() {
+    return chosen.credence();
+  }
+
+  void announceDirectory() {
+    gossip.announce();
+  }
+
+  void attend() {
+    // A backlog probes by itself, so a dead node cannot pin memory even if nobody asks after it.
+    if (link.isCongested()) {
+      probed.set(true);
+    }
+    if (probed.get() && tick(thread.now())) {
+      thread.watch(this);
+    }
+    write();
+  }
+
+  @Override
+  public boolean tick(long now) {
+    if (over) {
+      return false;
+    }
+    if (probed.get()) {
+      liveness.ask(now);
+    }
+    return switch (liveness.step(now)) {
+      case REST -> false;
+      case WAIT -> true;
+      case PING -> {
+        // Cleared first: the ping then follows every frame sent before a probe that it answers.
+        probed.set(false);
+        lane.metrics().pings().increment();
+        send(Frame.PING);
+        yield true;
+      }
+      case GIVE_UP -> {
+        link.lose("it did not answer a ping");
+        yield false;
+      }
+    };
+  }
+
+  @Override
+  public void heard(Connection from, int bytes) {
+    lane.metrics().bytesReceived().increment(bytes);
+    if (liveness.heard(bytes, thread.now())) {
+      send(Frame.READING);
+    }
+  }
+
+  @Override
+  public void received(Connection from, Frame frame) {
+    switch (frame.kind()) {
+      case DATA -> lane.deliver(link.node(), frame.payload());
+      case PING -> send(Frame.PONG);
+      case PONG -> liveness.ponged();
+      case READING -> {}
+      case SERIAL -> gossip.receivedSerial(frame);
+      case DIRECTORY -> gossip.receivedDirectory(frame);
+      case HELLO, REFUSAL, OFFER, ACCEPT ->
+          throw new MalformedException("a frame of kind " + frame.kind() + " came out of turn");
+    }
+  }
+
+  @Override
+  public void writable(Connection which) {
+    link.wake();
+  }
+
+  private void send(Frame frame) {
+    if (!over) {
+      outbox.add(frame);
+      link.wake();
+    }
+  }
+
+  /** Only as much as the socket takes: the rest stays in the outbox, where it is counted. */
+  private void write() {
+    for (int turn = 0; turn < WRITES_IN_A_TURN; turn++) {
+      if (over || outbox.heldBytes() == 0 || !connection.channel().isWritable()) {
+        return;
+      }
+      ByteBuf bytes = outbox.take(connection.channel().alloc(), WRITE_BYTES);
+      if (bytes != null) {
+        lane.metrics().writes().increment();
+        lane.metrics().bytesSent().increment(bytes.readableBytes());
+        liveness.wrote();
+        connection.write(bytes);
+      }
+    }
+    thread.after(0, link::wake);
+  }
+}
