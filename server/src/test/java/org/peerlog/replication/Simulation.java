@@ -21,6 +21,7 @@ import org.peerlog.store.Write;
  */
 final class Simulation {
   private static final int STORM_STEPS = 1500;
+  private static final int EPISODES = 60;
   private static final int CALM_ROUNDS = 3000;
 
   /**
@@ -87,6 +88,42 @@ final class Simulation {
     storm();
     thinning = THINNING;
     storm();
+    recover();
+    return acknowledgements;
+  }
+
+  /**
+   * A different search, for bugs that take several well-aimed faults: each episode restarts a copy,
+   * often on an old disk, and lets the protocol run in lockstep for a few messages only.
+   */
+  int runEpisodes() {
+    stormy = false;
+    for (int episode = 0; episode < EPISODES; episode++) {
+      if (random.nextInt(5) > 0) {
+        rollBack(nodes.get(random.nextInt(4) / 3));
+      }
+      if (random.nextBoolean()) {
+        any().crash();
+      }
+      nodes.forEach(node -> node.inFlight.clear());
+      nodes.forEach(node -> node.event(Replicator::lost));
+      nodes.forEach(this::revive);
+      nodes.getLast().inFlight.clear();
+      nodes.getFirst().event(Replicator::restored);
+      for (int turn = 0, turns = oneOf(3, 4, 5, 5, 6, 7, 7, 9); turn < turns; turn++) {
+        SimulatedNode node = nodes.get(turn % 2);
+        while (!other(node).inFlight.isEmpty()) {
+          deliver(other(node));
+        }
+        if (node.status().paired() || random.nextBoolean()) {
+          write(node);
+        }
+        node.flush();
+        query(node);
+        observe();
+      }
+    }
+    nodes.forEach(node -> node.owedLoss = true);
     recover();
     return acknowledgements;
   }

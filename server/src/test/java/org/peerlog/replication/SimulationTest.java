@@ -38,6 +38,7 @@ class SimulationTest {
 
   private static int run(long seed) {
     try {
+      var _ = new Simulation(seed).runEpisodes();
       return new Simulation(seed).run();
     } catch (RuntimeException e) {
       throw new AssertionError("-Dseed=" + seed + ": " + e.getMessage(), e);

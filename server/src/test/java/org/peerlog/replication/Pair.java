@@ -1,0 +1,111 @@
+package org.peerlog.replication;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Write;
+
+/** Two simulated copies, for tests that script each step. They start out in step and empty. */
+final class Pair {
+  static final Limits LIMITS = new Limits(8, 2, 1000, 100, 2, 20);
+
+  final SimulatedNode primary;
+  final SimulatedNode replica;
+
+  Pair(int logEntries) {
+    var random = new SplittableRandom(1);
+    primary = new SimulatedNode(Role.PRIMARY, LIMITS, logEntries, random);
+    replica = new SimulatedNode(Role.REPLICA, LIMITS, logEntries, random);
+    primary.start();
+    replica.start();
+    settle();
+  }
+
+  Pair() {
+    this(1000);
+  }
+
+  /** The write is synced at the primary, and on its way to the replica. */
+  CompletableFuture<Long> send(Write write) {
+    var outcome = new CompletableFuture<Long>();
+    var receipt =
+        new Receipt() {
+          @Override
+          public void acknowledged(long version) {
+            outcome.complete(version);
+          }
+
+          @Override
+          public void failed(RuntimeException reason) {
+            outcome.completeExceptionally(reason);
+          }
+        };
+    primary.event(copy -> copy.write(write, receipt));
+    primary.flush();
+    return outcome;
+  }
+
+  CompletableFuture<Long> send(String name) {
+    return send(SimulatedStore.write(name));
+  }
+
+  void save(String... names) {
+    for (String name : names) {
+      var outcome = send(name);
+      settle();
+      var _ = outcome.resultNow();
+    }
+  }
+
+  /** Leaves a write on the primary's disk alone, and returns that disk. */
+  Image strand(String name) {
+    var _ = send(name);
+    primary.inFlight.clear();
+    return primary.disk();
+  }
+
+  /** What was in flight is lost. */
+  void restart(SimulatedNode node, Image disk) {
+    primary.inFlight.clear();
+    replica.inFlight.clear();
+    node.replaceDisk(disk);
+    node.start();
+  }
+
+  void restartBoth(Image primarysDisk, Image replicasDisk) {
+    restart(replica, replicasDisk);
+    restart(primary, primarysDisk);
+  }
+
+  void settle() {
+    runUntil(() -> false);
+  }
+
+  /** Delivers one frame at a time, until the condition holds or none is left. */
+  void runUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()
+        && !(primary.inFlight.isEmpty() && replica.inFlight.isEmpty())) {
+      deliver(primary.inFlight.isEmpty() ? replica : primary);
+    }
+  }
+
+  void deliver(SimulatedNode from) {
+    SimulatedNode to = from.equals(primary) ? replica : primary;
+    byte[] frame = from.inFlight.remove();
+    to.event(copy -> copy.received(frame));
+    to.flush();
+  }
+
+  static boolean isSending(SimulatedNode node, Class<? extends Message> kind) {
+    return node.inFlight.stream().anyMatch(frame -> kind.isInstance(Frame.decode(frame).message()));
+  }
+
+  static List<String> latest(SimulatedNode node) {
+    var ready = (Reading.Ready) node.open(new Pin.Latest());
+    return ((SimulatedStore.View) ready.snapshot()).content();
+  }
+}

@@ -1,0 +1,105 @@
+package org.peerlog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.replication.Pair.latest;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.peerlog.store.ConflictException;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.StoreFailedException;
+
+class WriteTest {
+  private final Pair pair = new Pair();
+
+  @Test
+  void aWriteIsAcknowledgedAndShownOnlyOnceBothDisksHaveIt() {
+    var outcome = pair.send("a");
+    assertThat(latest(pair.primary)).isEmpty();
+
+    pair.deliver(pair.primary);
+    assertThat(outcome).isNotDone();
+    assertThat(latest(pair.replica)).containsExactly("a");
+
+    pair.deliver(pair.replica);
+    assertThat(outcome).isCompletedWithValue(1L);
+    assertThat(latest(pair.primary)).containsExactly("a");
+  }
+
+  @Test
+  void anUnconfirmedVersionIsReadOnlyByAQueryThatTheReplicaServedItTo() {
+    var _ = pair.strand("a");
+    assertThat(pair.primary.open(new Pin.Served(1))).isInstanceOf(Reading.Ready.class);
+    assertThat(pair.primary.open(new Pin.AsOf(1))).isInstanceOf(Reading.Unavailable.class);
+    assertThat(pair.primary.open(new Pin.AsOf(2))).isInstanceOf(Reading.VersionGone.class);
+  }
+
+  @Test
+  void writesThatArriveTogetherShareOneSyncAtEachCopy() {
+    var hazards = new AtomicInteger();
+    pair.replica.diskHazard = hazards::incrementAndGet;
+    var first = pair.send("a");
+    var second = pair.send("b");
+    assertThat(pair.primary.inFlight).as("pipelined").hasSize(2);
+
+    while (!pair.primary.inFlight.isEmpty()) {
+      pair.replica.event(copy -> copy.received(pair.primary.inFlight.remove()));
+    }
+    pair.replica.flush();
+    pair.settle();
+    assertThat(hazards).as("before and after one sync").hasValue(2);
+    assertThat(first).isCompletedWithValue(1L);
+    assertThat(second).isCompletedWithValue(2L);
+  }
+
+  @Test
+  void aConflictIsToldOnlyOnceTheWriteThatCausedItIsSafe() {
+    var _ = pair.send(SimulatedStore.write("a", 0));
+    var resent = pair.send(SimulatedStore.write("a", 0));
+    assertThat(resent).isNotDone();
+    pair.settle();
+    assertThat(resent.exceptionNow()).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void whileThePartnerIsOutOfReachReadsGoOnAndWritesFailAtOnce() {
+    pair.save("a");
+    var underWay = pair.send("b");
+    pair.primary.event(Replicator::tick);
+    assertThat(pair.primary.probed).isTrue();
+
+    pair.primary.event(Replicator::lost);
+    var later = pair.send("c");
+    assertThat(underWay.exceptionNow()).isInstanceOf(UnavailableException.class);
+    assertThat(later.exceptionNow()).hasMessageContaining("out of reach");
+    assertThat(latest(pair.primary)).containsExactly("a");
+  }
+
+  @Test
+  void aReplicaThatNeverConfirmsCannotHoldAWriteForEver() {
+    var outcome = pair.send("a");
+    for (int i = 0; i < Pair.LIMITS.patienceTicks(); i++) {
+      assertThat(outcome).isNotDone();
+      pair.primary.event(Replicator::tick);
+      pair.primary.flush();
+    }
+    assertThat(outcome.exceptionNow()).hasMessageContaining("does not respond");
+  }
+
+  @Test
+  void aFailedSyncStopsTheCopyAndTheWriterHearsWhy() {
+    pair.save("a");
+    pair.replica.diskHazard =
+        () -> {
+          throw new StoreFailedException("the disk is full", null);
+        };
+    var outcome = pair.send("b");
+    pair.settle();
+
+    assertThat(outcome.exceptionNow()).hasMessage("the other copy has stopped: the disk is full");
+    assertThat(pair.replica.status().state()).isEqualTo(State.STOPPED);
+    assertThat(pair.replica.open(new Pin.Latest())).isInstanceOf(Reading.Unavailable.class);
+    assertThat(latest(pair.primary)).containsExactly("a");
+  }
+}
