@@ -27,6 +27,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "long" run with -Pfull. -->
     <excludedGroups>long</excludedGroups>
+    <jdk.versions>[25,26)</jdk.versions>
     <format.mode>check</format.mode>
   </properties>
 
@@ -140,6 +141,11 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
         </plugin>
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>exec-maven-plugin</artifactId>
+          <version>3.6.4</version>
+        </plugin>
       </plugins>
     </pluginManagement>
     <plugins>
@@ -153,7 +159,7 @@
               <goal>select-jdk-toolchain</goal>
             </goals>
             <configuration>
-              <version>[25,26)</version>
+              <version>${jdk.versions}</version>
             </configuration>
           </execution>
         </executions>
@@ -186,7 +192,6 @@
       <plugin>
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
-        <version>3.6.4</version>
         <inherited>false</inherited>
         <configuration>
           <executable>java</executable>
