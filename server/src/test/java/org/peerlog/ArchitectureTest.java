@@ -1,0 +1,77 @@
+package org.peerlog;
+
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.AndFullName.Predicates.fullNameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
+import java.util.concurrent.ExecutorService;
+import org.junit.jupiter.api.Test;
+
+/** The core is a set of state machines, which is what lets a simulation replay it from a seed. */
+class ArchitectureTest {
+  private static final JavaClasses PEERLOG =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("org.peerlog");
+
+  @Test
+  void packagesFormNoCycles() {
+    slices().matching("org.peerlog.(**)").should().beFreeOfCycles().check(PEERLOG);
+  }
+
+  @Test
+  void theCoreUsesNoSocketsOrFiles() {
+    coreShouldNot()
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                    "java.net..",
+                    "javax.net..",
+                    "java.nio.channels..",
+                    "java.nio.file..",
+                    "io.netty..",
+                    "io.vertx..",
+                    "org.rocksdb..")
+                .or(nameMatching("java\\.io\\.(RandomAccess)?File.*")))
+        .check(PEERLOG);
+  }
+
+  @Test
+  void theCoreUsesNoThreads() {
+    coreShouldNot()
+        .dependOnClassesThat(
+            assignableTo(Thread.class)
+                .or(assignableTo(ExecutorService.class))
+                .or(resideInAnyPackage("java.util.concurrent.locks"))
+                .or(nameMatching("java\\.util\\.Timer")))
+        .check(PEERLOG);
+  }
+
+  @Test
+  void theCoreUsesNoSystemClockAndNoUnseededChance() {
+    String clocks = "lang\\.System\\.(nanoTime|currentTimeMillis)|time\\.\\w+\\.(now|system\\w*)";
+    String chance =
+        "lang\\.Math\\.random|util\\.UUID\\.randomUUID|.*(ThreadLocal|Secure)Random\\.[\\w<>]+";
+    coreShouldNot()
+        .callCodeUnitWhere(target(fullNameMatching("java\\.(" + clocks + "|" + chance + ")\\(.*")))
+        .check(PEERLOG);
+  }
+
+  private static ClassesShould coreShouldNot() {
+    return noClasses()
+        .that()
+        .resideInAnyPackage(
+            "org.peerlog.engine..",
+            "org.peerlog.plan..",
+            "org.peerlog.replication..",
+            "org.peerlog.language..")
+        .should();
+  }
+}
