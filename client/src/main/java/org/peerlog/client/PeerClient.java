@@ -33,6 +33,7 @@ public final class PeerClient {
   /** Long enough for a file of any size, or for building an index over all of a peer's facts. */
   private static final Duration BULK_TIMEOUT = Duration.ofDays(1);
 
+  private static final String TEXT = "text/plain; charset=utf-8";
   private static final String JSON = "application/json";
 
   /** A copy's role ({@code primary} or {@code replica}), its state and its version. */
@@ -107,12 +108,18 @@ public final class PeerClient {
     return new String(copies.read(Call.get("/rules", CALL_TIMEOUT)), UTF_8);
   }
 
+  /** Refuses a program as {@link #installRules} would, but changes nothing. */
+  @CanIgnoreReturnValue
+  public JsonNode checkRules(String program) throws IOException {
+    var text = BodyPublishers.ofString(program);
+    return parse(copies.read(new Call("POST", "/rules/check", TEXT, text, CALL_TIMEOUT)));
+  }
+
   /** Replaces the peer's whole program, and returns the new version. */
   @CanIgnoreReturnValue
   public long installRules(String program) throws IOException {
     var text = BodyPublishers.ofString(program);
-    return version(
-        copies.write(new Call("PUT", "/rules", "text/plain; charset=utf-8", text, BULK_TIMEOUT)));
+    return version(copies.write(new Call("PUT", "/rules", TEXT, text, BULK_TIMEOUT)));
   }
 
   /** Returns the new version, once the changes are durable on both copies. */

@@ -1,0 +1,136 @@
+package org.peerlog.cli.input;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.client.Cluster;
+import org.peerlog.client.Http;
+import org.peerlog.client.PeerClient;
+import picocli.CommandLine.Option;
+
+/** The options that say which peer to talk to. Each falls back on an environment variable. */
+public final class Target {
+  private static final String PEER_PREFIX = "/v1/peers/";
+
+  @Option(
+      names = "--at",
+      paramLabel = "PEER",
+      order = 100,
+      description = "The peer to talk to. Or set PEERLOG_PEER.")
+  @Nullable String peer;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR",
+      order = 101,
+      description = "Take addresses and tokens from this cluster's folder. Or set PEERLOG_CLUSTER.")
+  @Nullable Path folder;
+
+  @Option(
+      names = "--auditor",
+      order = 102,
+      description = "With --cluster, use the auditor's token, which sees only exported relations.")
+  boolean asAuditor;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      order = 103,
+      description = {
+        "A node's address, such as https://host:7400 or https://host:7400/v1/peers/acme. Add the"
+            + " other copy's after a comma, to fall back on. Or set PEERLOG_URL."
+      })
+  @Nullable String urls;
+
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      order = 104,
+      description = "Your token. Better, set PEERLOG_TOKEN, which other users can't see.")
+  @Nullable String token;
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      order = 105,
+      description = "With --url, the consortium's ca.pem. Or set PEERLOG_CA.")
+  @Nullable Path authority;
+
+  /** Whether the user has named a peer at all. */
+  public boolean isGiven() {
+    return Stream.of(setting(peer, "PEERLOG_PEER"), setting(urls, "PEERLOG_URL"))
+            .anyMatch(Optional::isPresent)
+        || folder != null;
+  }
+
+  public PeerClient connect() throws IOException {
+    return connect(setting(peer, "PEERLOG_PEER"));
+  }
+
+  /** For a command that knows which peer it needs, unless {@code --at} says otherwise. */
+  public PeerClient connectTo(String usualPeer) throws IOException {
+    return connect(Optional.of(peer == null ? usualPeer : peer));
+  }
+
+  private PeerClient connect(Optional<String> name) throws IOException {
+    if (folder != null && urls != null) {
+      throw Failure.badInput("give --cluster or --url, not both");
+    }
+    try {
+      Optional<String> remote = folder == null ? setting(urls, "PEERLOG_URL") : Optional.empty();
+      return remote.isPresent() ? byUrl(remote.get(), name) : byCluster(name);
+    } catch (IllegalArgumentException e) {
+      throw Failure.badInput(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Reads a cluster's folder; one that is missing or damaged is the caller's mistake. */
+  public static Cluster readCluster(Path folder) {
+    try {
+      return Cluster.read(folder);
+    } catch (IOException e) {
+      throw Failure.badInput(String.valueOf(Failure.of(e).getMessage()));
+    }
+  }
+
+  private PeerClient byCluster(Optional<String> name) {
+    String where =
+        setting(folder, "PEERLOG_CLUSTER")
+            .orElseThrow(
+                () -> Failure.badInput("say where the peer is, with --cluster DIR or --url URL"));
+    Cluster cluster = readCluster(Path.of(where));
+    Cluster.Peer found = cluster.peer(name.orElseThrow(Target::noPeer));
+    String own = asAuditor ? found.auditorToken() : found.ownerToken();
+    return cluster.client(found.name(), token == null ? own : token, found.copies());
+  }
+
+  private PeerClient byUrl(String addresses, Optional<String> name) throws IOException {
+    List<URI> nodes =
+        Stream.of(addresses.split(",", -1)).map(String::strip).map(URI::create).toList();
+    Optional<String> named =
+        Optional.ofNullable(nodes.getFirst().getPath())
+            .filter(path -> path.startsWith(PEER_PREFIX))
+            .map(path -> path.substring(PEER_PREFIX.length()).replace("/", ""));
+    Optional<String> ca = setting(authority, "PEERLOG_CA");
+    return new PeerClient(
+        ca.isPresent() ? Http.trusting(Path.of(ca.get())) : Http.standard(),
+        nodes,
+        (peer == null ? named.or(() -> name) : name).orElseThrow(Target::noPeer),
+        setting(token, "PEERLOG_TOKEN")
+            .orElseThrow(() -> Failure.badInput("give your token, with --token or PEERLOG_TOKEN")));
+  }
+
+  private static Failure noPeer() {
+    return Failure.badInput("say which peer to talk to, with --at PEER");
+  }
+
+  private static Optional<String> setting(@Nullable Object option, String variable) {
+    return Optional.ofNullable(option == null ? System.getenv(variable) : option.toString())
+        .filter(value -> !value.isEmpty());
+  }
+}

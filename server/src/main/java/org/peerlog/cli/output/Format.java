@@ -1,0 +1,69 @@
+package org.peerlog.cli.output;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import org.peerlog.client.Verdict;
+
+/** How an answer is printed. */
+public enum Format {
+  TABLE,
+  CSV,
+  JSON;
+
+  /** A table for a person, CSV for a pipe. */
+  public static Format suitable() {
+    return Screen.outIsTerminal() ? TABLE : CSV;
+  }
+
+  public void print(PrintWriter out, List<String> columns, List<List<Object>> rows, Verdict verdict)
+      throws IOException {
+    if (this == JSON) {
+      printJson(out, columns, rows, verdict);
+    } else if (columns.isEmpty()) {
+      // No row in an incomplete answer does not make the query false.
+      out.println(!rows.isEmpty() ? "true" : verdict.missing().isEmpty() ? "false" : "unknown");
+    } else if (this == TABLE) {
+      Table.print(out, columns, rows);
+    } else {
+      printCsv(out, columns, rows);
+    }
+    out.flush();
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  private static void printCsv(PrintWriter out, List<String> columns, List<List<Object>> rows)
+      throws IOException {
+    // Unquoted, a row of one empty text would be a blank line, which readers skip.
+    CsvWriter csv =
+        CsvWriter.builder()
+            .lineDelimiter(LineDelimiter.LF)
+            .quoteStrategy(QuoteStrategies.EMPTY)
+            .build(out);
+    csv.writeRecord(columns);
+    rows.forEach(row -> csv.writeRecord(row.stream().map(Object::toString).toList()));
+    csv.flush();
+  }
+
+  private static void printJson(
+      PrintWriter out, List<String> columns, List<List<Object>> rows, Verdict verdict)
+      throws IOException {
+    var answer = new LinkedHashMap<String, Object>();
+    answer.put("columns", columns);
+    answer.put("rows", rows);
+    verdict.json().forEachEntry(answer::put);
+    new ObjectMapper().disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET).writeValue(out, answer);
+    out.println();
+  }
+}

@@ -1,0 +1,52 @@
+package org.peerlog.cli.output;
+
+import org.peerlog.client.Outcome;
+import org.peerlog.client.Verdict;
+
+/** Tells a person, and a script, whether an answer is whole. */
+public final class Verdicts {
+  private Verdicts() {}
+
+  /** The verdict of a complete or incomplete answer. Any other outcome ends the command. */
+  public static Verdict require(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Complete(Verdict verdict) -> verdict;
+      case Outcome.Incomplete(Verdict verdict) -> verdict;
+      case Outcome.Busy busy ->
+          throw new Failure(
+              Exit.BUSY,
+              "the consortium is busy, and did not start this query; ask again in "
+                  + busy.retryAfter().toSeconds()
+                  + " s");
+      case Outcome.Failed(String reason) -> throw new Failure(Exit.FAILED, "no answer: " + reason);
+    };
+  }
+
+  /** Prints the verdict, and returns its exit code. */
+  public static int report(Verdict verdict) {
+    Screen.note(describe(verdict));
+    return verdict.missing().isEmpty() ? Exit.OK : Exit.INCOMPLETE;
+  }
+
+  public static String describe(Verdict verdict) {
+    Verdict.Stats stats = verdict.stats();
+    String size =
+        "%s from %s in %d ms"
+            .formatted(
+                Screen.count(stats.rows(), "row"),
+                Screen.count(stats.peers(), "peer"),
+                stats.elapsedMillis());
+    if (verdict.missing().isEmpty()) {
+      return "Complete: " + size + ".";
+    }
+    var text = new StringBuilder("INCOMPLETE: " + size + ". All are true, but there may be more:");
+    for (Verdict.Missing missing : verdict.missing()) {
+      String line = missing.peer() + ": " + missing.reason();
+      text.append("\n  ")
+          .append(
+              Screen.harmless(
+                  missing.detail().isEmpty() ? line : line + " (" + missing.detail() + ")"));
+    }
+    return text.toString();
+  }
+}
