@@ -1,0 +1,95 @@
+package org.peerlog.cli.audit;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.client.Verdict;
+
+/** An audit record as a file: one row a line, so that ordinary tools can search and compare it. */
+final class RecordJson {
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+
+  private RecordJson() {}
+
+  static String print(AuditRecord record) throws JsonProcessingException {
+    var fields = new LinkedHashMap<String, Object>();
+    fields.put("format", AuditRecord.FORMAT);
+    fields.put("peer", record.peer());
+    fields.put("query", record.query());
+    fields.put("asked_at", record.askedAt());
+    fields.put("status", record.status());
+    fields.put("missing", record.missing());
+    fields.put("versions", record.versions());
+    fields.put("digest", record.digest());
+    fields.put("columns", record.columns());
+
+    var text = new StringJoiner(",\n  ", "{\n  ", "\n}\n");
+    for (var field : fields.entrySet()) {
+      text.add("\"" + field.getKey() + "\": " + JSON.writeValueAsString(field.getValue()));
+    }
+    var rows = new StringJoiner(",\n    ", "[\n    ", "\n  ]").setEmptyValue("[]");
+    for (List<Object> row : record.rows()) {
+      rows.add(JSON.writeValueAsString(row));
+    }
+    return text.add("\"rows\": " + rows).toString();
+  }
+
+  static AuditRecord parse(String name, String text) {
+    JsonNode json;
+    try {
+      json = JSON.readTree(text);
+    } catch (JsonProcessingException e) {
+      throw Failure.badInput(name + " is not valid JSON: " + e.getOriginalMessage());
+    }
+    if (!json.path("format").asText().equals(AuditRecord.FORMAT)) {
+      throw Failure.badInput(
+          name + " is not an audit record; `peerlog query --record FILE` makes one");
+    }
+    var versions = new TreeMap<String, Long>();
+    json.path("versions").forEachEntry((peer, version) -> versions.put(peer, version.asLong()));
+    var record =
+        new AuditRecord(
+            json.path("peer").asText(),
+            json.path("query").asText(),
+            json.path("asked_at").asText(),
+            json.path("status").asText(),
+            json.path("missing").valueStream().map(RecordJson::missing).toList(),
+            versions,
+            json.path("columns").valueStream().map(JsonNode::asText).toList(),
+            json.path("rows")
+                .valueStream()
+                .map(row -> row(name, row, json.path("columns").size()))
+                .toList());
+    if (!record.digest().equals(json.path("digest").asText())) {
+      throw new Failure(
+          Exit.DIFFERENT,
+          name + " does not match its digest: it has been changed since it was made");
+    }
+    return record;
+  }
+
+  private static Verdict.Missing missing(JsonNode entry) {
+    return new Verdict.Missing(
+        entry.path("peer").asText(), entry.path("reason").asText(), entry.path("detail").asText());
+  }
+
+  private static List<Object> row(String name, JsonNode row, int columns) {
+    if (!row.isArray()
+        || row.size() != columns
+        || !row.valueStream().allMatch(v -> v.isTextual() || v.isInt() || v.isLong())) {
+      throw Failure.badInput(
+          name + " has a row that is not one text or integer for each column: " + row);
+    }
+    return row.valueStream()
+        .<Object>map(v -> v.isTextual() ? v.asText() : Long.valueOf(v.asLong()))
+        .toList();
+  }
+}
