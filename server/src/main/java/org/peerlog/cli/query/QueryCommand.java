@@ -1,0 +1,70 @@
+package org.peerlog.cli.query;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.audit.AuditRecord;
+import org.peerlog.cli.input.Source;
+import org.peerlog.cli.input.Target;
+import org.peerlog.cli.output.Format;
+import org.peerlog.cli.output.Rows;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Verdicts;
+import org.peerlog.client.Answer;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.Verdict;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints nothing until the verdict has come, so a pipe never gets the rows of a failed query. */
+@Command(
+    name = "query",
+    description = "Ask a peer a question.",
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:The answer is complete.",
+      "3:It is incomplete: its rows are true, but some may be missing.",
+      "4:The consortium is busy. Ask again.",
+      "2:The query or the arguments are not valid.",
+      "1:Anything else."
+    },
+    footerHeading = "%nExample:%n",
+    footer =
+        "  peerlog query --cluster demo-cluster --at acme '?- source(\"K-7731\", Part, Maker).'")
+public final class QueryCommand implements Callable<Integer> {
+  @Mixin QueryOptions options = new QueryOptions();
+  @Mixin Target target = new Target();
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      order = 1,
+      description = "One of ${COMPLETION-CANDIDATES}. Default: table on a terminal, csv in a pipe.")
+  Format format = Format.suitable();
+
+  @Option(
+      names = "--record",
+      paramLabel = "FILE",
+      order = 2,
+      description = "Also save an audit record, which `peerlog verify` can re-run.")
+  @Nullable Path record;
+
+  @Override
+  public Integer call() throws IOException {
+    Source source = options.source();
+    PeerClient peer = target.connect();
+    Instant askedAt = Instant.now();
+    Answer answer = source.send(text -> peer.ask(options.query(text)));
+    Verdict verdict = Verdicts.require(answer.outcome());
+    if (record != null) {
+      AuditRecord.of(peer.peer(), source.text(), askedAt, answer).write(record);
+    }
+    format.print(Screen.OUT, answer.columns(), Rows.sorted(answer.rows()), verdict);
+    return Verdicts.report(verdict);
+  }
+}

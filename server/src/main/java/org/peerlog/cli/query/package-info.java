@@ -1,0 +1,2 @@
+/** Commands that ask: query, why, explain and the shell. */
+package org.peerlog.cli.query;
