@@ -1,0 +1,148 @@
+package org.peerlog.cli.data;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+import me.tongfei.progressbar.wrapped.ProgressBarWrappedInputStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.input.Target;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.RefusedException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "load",
+    description = {
+      "Add the rows of CSV files to a peer's facts.",
+      "A file's header lists its relation's columns. Loading a file twice is harmless."
+    },
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    footerHeading = "%nExample:%n",
+    footer = "  peerlog load --cluster DIR --at acme part.csv bom.csv")
+public final class LoadCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description =
+          "Each goes to the relation of its name: bom.csv to bom. Use - for standard input.")
+  List<Path> files = List.of();
+
+  @Option(
+      names = "--into",
+      paramLabel = "RELATION",
+      order = 1,
+      description = "Load into this relation instead.")
+  @Nullable String relation;
+
+  @Mixin Target target = new Target();
+
+  @Override
+  public Integer call() throws IOException {
+    files.forEach(this::checkUsable);
+    PeerClient peer = target.connect();
+    for (Path file : files) {
+      try {
+        PeerClient.Loaded loaded = load(peer, file);
+        Screen.say(
+            "Loaded %s into %s at %s, now at version %d."
+                .formatted(
+                    Screen.count(loaded.rows(), "row"),
+                    relationOf(file),
+                    peer.peer(),
+                    loaded.version()));
+      } catch (IOException e) {
+        throw explain(file, e);
+      }
+    }
+    return Exit.OK;
+  }
+
+  private void checkUsable(Path file) {
+    if (isStandardInput(file) && relation == null) {
+      throw Failure.badInput("say which relation standard input is for, with --into RELATION");
+    }
+    if (!isStandardInput(file) && (!Files.isReadable(file) || Files.isDirectory(file))) {
+      throw Failure.badInput(file + " is not a file that can be read; nothing was loaded");
+    }
+  }
+
+  private PeerClient.Loaded load(PeerClient peer, Path file) throws IOException {
+    if (!Screen.errIsTerminal() || !Files.isRegularFile(file)) {
+      return peer.load(relationOf(file), opener(file));
+    }
+    try (ProgressBar bar =
+        new ProgressBarBuilder()
+            .setTaskName(String.valueOf(file.getFileName()))
+            .setInitialMax(Files.size(file))
+            .setUnit(" MB", 1_000_000)
+            .setStyle(ProgressBarStyle.ASCII)
+            .setUpdateIntervalMillis(200)
+            .showSpeed()
+            .clearDisplayOnFinish()
+            .build()) {
+      Supplier<InputStream> opener = opener(file);
+      return peer.load(
+          relationOf(file), () -> new ProgressBarWrappedInputStream(opener.get(), bar.stepTo(0)));
+    }
+  }
+
+  /** A pipe can be read only once. Sending what is left of it would silently lose rows. */
+  private static Supplier<InputStream> opener(Path file) {
+    var opened = new AtomicBoolean();
+    return () -> {
+      try {
+        if (opened.getAndSet(true) && !Files.isRegularFile(file)) {
+          throw new IOException("a pipe can't be sent a second time; give the primary's address");
+        }
+        return isStandardInput(file) ? System.in : Files.newInputStream(file);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
+  }
+
+  private static Failure explain(Path file, IOException problem) {
+    if (!(problem instanceof RefusedException refusal) || refusal.status() >= 500) {
+      return new Failure(
+          Exit.FAILED,
+          "%s: %s\nSome of its rows may have been saved. It is safe to load it again."
+              .formatted(file, problem.getMessage()));
+    }
+    if (refusal.rowsSaved().isEmpty()) {
+      return Failure.of(refusal);
+    }
+    return Failure.badInput(
+        "%s%s: %s\n%s saved before that. Fix the file and load it again."
+            .formatted(
+                file,
+                refusal.line().isPresent() ? ":" + refusal.line().getAsLong() : "",
+                refusal.getMessage(),
+                Screen.count(refusal.rowsSaved().getAsLong(), "row")));
+  }
+
+  private String relationOf(Path file) {
+    return relation != null
+        ? relation
+        : String.valueOf(file.getFileName()).replaceFirst("\\..*", "");
+  }
+
+  private static boolean isStandardInput(Path file) {
+    return file.toString().equals("-");
+  }
+}

@@ -1,0 +1,78 @@
+package org.peerlog.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BillOfMaterialsTest {
+  private static final String WING =
+      """
+      {"bomFormat": "CycloneDX", "specVersion": "1.6",
+       "metadata": {"component": {"type": "device", "name": "wing", "bom-ref": "w",
+                                  "manufacturer": {"name": "Acme Aerospace Ltd"}}},
+       "components": [
+         {"type": "device", "name": "spar", "bom-ref": "s", "supplier": {"name": "Acme Aerospace Ltd"},
+          "components": [{"type": "device", "name": "plate", "supplier": {"name": "Smelt & Sons"}}]},
+         {"type": "device", "name": "rivet", "bom-ref": "r", "supplier": {"name": "Rivet Co."},
+          "components": [{"type": "device", "name": "wire"}]},
+         {"type": "device", "name": "paint"}],
+       "dependencies": [{"ref": "w", "dependsOn": ["s"]}, {"ref": "s", "dependsOn": ["r"]}]}
+      """;
+
+  private final BillOfMaterials bill =
+      new BillOfMaterials("acme", Map.of("Smelt & Sons", "smelt"), false);
+
+  @Test
+  void nestingDependenciesAndLooseComponentsAllBecomeLinks() {
+    bill.read("wing.json", WING);
+
+    assertThat(bill.parts())
+        .containsExactlyInAnyOrder(List.of("wing"), List.of("spar"), List.of("paint"));
+    assertThat(bill.links())
+        .containsExactlyInAnyOrder(
+            List.of("wing", "spar", "acme"),
+            List.of("wing", "paint", "acme"),
+            List.of("spar", "plate", "smelt"),
+            List.of("spar", "rivet", "rivet-co"));
+    assertThat(bill.foreignLinks()).isEqualTo(1);
+  }
+
+  @Test
+  void aComponentListedOnlyUnderASuppliersPartIsNotClaimedAsOurOwn() {
+    bill.read(
+        "wing.json",
+        WING.replace(
+                "{\"type\": \"device\", \"name\": \"paint\"}",
+                "{\"type\": \"device\", \"name\": \"paint\", \"bom-ref\": \"p\"}")
+            .replace("[\"r\"]}", "[\"r\"]}, {\"ref\": \"r\", \"dependsOn\": [\"p\"]}"));
+
+    assertThat(bill.parts()).containsExactlyInAnyOrder(List.of("wing"), List.of("spar"));
+  }
+
+  @Test
+  void xmlIsReadToo() {
+    bill.read(
+        "wing.xml",
+        """
+        <bom xmlns="http://cyclonedx.org/schema/bom/1.6">
+          <metadata><component type="device"><name>wing</name></component></metadata>
+          <components>
+            <component type="device"><supplier><name>Rivet Co.</name></supplier><name>rivet</name></component>
+          </components>
+        </bom>
+        """);
+    assertThat(bill.links()).containsExactly(List.of("wing", "rivet", "rivet-co"));
+  }
+
+  @Test
+  void aBrokenDocumentIsRefusedWithItsName() {
+    assertThatThrownBy(() -> bill.read("a.json", "{"))
+        .hasMessageStartingWith("a.json is not CycloneDX");
+    assertThatThrownBy(() -> bill.read("a.json", "{}")).hasMessageContaining("metadata.component");
+    assertThatThrownBy(() -> bill.read("a.json", WING.replace("[\"r\"]", "[\"gone\"]")))
+        .hasMessageContaining("'gone'");
+  }
+}
