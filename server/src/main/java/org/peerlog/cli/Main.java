@@ -1,0 +1,99 @@
+package org.peerlog.cli;
+
+import java.time.Duration;
+import org.peerlog.cli.audit.DiffCommand;
+import org.peerlog.cli.audit.VerifyCommand;
+import org.peerlog.cli.cluster.ClusterCommand;
+import org.peerlog.cli.cluster.DemoCommand;
+import org.peerlog.cli.data.ImportCommand;
+import org.peerlog.cli.data.LoadCommand;
+import org.peerlog.cli.data.RulesCommand;
+import org.peerlog.cli.input.Durations;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.query.ExplainCommand;
+import org.peerlog.cli.query.QueryCommand;
+import org.peerlog.cli.query.ShellCommand;
+import org.peerlog.cli.query.WhyCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code peerlog} command. */
+@Command(
+    name = "peerlog",
+    description = "Recursive queries over facts and rules owned by independent peers.",
+    versionProvider = Main.Version.class,
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      DemoCommand.class,
+      QueryCommand.class,
+      WhyCommand.class,
+      ExplainCommand.class,
+      ShellCommand.class,
+      VerifyCommand.class,
+      DiffCommand.class,
+      RulesCommand.class,
+      LoadCommand.class,
+      ImportCommand.class,
+      ClusterCommand.class,
+      CompletionCommand.class,
+    },
+    footer = "%nNew here? Try `peerlog demo`. Every command has its own --help.")
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      order = Integer.MAX_VALUE,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    int code = commandLine().execute(args);
+    // Part of an answer on a full disk must not pass for all of it.
+    System.exit(Screen.OUT.checkError() && code == Exit.OK ? Exit.FAILED : code);
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        .setOut(Screen.OUT)
+        .setErr(Screen.ERR)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(24)
+        .registerConverter(Duration.class, Durations::parse)
+        .setParameterExceptionHandler((e, _) -> misused(e))
+        .setExecutionExceptionHandler((e, _, _) -> Failure.of(e).report());
+  }
+
+  private static int misused(ParameterException e) {
+    CommandLine command = e.getCommandLine();
+    if (e.getMessage() != null && e.getMessage().startsWith("Missing required subcommand")) {
+      command.usage(Screen.ERR);
+    } else {
+      Screen.note("peerlog: " + e.getMessage());
+      UnmatchedArgumentException.printSuggestions(e, Screen.ERR);
+      Screen.note("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    }
+    return Exit.BAD_INPUT;
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"peerlog " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

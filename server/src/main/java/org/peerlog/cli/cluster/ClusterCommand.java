@@ -1,0 +1,154 @@
+package org.peerlog.cli.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.input.Target;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Table;
+import org.peerlog.client.Cluster;
+import org.peerlog.membership.ClusterInit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "cluster",
+    description = "Set up, start and stop a whole consortium from one folder.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class ClusterCommand {
+  private static final String FOLDER = "The cluster's folder.";
+
+  @Command(description = "Make keys, tokens and a folder for each node.", sortOptions = false)
+  void init(
+      @Parameters(paramLabel = "DIR", description = "A new folder.") Path folder,
+      @Option(
+              names = "--peers",
+              paramLabel = "FILE",
+              required = true,
+              description = "One peer's name a line.")
+          Path peerFile,
+      @Option(
+              names = "--nodes",
+              paramLabel = "N",
+              description =
+                  "How many nodes, all on this machine. Default: one for each peer, at least 2.")
+          @Nullable Integer nodes,
+      @Option(
+              names = "--hosts",
+              paramLabel = "HOST",
+              split = ",",
+              description = "One node for each entry. A host may repeat.")
+          @Nullable List<String> hosts,
+      @Option(
+              names = "--base-port",
+              paramLabel = "PORT",
+              defaultValue = "7400",
+              description = "Each host's ports count up from here. Default: ${DEFAULT-VALUE}.")
+          int basePort) {
+    if (nodes != null && hosts != null) {
+      throw Failure.badInput("give --nodes or --hosts, not both");
+    }
+    if (nodes != null && nodes < 2) {
+      throw Failure.badInput(
+          "--nodes must be at least 2, since a peer's copies are on different nodes");
+    }
+    List<String> peers = ClusterInit.readPeers(peerFile);
+    if (hosts == null) {
+      hosts = ClusterInit.loopback(nodes == null ? Math.max(2, peers.size()) : nodes);
+    }
+    new ClusterInit(folder, peers, hosts, basePort).run();
+    Screen.say(
+        "Made %s: %s on %d nodes. Start it with `peerlog cluster up %s`."
+            .formatted(folder, Screen.count(peers.size(), "peer"), hosts.size(), folder));
+  }
+
+  @Command(
+      description =
+          "Start this machine's nodes that aren't running, and wait until every copy is serving.")
+  void up(
+      @Parameters(paramLabel = "DIR", description = FOLDER) Path folder,
+      @Option(
+              names = "--wait",
+              paramLabel = "TIME",
+              defaultValue = "10m",
+              description = "How long to wait. Default: ${DEFAULT-VALUE}.")
+          Duration patience)
+      throws IOException, InterruptedException {
+    try (Cluster cluster = Target.readCluster(folder)) {
+      var supervisor = new Supervisor(cluster);
+      noteRemote(supervisor, "Waiting for nodes on other machines, which must be started there: ");
+      int started = supervisor.up(Supervisor.Lifetime.DETACHED, patience);
+      Screen.say(
+          "Started %s. Both copies of %s are serving."
+              .formatted(
+                  Screen.count(started, "node"), Screen.count(cluster.peers().size(), "peer")));
+    }
+  }
+
+  @Command(description = "Show each node and each copy. Exits with 1 unless all are serving.")
+  int status(@Parameters(paramLabel = "DIR", description = FOLDER) Path folder) {
+    try (Cluster cluster = Target.readCluster(folder)) {
+      List<Census.Copy> copies = Census.take(cluster);
+      Table.print(
+          Screen.OUT,
+          List.of("Node", "Address", "Process", "Serving"),
+          cluster.nodes().stream().map(node -> nodeRow(node, copies)).toList());
+      Screen.say("");
+      Table.print(
+          Screen.OUT,
+          List.of("Peer", "Primary", "Replica", "Version"),
+          cluster.peers().stream().map(peer -> peerRow(peer, copies)).toList());
+      return copies.stream().allMatch(Census.Copy::isServing) ? Exit.OK : Exit.FAILED;
+    }
+  }
+
+  @Command(description = "Stop this machine's nodes. Their data stays.")
+  void down(@Parameters(paramLabel = "DIR", description = FOLDER) Path folder)
+      throws InterruptedException {
+    try (Cluster cluster = Target.readCluster(folder)) {
+      var supervisor = new Supervisor(cluster);
+      Screen.say("Stopped " + Screen.count(supervisor.down(), "node") + ".");
+      noteRemote(supervisor, "Nodes on other machines must be stopped there: ");
+    }
+  }
+
+  private static void noteRemote(Supervisor supervisor, String heading) {
+    if (!supervisor.remoteNodes().isEmpty()) {
+      Screen.note(
+          supervisor.remoteNodes().stream()
+              .map(Cluster.Node::name)
+              .collect(joining(", ", heading, ".")));
+    }
+  }
+
+  private static List<Object> nodeRow(Cluster.Node node, List<Census.Copy> copies) {
+    List<Census.Copy> here = copies.stream().filter(copy -> copy.node().equals(node)).toList();
+    return List.of(
+        node.name(),
+        node.url(),
+        NodeProcess.running(node.folder()).map(process -> "" + process.pid()).orElse("-"),
+        here.stream().filter(Census.Copy::isServing).count() + " of " + here.size());
+  }
+
+  private static List<Object> peerRow(Cluster.Peer peer, List<Census.Copy> copies) {
+    List<Census.Copy> both =
+        copies.stream()
+            .filter(copy -> copy.peer().equals(peer))
+            .sorted(Comparator.comparing(copy -> copy.node().equals(peer.replica())))
+            .toList();
+    long version = Math.max(both.getFirst().version(), both.getLast().version());
+    return List.of(
+        peer.name(),
+        peer.primary().name() + " " + both.getFirst().state(),
+        peer.replica().name() + " " + both.getLast().state(),
+        version == Census.NO_VERSION ? "-" : Long.valueOf(version));
+  }
+}

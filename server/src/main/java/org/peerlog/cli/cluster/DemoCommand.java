@@ -1,0 +1,138 @@
+package org.peerlog.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Rows;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Table;
+import org.peerlog.cli.output.Verdicts;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Cluster;
+import org.peerlog.client.Verdict;
+import org.peerlog.keelworks.demo.Demo;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "demo",
+    description = {
+      "Run a small consortium on this machine, and audit an airframe.",
+      "On a terminal it runs until Ctrl-C. Otherwise it returns, and leaves the nodes running until"
+          + " `peerlog demo --stop`. Each run starts afresh."
+    },
+    sortOptions = false)
+public final class DemoCommand implements Callable<Integer> {
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Path USUAL_FOLDER = Path.of("demo-cluster");
+
+  @Option(names = "--stop", description = "Stop a demo that is running in the background.")
+  boolean stop;
+
+  @Option(names = "--foreground", description = "Run until Ctrl-C, even without a terminal.")
+  boolean foreground;
+
+  @Option(names = "--background", description = "Return at once, even on a terminal.")
+  boolean background;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Where to keep it. Default: ${DEFAULT-VALUE}.")
+  Path folder = USUAL_FOLDER;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "Default: the first free ports from 7400.")
+  @Nullable Integer basePort;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var consortium = new DemoConsortium(folder);
+    if (stop) {
+      Screen.say("Stopped " + Screen.count(consortium.stop(), "node") + ".");
+      return Exit.OK;
+    }
+    if (foreground && background) {
+      throw Failure.badInput("give --foreground or --background, not both");
+    }
+    boolean stays = foreground || (Screen.outIsTerminal() && !background);
+    Cluster cluster = consortium.createAfresh(basePort);
+    var supervisor = new Supervisor(cluster);
+    var stopper = new Thread(() -> stopOnExit(supervisor));
+    Runtime.getRuntime().addShutdownHook(stopper);
+
+    Screen.say(
+        "Starting %d manufacturers on %d nodes, in %s ..."
+            .formatted(cluster.peers().size(), cluster.nodes().size(), folder));
+    supervisor.up(stays ? Supervisor.Lifetime.TIED : Supervisor.Lifetime.DETACHED, PATIENCE);
+    Screen.say(
+        "Loaded their rules and " + Screen.count(DemoConsortium.load(cluster), "fact") + ".");
+    int code = audit(cluster);
+    if (code != Exit.OK) {
+      return code;
+    }
+    invite(cluster, stays);
+    if (stays) {
+      new CountDownLatch(1).await();
+    }
+    Runtime.getRuntime().removeShutdownHook(stopper);
+    return Exit.OK;
+  }
+
+  private static int audit(Cluster cluster) throws IOException {
+    Screen.say(
+        "\nEvery upstream source of airframe K-7731, and whether it is certified:\n\n  "
+            + Demo.AUDIT
+            + "\n");
+    Answer answer = cluster.auditor(Demo.ORIGIN).ask(Demo.AUDIT);
+    Verdict verdict = Verdicts.require(answer.outcome());
+    List<List<Object>> rows = Rows.sorted(answer.rows());
+    List<List<Object>> uncertified =
+        rows.stream().filter(row -> row.contains("uncertified")).toList();
+    List<List<Object>> others = rows.stream().filter(row -> !row.contains("uncertified")).toList();
+    var shown = new ArrayList<>(uncertified);
+    shown.addAll(others.subList(0, Math.min(others.size(), 5)));
+    Table.print(Screen.OUT, answer.columns(), shown);
+    Screen.say("... and %d more, all certified.\n".formatted(rows.size() - shown.size()));
+    Screen.say(Verdicts.describe(verdict) + " Uncertified: " + uncertified.size() + ".");
+    return verdict.missing().isEmpty() ? Exit.OK : Exit.INCOMPLETE;
+  }
+
+  private void invite(Cluster cluster, boolean stays) {
+    Cluster.Peer origin = cluster.peer(Demo.ORIGIN);
+    // A browser sends no fragment to a server, so the token reaches no log.
+    Screen.say(
+        """
+
+        See all of it, and why, in the console:
+
+          %s/#peer=%s&token=%s&ask=upstream&part=K-7731
+
+        Or ask your own questions:  ./peerlog shell --cluster %s --at %s\
+        """
+            .formatted(
+                origin.primary().url(), origin.name(), origin.ownerToken(), folder, origin.name()));
+    Screen.say(
+        stays
+            ? "Ctrl-C stops the demo."
+            : "The nodes keep running. Stop them with:  ./peerlog demo --stop"
+                + (folder.equals(USUAL_FOLDER) ? "" : " --dir " + folder));
+  }
+
+  private static void stopOnExit(Supervisor supervisor) {
+    try {
+      Screen.note("\nStopped " + Screen.count(supervisor.down(), "node") + ".");
+    } catch (InterruptedException | Failure e) {
+      Failure.of(e).report();
+    }
+  }
+}

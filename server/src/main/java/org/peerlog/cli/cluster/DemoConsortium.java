@@ -1,0 +1,110 @@
+package org.peerlog.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.client.Cluster;
+import org.peerlog.client.PeerClient;
+import org.peerlog.keelworks.demo.Demo;
+import org.peerlog.membership.ClusterInit;
+
+/** The demo's folder and data. It replaces only a folder that an earlier demo has marked. */
+final class DemoConsortium {
+  private static final int NODES = 3;
+  private static final int PORTS = 4 * NODES;
+
+  private final Path folder;
+  private final Path mark;
+
+  DemoConsortium(Path folder) {
+    this.folder = folder;
+    this.mark = folder.resolve("made-by-the-demo");
+  }
+
+  /** Returns how many nodes were running. */
+  int stop() throws IOException, InterruptedException {
+    if (!Files.exists(mark)) {
+      throw Failure.badInput("there is no demo in " + folder + "; say where it is with --dir");
+    }
+    try (Cluster cluster = Cluster.read(folder)) {
+      return new Supervisor(cluster).down();
+    }
+  }
+
+  Cluster createAfresh(@Nullable Integer basePort) throws IOException, InterruptedException {
+    if (Files.exists(mark)) {
+      stop();
+      deleteContents();
+    } else if (Files.exists(folder.resolve("cluster.json"))) {
+      throw Failure.badInput(
+          folder + " holds a cluster that is not the demo's; choose another with --dir");
+    }
+    List<String> peers = Demo.members().stream().map(Demo.Member::name).toList();
+    new ClusterInit(
+            folder, peers, ClusterInit.loopback(NODES), basePort == null ? freePorts() : basePort)
+        .run();
+    Files.writeString(mark, "The next `peerlog demo` deletes all that is in this folder.\n");
+    Cluster cluster = Cluster.read(folder);
+    for (Cluster.Node node : cluster.nodes()) {
+      try (InputStream queries =
+          requireNonNull(getClass().getResourceAsStream("/demo/saved-queries.json"))) {
+        Files.write(node.folder().resolve("saved-queries.json"), queries.readAllBytes());
+      }
+    }
+    return cluster;
+  }
+
+  /** Returns the number of facts. */
+  static long load(Cluster cluster) throws IOException {
+    long facts = 0;
+    for (Demo.Member member : Demo.members()) {
+      PeerClient peer = cluster.owner(member.name());
+      peer.installRules(member.rules());
+      for (var file : member.facts().entrySet()) {
+        facts +=
+            peer.load(
+                    file.getKey(), () -> new ByteArrayInputStream(file.getValue().getBytes(UTF_8)))
+                .rows();
+      }
+    }
+    return facts;
+  }
+
+  private void deleteContents() throws IOException {
+    try (Stream<Path> files = Files.walk(folder.toRealPath())) {
+      for (Path file : files.skip(1).sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private static int freePorts() {
+    return IntStream.iterate(7400, base -> base < 10_000, base -> base + 100)
+        .filter(base -> IntStream.range(base, base + PORTS).allMatch(DemoConsortium::isFree))
+        .findFirst()
+        .orElseThrow(
+            () -> new Failure(Exit.FAILED, "found no free ports; name some with --base-port"));
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

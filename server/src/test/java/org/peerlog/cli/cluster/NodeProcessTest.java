@@ -1,0 +1,31 @@
+package org.peerlog.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeProcessTest {
+  @Test
+  void aReusedPidIsNotTakenForTheNode(@TempDir Path root) throws IOException {
+    Path mine = Files.createDirectory(root.resolve("n0"));
+    Path other = Files.createDirectory(root.resolve("n1"));
+    Process process =
+        new ProcessBuilder("bash", "-c", "echo; read", "node", "n0")
+            .directory(root.toFile())
+            .start();
+    try {
+      assertThat(process.getInputStream().read()).isEqualTo('\n');
+      Files.writeString(mine.resolve("pid"), process.pid() + "\n");
+      Files.writeString(other.resolve("pid"), process.pid() + "\n");
+
+      assertThat(NodeProcess.running(mine)).contains(process.toHandle());
+      assertThat(NodeProcess.running(other)).isEmpty();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+}
