@@ -1,0 +1,137 @@
+package org.peerlog.acceptance.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's process, and the faults that a test can do to it. It ends when the test's JVM does.
+ */
+public final class LocalNode {
+  private final Path folder;
+  private volatile @Nullable Process process;
+
+  public LocalNode(Path folder) {
+    this.folder = folder;
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  public Path data() {
+    return folder.resolve("data");
+  }
+
+  public String log() throws IOException {
+    return Files.readString(folder.resolve("node.log"));
+  }
+
+  public boolean isRunning() {
+    Process current = process;
+    return current != null && current.isAlive();
+  }
+
+  /** Whether the process has ended though no test asked it to. */
+  public boolean hasCrashed() {
+    Process current = process;
+    return current != null && !current.isAlive();
+  }
+
+  /** Returns at once; {@link LocalCluster#awaitServing} waits. */
+  public void start() throws IOException {
+    assertThat(isRunning()).as("%s is already running", folder).isFalse();
+    process =
+        Launcher.command("node", folder, "--until-input-ends")
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(folder.resolve("node.log").toFile()))
+            .start();
+  }
+
+  /** SIGKILL. */
+  public void kill() {
+    Process current = process;
+    process = null;
+    if (current != null) {
+      // Through the handle, since Process would close the node's input, and so stop it gracefully.
+      current.toHandle().destroyForcibly();
+      current.onExit().join();
+    }
+  }
+
+  /** SIGTERM, which the node must obey. */
+  public void stop() throws InterruptedException {
+    Process current = started();
+    current.toHandle().destroy();
+    assertThat(current.waitFor(1, TimeUnit.MINUTES)).as("%s stops on SIGTERM", folder).isTrue();
+    process = null;
+  }
+
+  public void pause() throws IOException, InterruptedException {
+    signal("STOP");
+  }
+
+  public void resume() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  /** Kills it and starts it again. */
+  public void restart() throws IOException {
+    kill();
+    start();
+  }
+
+  /** Kills it and empties its disk. */
+  public void wipe() throws IOException {
+    kill();
+    delete(data());
+  }
+
+  /** Kills it and copies its disk to a new folder, for {@link #restoreDisk}. */
+  public void saveDisk(Path copy) throws IOException {
+    kill();
+    copy(data(), copy);
+  }
+
+  /** Kills it and puts an old disk back. */
+  public void restoreDisk(Path copy) throws IOException {
+    wipe();
+    copy(copy, data());
+  }
+
+  private void signal(String name) throws IOException, InterruptedException {
+    Launcher.run(new ProcessBuilder("bash", "-c", "kill -" + name + " " + started().pid()))
+        .expect(0);
+  }
+
+  private Process started() {
+    Process current = process;
+    if (current == null) {
+      throw new IllegalStateException(folder + " is not running");
+    }
+    return current;
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
+  private static void delete(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+}
