@@ -53,6 +53,10 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
     return sha256.substring(0, ID_DIGITS);
   }
 
+  public boolean isLive(long nowMillis) {
+    return !revoked && nowMillis < expiresAtMillis;
+  }
+
   Token revoke() {
     return new Token(sha256, name, role, expiresAtMillis, true);
   }

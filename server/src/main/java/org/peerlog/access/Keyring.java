@@ -1,0 +1,82 @@
+package org.peerlog.access;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One peer's tokens at one copy. Any thread may read; one thread at a time may merge.
+ *
+ * <p>Invariant: it only grows, and a token that is revoked stays so (a two-phase set). So the two
+ * copies agree once each has merged the other's, in any order, and an old disk can't undo a
+ * revocation that the partner knows of.
+ */
+public final class Keyring {
+  private final TokenFile saved;
+  private volatile Map<String, Token> byHash = Map.of();
+  private boolean unsaved;
+
+  /**
+   * @param granted the operator's tokens, which outlive the data folder
+   * @param saved where all are kept from now on
+   */
+  Keyring(TokenFile granted, TokenFile saved) throws IOException {
+    this.saved = saved;
+    byHash = with(granted.read());
+    byHash = with(saved.read());
+  }
+
+  /**
+   * @throws UnauthenticatedException unless the secret is that of a live token
+   */
+  public Caller identify(String secret, long nowMillis) {
+    // The time that a lookup takes tells of the hash, which says nothing about any secret.
+    Token token = byHash.get(Token.hash(secret));
+    if (token == null) {
+      throw new UnauthenticatedException("this peer has no such token; ask its owner for one");
+    }
+    if (token.revoked()) {
+      throw new UnauthenticatedException("the token was revoked; ask the owner for a new one");
+    }
+    if (nowMillis >= token.expiresAtMillis()) {
+      throw new UnauthenticatedException(
+          "the token expired at %s; ask the owner for a new one"
+              .formatted(Instant.ofEpochMilli(token.expiresAtMillis())));
+    }
+    return new Caller(token.name(), token.role());
+  }
+
+  /** By name. */
+  public List<Token> tokens() {
+    return byHash.values().stream()
+        .sorted(Comparator.comparing(Token::name).thenComparing(Token::sha256))
+        .toList();
+  }
+
+  /** Durable when it returns. */
+  void merge(Collection<Token> others) throws IOException {
+    Map<String, Token> merged = with(others);
+    if (!merged.equals(byHash)) {
+      // In effect first: a full disk must not keep a revoked token alive.
+      byHash = merged;
+      unsaved = true;
+    }
+    if (unsaved) {
+      saved.write(tokens());
+      unsaved = false;
+    }
+  }
+
+  private Map<String, Token> with(Collection<Token> others) {
+    var merged = new HashMap<>(byHash);
+    for (Token other : others) {
+      merged.merge(
+          other.sha256(), other, (ours, theirs) -> theirs.revoked() ? ours.revoke() : ours);
+    }
+    return merged;
+  }
+}

@@ -1,0 +1,122 @@
+package org.peerlog.access;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
+import org.peerlog.transport.Links;
+import org.peerlog.value.Value;
+
+/** The keyrings of one peer's two copies, joined by a wire that a test can cut. */
+public final class TwoCopies implements AutoCloseable {
+  public static final Peer ACME = new Peer(0, Value.of("acme"), 0, 1);
+  public static final Peer SMELT = new Peer(1, Value.of("smelt"), 1, 0);
+  public static final Directory DIRECTORY =
+      new Directory(
+          1,
+          List.of(
+              new NodeAddress(0, "n0", "127.0.0.1", 1, "http://n0"),
+              new NodeAddress(1, "n1", "127.0.0.1", 2, "http://n1")),
+          List.of(ACME, SMELT));
+
+  public final String owner;
+  public final String auditor;
+  public final String ownerOfSmelt;
+
+  private final Path folder;
+  private final Map<Integer, Keyrings> running = new ConcurrentHashMap<>();
+  private volatile boolean cut;
+
+  public TwoCopies(Path folder) throws IOException {
+    this.folder = folder;
+    owner = grant("acme", "owner", Role.OWNER);
+    auditor = grant("acme", "auditor", Role.AUDITOR);
+    ownerOfSmelt = grant("smelt", "owner", Role.OWNER);
+    restart(0, "data");
+    restart(1, "data");
+    awaitCurrent(0);
+    awaitCurrent(1);
+  }
+
+  public Keyrings at(int node) {
+    return requireNonNull(running.get(node));
+  }
+
+  public void cut(boolean isCut) {
+    cut = isCut;
+    running.forEach((node, keyrings) -> keyrings.restored(1 - node));
+  }
+
+  /** With another name for its data folder, it starts on an empty disk. */
+  public void restart(int node, String data) throws IOException {
+    Keyrings old = running.remove(node);
+    if (old != null) {
+      old.close();
+    }
+    Path home = folder.resolve("n" + node);
+    running.put(
+        node, new Keyrings(node, () -> DIRECTORY, new Wire(node), home, home.resolve(data)));
+    at(node).start();
+  }
+
+  public void awaitCurrent(int node) {
+    eventually(() -> at(node).isCurrent(ACME) && at(node).isCurrent(SMELT));
+  }
+
+  public static void eventually(BooleanSupplier condition) {
+    Instant limit = Instant.now().plusSeconds(60);
+    while (!condition.getAsBoolean()) {
+      assertThat(Instant.now()).as("the time by which it should have happened").isBefore(limit);
+      LockSupport.parkNanos(2_000_000);
+    }
+  }
+
+  @Override
+  public void close() {
+    running.values().forEach(Keyrings::close);
+  }
+
+  private String grant(String peer, String name, Role role) throws IOException {
+    Token.Minted minted = Token.mint(name, role, null);
+    TokenFile.of(folder.resolve("n0"), peer).add(minted.token());
+    TokenFile.of(folder.resolve("n1"), peer).add(minted.token());
+    return minted.secret();
+  }
+
+  private final class Wire implements Links {
+    private final int from;
+
+    Wire(int from) {
+      this.from = from;
+    }
+
+    @Override
+    public void send(int node, byte[] frame) {
+      Keyrings receiver = running.get(node);
+      if (!cut && receiver != null) {
+        receiver.received(from, frame);
+      }
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void probe(int node) {}
+
+    @Override
+    public boolean isCongested(int node) {
+      return false;
+    }
+  }
+}
