@@ -1,0 +1,31 @@
+package org.peerlog.access;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a peer's disclosure log. */
+public sealed interface Disclosed {
+  /** What one query took from one relation. */
+  record Entry(
+      long timeMillis,
+      long query,
+      String origin,
+      String asker,
+      String relation,
+      long bindings,
+      long tuples)
+      implements Disclosed {}
+
+  /**
+   * Entries that a failing disk cost. The log says so, rather than look whole.
+   *
+   * @param entries how many, or 0 if a damaged file makes that unknown
+   */
+  record Gap(long timeMillis, long entries) implements Disclosed {}
+
+  /**
+   * @param lines newest first
+   * @param next where the next page starts; null after the last
+   */
+  record Page(List<Disclosed> lines, @Nullable Long next) {}
+}

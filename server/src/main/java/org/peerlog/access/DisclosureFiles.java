@@ -1,0 +1,140 @@
+package org.peerlog.access;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One peer's disclosure log on disk: numbered segments, of which the oldest go when the budget is
+ * used up. Not thread-safe.
+ *
+ * <p>A process never appends to a segment that another began, or after a failed write, so a torn
+ * block is always a segment's last. A place in the log is a segment's number in the upper half of a
+ * long, and a line's number in the lower.
+ */
+final class DisclosureFiles implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DisclosureFiles.class);
+  private static final long MAX_SEGMENT_BYTES = 8 << 20;
+  private static final Pattern NAME = Pattern.compile("[0-9]{9}\\.log");
+
+  private final Path folder;
+  private final long budgetBytes;
+  private @Nullable FileChannel open;
+
+  DisclosureFiles(Path folder, long budgetBytes) {
+    this.folder = folder;
+    this.budgetBytes = budgetBytes;
+  }
+
+  void append(ByteBuffer block) throws IOException {
+    if (open == null) {
+      open = beginSegment();
+    }
+    FileChannel segment = open;
+    boolean goesOn = false;
+    try {
+      while (block.hasRemaining()) {
+        segment.write(block);
+      }
+      goesOn = segment.position() < Math.min(MAX_SEGMENT_BYTES, budgetBytes / 4);
+    } finally {
+      if (!goesOn) {
+        close();
+      }
+    }
+  }
+
+  /** Up to {@code limit} lines from before a place, newest first. */
+  Disclosed.Page read(long before, int limit) throws IOException {
+    var lines = new ArrayList<Disclosed>();
+    for (int segment : segments().reversed()) {
+      long start = (long) segment << Integer.SIZE;
+      if (start >= before) {
+        continue;
+      }
+      byte[] file = Files.readAllBytes(path(segment));
+      List<DisclosureBlock.Stored> blocks = DisclosureBlock.scan(file);
+      long place = start + blocks.stream().mapToLong(DisclosureBlock.Stored::lines).sum();
+      if ((blocks.isEmpty() ? 0 : blocks.getLast().end()) < file.length && place < before) {
+        if (lines.size() == limit) {
+          return new Disclosed.Page(lines, place + 1);
+        }
+        lines.add(new Disclosed.Gap(Files.getLastModifiedTime(path(segment)).toMillis(), 0));
+      }
+      for (DisclosureBlock.Stored block : blocks.reversed()) {
+        if (place - block.lines() >= before) {
+          place -= block.lines();
+          continue;
+        }
+        for (Disclosed line : block.decode().reversed()) {
+          if (--place < before) {
+            if (lines.size() == limit) {
+              return new Disclosed.Page(lines, place + 1);
+            }
+            lines.add(line);
+          }
+        }
+      }
+    }
+    return new Disclosed.Page(lines, null);
+  }
+
+  private FileChannel beginSegment() throws IOException {
+    Files.createDirectories(folder);
+    List<Integer> segments = segments();
+    long bytes = 0;
+    for (int segment : segments.reversed()) {
+      bytes += Files.size(path(segment));
+      if (bytes > budgetBytes && segment != segments.getLast()) {
+        Files.delete(path(segment));
+        LOG.info("removed {}, the oldest part of a full disclosure log", path(segment));
+      }
+    }
+    return FileChannel.open(
+        path(segments.isEmpty() ? 1 : segments.getLast() + 1),
+        Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  private List<Integer> segments() throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(NAME.asMatchPredicate())
+          .map(name -> Integer.valueOf(name.substring(0, name.indexOf('.'))))
+          .sorted()
+          .toList();
+    }
+  }
+
+  private Path path(int segment) {
+    return folder.resolve(String.format(Locale.ROOT, "%09d.log", segment));
+  }
+
+  /** Syncs and ends the segment; the next append begins another. */
+  @Override
+  public void close() throws IOException {
+    try (FileChannel segment = open) {
+      open = null;
+      if (segment != null) {
+        segment.force(false);
+      }
+    }
+  }
+}

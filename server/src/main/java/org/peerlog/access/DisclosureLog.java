@@ -1,0 +1,155 @@
+package org.peerlog.access;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Disclosures;
+import org.peerlog.value.Text;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * For each peer on this node, who asked for what and how much left. A worker only packs a few bytes
+ * into memory; one background thread writes them, four times a second.
+ *
+ * <p>Invariant: while the process lives, an entry is either written or counted in a {@link
+ * Disclosed.Gap}. Memory is bounded, so a disk that stays full costs entries, but never silently.
+ */
+public final class DisclosureLog implements Disclosures, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DisclosureLog.class);
+  private static final long FLUSH_MILLIS = 250;
+  private static final int MAX_UNWRITTEN_BYTES = 8 << 20;
+
+  private final Path folder;
+  private final long budgetBytes;
+  private final InstantSource clock;
+  private final Counter lost;
+  private final Map<Text, Book> books = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService writer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("disclosures").daemon().factory());
+
+  /**
+   * @param budgetBytes of disk, for each peer
+   */
+  public DisclosureLog(Path folder, long budgetBytes, InstantSource clock, MeterRegistry metrics) {
+    this.folder = folder;
+    this.budgetBytes = budgetBytes;
+    this.clock = clock;
+    this.lost = metrics.counter("peerlog.disclosures.lost");
+    var _ =
+        writer.scheduleWithFixedDelay(
+            () -> books.values().forEach(Book::flush),
+            FLUSH_MILLIS,
+            FLUSH_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void record(Disclosure disclosure) {
+    book(disclosure.peer()).add(disclosure, clock.millis());
+  }
+
+  /**
+   * Reads the disk. The first page has everything recorded before the call.
+   *
+   * @param before a page's {@code next}, or {@link Long#MAX_VALUE} for the newest
+   */
+  public Disclosed.Page read(Peer peer, long before, int limit) throws IOException {
+    Book book = book(peer);
+    synchronized (book.files) {
+      book.flush();
+      return book.files.read(before, limit);
+    }
+  }
+
+  private Book book(Peer peer) {
+    Book known = books.get(peer.name());
+    return known != null ? known : books.computeIfAbsent(peer.name(), Book::new);
+  }
+
+  @Override
+  public void close() throws IOException {
+    writer.close();
+    for (Book book : books.values()) {
+      synchronized (book.files) {
+        book.flush();
+        book.files.close();
+      }
+    }
+  }
+
+  /** One peer's log. Its own lock guards memory alone, so a worker never waits for the disk. */
+  private final class Book {
+    private final Text peer;
+    private @Nullable DisclosureBlock filling;
+    private long dropped;
+
+    /** Its lock guards the two fields after it as well. */
+    private final DisclosureFiles files;
+
+    private @Nullable ByteBuffer unwritten;
+    private boolean failing;
+
+    Book(Text peer) {
+      this.peer = peer;
+      this.files = new DisclosureFiles(folder.resolve(peer.toString()), budgetBytes);
+    }
+
+    synchronized void add(Disclosure disclosure, long nowMillis) {
+      if (filling == null) {
+        filling = new DisclosureBlock(nowMillis);
+      }
+      if (filling.bytes() < MAX_UNWRITTEN_BYTES) {
+        filling.add(disclosure, nowMillis);
+      } else {
+        dropped++;
+        lost.increment();
+      }
+    }
+
+    void flush() {
+      synchronized (files) {
+        try {
+          writeUnwritten();
+          DisclosureBlock block = take();
+          unwritten = block == null ? null : block.seal();
+          writeUnwritten();
+          failing = false;
+        } catch (IOException e) {
+          if (!failing) {
+            LOG.error("can't write the disclosure log of {}; will retry: {}", peer, e.toString());
+          }
+          failing = true;
+        }
+      }
+    }
+
+    private void writeUnwritten() throws IOException {
+      if (unwritten != null) {
+        files.append(unwritten.duplicate());
+        unwritten = null;
+      }
+    }
+
+    private synchronized @Nullable DisclosureBlock take() {
+      DisclosureBlock block = filling;
+      if (block != null && dropped > 0) {
+        block.addGap(dropped);
+        dropped = 0;
+      }
+      filling = null;
+      return block;
+    }
+  }
+}

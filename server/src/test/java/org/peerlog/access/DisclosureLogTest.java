@@ -1,0 +1,123 @@
+package org.peerlog.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.access.TwoCopies.ACME;
+import static org.peerlog.access.TwoCopies.SMELT;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.engine.api.Disclosures;
+
+class DisclosureLogTest {
+  private Path folder;
+
+  @BeforeEach
+  void start(@TempDir Path scratch) {
+    folder = scratch.resolve("disclosures");
+  }
+
+  @Test
+  void pagesHoldEveryEntryOnceNewestFirstAcrossRestarts() throws IOException {
+    for (long life = 0; life < 3; life++) {
+      try (var log = open(1 << 30)) {
+        record(log, life * 500, 250);
+        var _ = log.read(ACME, Long.MAX_VALUE, 1);
+        record(log, life * 500 + 250, 250);
+      }
+    }
+    try (var log = open(1 << 30)) {
+      for (int pageSize : new int[] {7, 250, 5000}) {
+        assertThat(readAll(log, pageSize))
+            .isEqualTo(
+                LongStream.range(0, 1500).mapToObj(DisclosureLogTest::entry).toList().reversed());
+      }
+      assertThat(log.read(SMELT, Long.MAX_VALUE, 10).lines()).isEmpty();
+    }
+  }
+
+  @Test
+  void theOldestEntriesGoWhenTheBudgetIsSpent() throws IOException {
+    try (var log = open(40_000)) {
+      for (long batch = 0; batch < 10; batch++) {
+        record(log, batch * 1000, 1000);
+        var _ = log.read(ACME, Long.MAX_VALUE, 1);
+      }
+      assertThat(readAll(log, 1000)).hasSizeBetween(1000, 4000).startsWith(entry(9999));
+    }
+  }
+
+  @Test
+  void aDiskThatFailsCostsNoEntryWithoutSayingSo() throws IOException {
+    Files.writeString(folder, "a file, where the folder should be");
+    int recorded = 700_000;
+    try (var log = open(1 << 30)) {
+      record(log, 0, 1);
+      var _ = log.read(ACME, Long.MAX_VALUE, 1); // The first block is now stuck.
+      record(log, 1, recorded - 1);
+      Files.delete(folder);
+
+      List<Disclosed> lines = readAll(log, 1_000_000);
+      assertThat(lines.getFirst()).isInstanceOf(Disclosed.Gap.class);
+      long lost = ((Disclosed.Gap) lines.getFirst()).entries();
+      assertThat(lines.size() - 1 + lost).isEqualTo(recorded);
+      assertThat(lines.getLast()).isEqualTo(entry(0));
+    }
+  }
+
+  @Test
+  void aTornBlockShowsAsAGap() throws IOException {
+    try (var log = open(1 << 30)) {
+      record(log, 0, 1);
+      var _ = log.read(ACME, Long.MAX_VALUE, 1);
+      record(log, 1, 1);
+    }
+    try (var file =
+        FileChannel.open(folder.resolve("acme/000000001.log"), StandardOpenOption.WRITE)) {
+      file.truncate(file.size() - 1);
+    }
+    try (var log = open(1 << 30)) {
+      record(log, 2, 1);
+      List<Disclosed> lines = readAll(log, 1);
+      assertThat(lines).hasSize(3).startsWith(entry(2)).endsWith(entry(0));
+      assertThat(lines.get(1)).isInstanceOf(Disclosed.Gap.class);
+    }
+  }
+
+  private DisclosureLog open(long budgetBytes) {
+    var clock = InstantSource.fixed(Instant.ofEpochMilli(42));
+    return new DisclosureLog(folder, budgetBytes, clock, new SimpleMeterRegistry());
+  }
+
+  private static void record(DisclosureLog log, long first, int count) {
+    for (long n = first; n < first + count; n++) {
+      log.record(new Disclosures.Disclosure(n, ACME, SMELT, "auditor" + n % 3, "source", n % 7, n));
+    }
+  }
+
+  private static Disclosed entry(long n) {
+    return new Disclosed.Entry(42, n, "smelt", "auditor" + n % 3, "source", n % 7, n);
+  }
+
+  private static List<Disclosed> readAll(DisclosureLog log, int pageSize) throws IOException {
+    var lines = new ArrayList<Disclosed>();
+    for (Long before = Long.MAX_VALUE; before != null; ) {
+      Disclosed.Page page = log.read(ACME, before, pageSize);
+      assertThat(page.lines().size()).isLessThanOrEqualTo(pageSize);
+      lines.addAll(page.lines());
+      before = page.next();
+    }
+    return lines;
+  }
+}
