@@ -1,0 +1,175 @@
+package org.peerlog.http.format;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import java.io.IOException;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Diagnostic;
+import org.peerlog.language.InvalidException;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/**
+ * A cursor over a JSON body, which stands on the value to be read. Readers say what they expect
+ * next, so nothing nests deeper than a request's own shape, and no tree is built.
+ */
+final class JsonInput {
+  private static final int MAX_QUOTED_CHARS = 60;
+
+  // Names are not pooled: the pool is shared between requests, and its keys would be a client's.
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .build();
+
+  private final JsonParser parser;
+  private final String example;
+
+  interface Shape<T> {
+    T read(JsonInput in) throws IOException;
+  }
+
+  private JsonInput(JsonParser parser, String example) {
+    this.parser = parser;
+    this.example = example;
+  }
+
+  /**
+   * @param example a good body, for error messages
+   */
+  static <T> T read(byte[] body, String example, Shape<T> shape) {
+    try (JsonParser parser = JSON.createParser(Utf8.decode(body))) {
+      var in = new JsonInput(parser, example);
+      parser.nextToken();
+      in.expect(JsonToken.START_OBJECT, "a JSON object");
+      T result = shape.read(in);
+      if (parser.nextToken() != null) {
+        throw in.invalid("there is more after the body's object");
+      }
+      return result;
+    } catch (JsonProcessingException e) {
+      JsonLocation at = e.getLocation();
+      String where = at == null ? "" : " at " + at.getLineNr() + ":" + at.getColumnNr();
+      String why = e.getOriginalMessage().split("[:(\n]", 2)[0].strip();
+      throw invalid("the body is not JSON" + where + " (" + brief(why) + ")", example);
+    } catch (IOException e) {
+      throw new AssertionError("a string can always be read", e);
+    }
+  }
+
+  /** Moves to the value of the object's next field that is not null; gives null at the end. */
+  @Nullable String nextField() throws IOException {
+    String name = parser.nextFieldName();
+    while (name != null && parser.nextToken() == JsonToken.VALUE_NULL) {
+      name = parser.nextFieldName();
+    }
+    return name;
+  }
+
+  /** As {@link #nextField}, for an object whose names are data, where null is a mistake. */
+  @Nullable String nextKey() throws IOException {
+    String name = parser.nextFieldName();
+    if (name != null) {
+      parser.nextToken();
+    }
+    return name;
+  }
+
+  boolean nextElement() throws IOException {
+    return parser.nextToken() != JsonToken.END_ARRAY;
+  }
+
+  void expect(JsonToken token, String what) {
+    if (parser.currentToken() != token) {
+      throw mustBe(what);
+    }
+  }
+
+  String text() throws IOException {
+    expect(JsonToken.VALUE_STRING, "text in quotes");
+    String text = parser.getText();
+    if (!Utf8.isWhole(text)) {
+      throw halfOfAPair();
+    }
+    return text;
+  }
+
+  long number(long min, long max) throws IOException {
+    if (!isLong() || parser.getLongValue() < min || parser.getLongValue() > max) {
+      throw mustBe("a whole number from " + min + (max == Long.MAX_VALUE ? " up" : " to " + max));
+    }
+    return parser.getLongValue();
+  }
+
+  boolean flag() throws IOException {
+    if (!parser.currentToken().isBoolean()) {
+      throw mustBe("true or false");
+    }
+    return parser.getBooleanValue();
+  }
+
+  Value[] row() throws IOException {
+    expect(JsonToken.START_ARRAY, "a row, which is an array of values");
+    var row = new ArrayList<Value>(4);
+    while (nextElement()) {
+      row.add(value());
+    }
+    return row.toArray(Value.NONE);
+  }
+
+  InvalidException unknownField() {
+    return invalid(path() + " is not a field of this request");
+  }
+
+  InvalidException mustBe(String what) {
+    return invalid(path() + " must be " + what);
+  }
+
+  InvalidException invalid(String problem) {
+    return invalid(problem, example);
+  }
+
+  private Value value() throws IOException {
+    if (isLong()) {
+      return Value.of(parser.getLongValue());
+    }
+    expect(JsonToken.VALUE_STRING, "text, or a whole number of at most 64 bits");
+    Text text =
+        Utf8.encode(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+    if (text == null) {
+      throw halfOfAPair();
+    }
+    return text;
+  }
+
+  private boolean isLong() throws IOException {
+    return parser.currentToken() == JsonToken.VALUE_NUMBER_INT
+        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+  }
+
+  private InvalidException halfOfAPair() {
+    return mustBe("Unicode text, but it escapes half of a surrogate pair");
+  }
+
+  private String path() {
+    String pointer = parser.getParsingContext().pathAsPointer().toString();
+    return pointer.isEmpty() ? "the body" : brief(pointer);
+  }
+
+  // The place goes in the message: line and column would be taken for a place in the query.
+  private static InvalidException invalid(String problem, String example) {
+    return new InvalidException(
+        new Diagnostic("bad_json", null, problem, "send one like " + example));
+  }
+
+  /** Input that an error quotes, cut to a sensible length. */
+  static String brief(String text) {
+    return text.length() <= MAX_QUOTED_CHARS ? text : text.substring(0, MAX_QUOTED_CHARS) + "...";
+  }
+}

@@ -1,0 +1,53 @@
+package org.peerlog.http.format;
+
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The body of a request that holds a query.
+ *
+ * @param profile whether the verdict should say what each peer did
+ */
+public record QueryRequest(
+    String query, Duration deadline, Map<String, Long> asOf, boolean profile) {
+  private static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(30);
+  private static final Duration MAX_DEADLINE = Duration.ofDays(1);
+  private static final String EXAMPLE =
+      "{\"query\": \"?- part(P).\", \"deadline_ms\": 10000, \"as_of\": {\"acme\": 7}}";
+
+  public static QueryRequest read(byte[] body) {
+    return JsonInput.read(body, EXAMPLE, QueryRequest::read);
+  }
+
+  private static QueryRequest read(JsonInput in) throws IOException {
+    String query = null;
+    Duration deadline = DEFAULT_DEADLINE;
+    Map<String, Long> asOf = Map.of();
+    boolean profile = false;
+    for (String field = in.nextField(); field != null; field = in.nextField()) {
+      switch (field) {
+        case "query" -> query = in.text();
+        case "deadline_ms" -> deadline = Duration.ofMillis(in.number(1, MAX_DEADLINE.toMillis()));
+        case "as_of" -> asOf = versions(in);
+        case "profile" -> profile = in.flag();
+        default -> throw in.unknownField();
+      }
+    }
+    if (query == null) {
+      throw in.invalid("the body has no query");
+    }
+    return new QueryRequest(query, deadline, asOf, profile);
+  }
+
+  private static Map<String, Long> versions(JsonInput in) throws IOException {
+    in.expect(JsonToken.START_OBJECT, "an object of versions by peer");
+    var versions = new HashMap<String, Long>();
+    for (String peer = in.nextKey(); peer != null; peer = in.nextKey()) {
+      versions.put(peer, in.number(0, Long.MAX_VALUE));
+    }
+    return versions;
+  }
+}

@@ -1,0 +1,62 @@
+package org.peerlog.http.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Diagnostic;
+import org.peerlog.language.InvalidException;
+import org.peerlog.language.Span;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/** Strict UTF-8. The JDK's defaults put "?" for what is malformed, which would alter a fact. */
+public final class Utf8 {
+  private Utf8() {}
+
+  /**
+   * @throws InvalidException with the place of the first byte that is not UTF-8
+   */
+  public static String decode(byte[] bytes) {
+    var text = CharBuffer.allocate(bytes.length);
+    if (UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes), text, true).isError()) {
+      String before = text.flip().toString();
+      int line = 1 + (int) before.chars().filter(c -> c == '\n').count();
+      throw malformed(new Span(line, before.length() - before.lastIndexOf('\n')));
+    }
+    return text.flip().toString();
+  }
+
+  /** Null if the characters hold half of a surrogate pair, which has no UTF-8 form. */
+  static @Nullable Text encode(char[] chars, int offset, int length) {
+    byte[] ascii = new byte[length];
+    int seen = 0;
+    for (int i = 0; i < length; i++) {
+      char next = chars[offset + i];
+      seen |= next;
+      ascii[i] = (byte) next;
+    }
+    if (seen < 0x80) {
+      return new Text(ascii);
+    }
+    var text = new String(chars, offset, length);
+    return isWhole(text) ? Value.of(text) : null;
+  }
+
+  static boolean isWhole(String text) {
+    for (int at = 0; at < text.length(); ) {
+      int point = text.codePointAt(at);
+      if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+        return false;
+      }
+      at += Character.charCount(point);
+    }
+    return true;
+  }
+
+  static InvalidException malformed(Span where) {
+    return new InvalidException(
+        new Diagnostic("not_utf8", where, "the text is not UTF-8", "save it as UTF-8, and resend"));
+  }
+}

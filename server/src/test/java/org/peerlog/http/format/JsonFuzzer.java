@@ -1,0 +1,57 @@
+package org.peerlog.http.format;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.InvalidException;
+import org.peerlog.store.Write;
+import org.peerlog.value.Invariants;
+import org.peerlog.value.Value;
+
+/** Any body is read or refused; and rows that were read come back the same from an answer. */
+public final class JsonFuzzer {
+  private static final JsonMapper JSON = new JsonMapper();
+
+  private JsonFuzzer() {}
+
+  public static void fuzzerTestOneInput(byte[] body) throws IOException {
+    var _ = readOrRefuse(QueryRequest::read, body);
+    var _ = readOrRefuse(TokenRequest::read, body);
+    Write.Facts facts = readOrRefuse(FactsRequest::read, body);
+    if (facts != null) {
+      for (List<Value[]> rows : facts.add().values()) {
+        checkRoundTrip(rows);
+      }
+    }
+  }
+
+  static void checkRoundTrip(List<Value[]> rows) throws IOException {
+    var lines = new AnswerLines();
+    rows.forEach(row -> lines.row(row, 0, row.length));
+    ByteBuffer written = lines.take();
+    var read = new ArrayList<List<Value>>();
+    for (JsonNode row :
+        JSON.readTree(written.array(), written.arrayOffset(), written.limit()).path("rows")) {
+      read.add(
+          row.valueStream()
+              .<Value>map(
+                  cell -> cell.isTextual() ? Value.of(cell.asText()) : Value.of(cell.asLong()))
+              .toList());
+    }
+    Invariants.check(
+        read.equals(rows.stream().map(List::of).toList()), "the rows came back as %s", read);
+  }
+
+  private static <T> @Nullable T readOrRefuse(Function<byte[], T> reader, byte[] body) {
+    try {
+      return reader.apply(body);
+    } catch (InvalidException refused) {
+      return null;
+    }
+  }
+}

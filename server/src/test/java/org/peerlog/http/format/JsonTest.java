@@ -1,0 +1,64 @@
+package org.peerlog.http.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.language.InvalidException;
+import org.peerlog.value.Value;
+
+class JsonTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "[]",
+        "{\"add\": {\"n\": [[3]]",
+        "{\"add\": {\"n\": [[3",
+        "{\"add\": [3]}",
+        "{\"add\": {\"n\": [[1.0]]}}",
+        "{\"add\": {\"n\": [[null]]}}",
+        "{\"add\": {\"n\": [[9223372036854775808]]}}",
+        "{\"add\": {\"n\": [[\"\\ud800\"]]}}",
+        "{\"add\": {\"n\": [[1]], \"n\": [[2]]}}",
+        "{\"if_verison\": 7}",
+        "{\"if_version\": -1}",
+        "{} {}"
+      })
+  void refusesAnythingButAChangeOfFacts(String body) {
+    assertThatThrownBy(() -> FactsRequest.read(body.getBytes(UTF_8)))
+        .isInstanceOf(InvalidException.class);
+  }
+
+  @Test
+  void anErrorNamesThePlace() {
+    assertThatThrownBy(
+            () -> FactsRequest.read("{\"add\": {\"n\": [[1], [2, true]]}}".getBytes(UTF_8)))
+        .hasMessageStartingWith("/add/n/1/1 must be text");
+  }
+
+  @Test
+  void deepNestingIsRefusedAtItsFirstWrongBracket() {
+    byte[] body = ("{\"add\": {\"n\": " + "[".repeat(1_000_000)).getBytes(UTF_8);
+    assertThatThrownBy(() -> FactsRequest.read(body)).hasMessageStartingWith("/add/n/0/0 must be");
+  }
+
+  @Test
+  void everyValueSurvivesTheWayOutAndIn() throws IOException {
+    var texts = new StringBuilder("🔩部品");
+    IntStream.range(0, 256).forEach(texts::appendCodePoint);
+    Value[] row = {
+      Value.of(texts.toString().repeat(20)),
+      Value.of(""),
+      Value.of(","),
+      Value.of(Long.MIN_VALUE),
+      Value.of(Long.MAX_VALUE)
+    };
+    JsonFuzzer.checkRoundTrip(List.of(row, Value.NONE));
+  }
+}
