@@ -82,6 +82,102 @@ public final class Settings {
               "Whether to use epoll and BoringSSL where they load. Otherwise the JDK's own sockets"
                   + " and TLS are used; the two kinds of node work together."));
 
+  public static final Setting<Integer> HTTP_THREADS =
+      add(number("http.threads", 0, 0, 64, "Threads for clients. 0: one for every four cores."));
+
+  public static final Setting<Integer> HTTP_CONNECTIONS =
+      add(
+          number(
+              "http.connections",
+              10_000,
+              1,
+              1_000_000,
+              "The most connections from clients. Those that have shown no token make room"
+                  + " first."));
+
+  public static final Setting<Long> HTTP_BODY =
+      add(bytes("http.body", "16MiB", 1024, "The largest request body, other than CSV."));
+
+  public static final Setting<Long> HTTP_BACKLOG =
+      add(
+          bytes(
+              "http.backlog",
+              "0",
+              0,
+              "Memory for rows that clients have not read yet. Beyond it, the answer that is"
+                  + " furthest behind ends as incomplete. 0: a fifth of the heap."));
+
+  public static final Setting<Duration> HTTP_PATIENCE =
+      add(
+          duration(
+              "http.patience",
+              "30s",
+              "How long a client may take to send a request, or go without reading its answer."));
+
+  public static final Setting<Duration> SHUTDOWN_GRACE =
+      add(duration("shutdown.grace", "5s", "How long requests under way may go on after SIGTERM."));
+
+  public static final Setting<Integer> QUERY_THREADS =
+      add(
+          number(
+              "query.threads", 0, 0, 1024, "Threads that evaluate queries. 0: one for each core."));
+
+  public static final Setting<Long> QUERY_MEMORY =
+      add(
+          bytes(
+              "query.memory",
+              "0",
+              0,
+              "Memory for the tables of all running queries. 0: two fifths of the heap."));
+
+  public static final Setting<Long> STORE_MEMORY =
+      add(
+          bytes(
+              "store.memory",
+              "0",
+              0,
+              "Memory for the stores' caches and write buffers. 0: two thirds of the heap's size,"
+                  + " up to 1 GiB. Half of it is on the heap."));
+
+  public static final Setting<Boolean> STORE_FACT_CACHE =
+      add(flag("store.fact-cache", true, "Whether to keep recently read facts decoded in memory."));
+
+  public static final Setting<Duration> STORE_RETENTION =
+      add(
+          duration(
+              "store.retention", "30d", "How long an old version can still be read with as_of."));
+
+  public static final Setting<Long> STORE_LOG =
+      add(
+          bytes(
+              "store.log",
+              "64MiB",
+              1024,
+              "Each copy's log of recent writes. A partner that is further behind gets a whole"
+                  + " checkpoint."));
+
+  public static final Setting<Long> DISCLOSURE_LOG =
+      add(
+          bytes(
+              "access.disclosure-log",
+              "1GiB",
+              1 << 20,
+              "Disk for each copy's disclosure log. Beyond it, the oldest entries are removed."));
+
+  public static final Setting<List<ProviderSetting>> IDENTITY_PROVIDERS =
+      add(
+          new Setting<>(
+              "access.identity-providers",
+              "[]",
+              "Whose JWTs make an auditor, at most one for each peer: [{peer = acme, issuer ="
+                  + " \"https://id.acme.example\", audience = peerlog, keys ="
+                  + " \"https://id.acme.example/jwks\", name-claim = email}]. The keys may also be"
+                  + " a file in this folder.",
+              "a list of {peer, issuer, audience, keys, name-claim}, with keys an https URL or a"
+                  + " file",
+              ProviderSetting::readAll,
+              _ -> true));
+
   private Settings() {}
 
   static List<Setting<?>> all() {

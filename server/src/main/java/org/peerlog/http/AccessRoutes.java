@@ -1,0 +1,165 @@
+package org.peerlog.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpHeaders;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.peerlog.access.Disclosed;
+import org.peerlog.access.Role;
+import org.peerlog.access.Token;
+import org.peerlog.http.format.TokenRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An owner's say over who may ask, and its record of who did. */
+final class AccessRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(AccessRoutes.class);
+  private static final int DEFAULT_PAGE = 100;
+  private static final int MAX_PAGE = 10_000;
+
+  private final Services.Access access;
+  private final Bodies bodies;
+
+  AccessRoutes(Services.Access access, Bodies bodies) {
+    this.access = access;
+    this.bodies = bodies;
+  }
+
+  Future<?> listTokens(Call call) {
+    ObjectNode reply = Json.object();
+    ArrayNode tokens = reply.putArray("tokens");
+    tokens(call).forEach(token -> tokens.add(describe(token)));
+    return call.exchange().reply(reply);
+  }
+
+  Future<?> createToken(Call call) {
+    return bodies.read(call.exchange(), TokenRequest::read, request -> create(call, request));
+  }
+
+  private Future<?> create(Call call, TokenRequest request) {
+    Instant expires = access.clock().instant().plus(request.lifetime());
+    Token.Minted minted = Token.mint(request.name(), request.role(), expires);
+    log(call, "made", minted.token());
+    call.exchange().response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
+    return replyOnceAtBothCopies(
+        call,
+        access.keyrings().add(call.peer(), minted.token()),
+        describe(minted.token()).put("token", minted.secret()),
+        "the other copy is out of reach, so the new token's secret was thrown away; try again"
+            + " later");
+  }
+
+  Future<?> revokeToken(Call call) {
+    String id = call.exchange().pathParameter("id");
+    List<Token> tokens = tokens(call);
+    Token token =
+        tokens.stream()
+            .filter(candidate -> candidate.id().equals(id))
+            .findFirst()
+            .orElseThrow(
+                () -> Refusal.notFound("there is no token with that id; list them to find it"));
+    long now = access.clock().millis();
+    List<Token> owners =
+        tokens.stream().filter(t -> t.role() == Role.OWNER && t.isLive(now)).toList();
+    if (owners.equals(List.of(token))) {
+      throw Refusal.invalid("that is the last owner's token; make another before you revoke it");
+    }
+    log(call, "revoked", token);
+    return replyOnceAtBothCopies(
+        call,
+        access.keyrings().revoke(call.peer(), token),
+        describe(token).put("revoked", true),
+        "the token is revoked at this copy, but the other is out of reach and will learn of it when"
+            + " they meet; if it is running, revoke the token there too");
+  }
+
+  Future<?> disclosures(Call call) {
+    Exchange exchange = call.exchange();
+    long before = parameter(exchange, "before", Long.MAX_VALUE, Long.MAX_VALUE);
+    int limit = (int) parameter(exchange, "limit", DEFAULT_PAGE, MAX_PAGE);
+    return exchange
+        .inBackground(() -> describe(access.disclosures().read(call.peer(), before, limit)))
+        .compose(exchange::reply);
+  }
+
+  private static Future<?> replyOnceAtBothCopies(
+      Call call, CompletableFuture<Boolean> change, ObjectNode reply, String otherwise) {
+    return call.exchange()
+        .await(change)
+        .compose(
+            atBoth -> {
+              if (!atBoth) {
+                throw Refusal.unavailable(otherwise);
+              }
+              return call.exchange().reply(reply);
+            });
+  }
+
+  private List<Token> tokens(Call call) {
+    return requireNonNull(access.keyrings().of(call.peer())).tokens();
+  }
+
+  private static void log(Call call, String verb, Token token) {
+    LOG.info(
+        "{} at {} {} the {} token {} of {}",
+        call.caller().name(),
+        call.peer().name(),
+        verb,
+        token.role().code(),
+        token.id(),
+        token.name());
+  }
+
+  private static long parameter(Exchange exchange, String name, long fallback, long max) {
+    String text = exchange.request().getParam(name, Long.toString(fallback));
+    try {
+      long value = Long.parseLong(text);
+      if (value >= 1 && value <= max) {
+        return value;
+      }
+    } catch (NumberFormatException e) {
+      // Refused below, like any other bad value.
+    }
+    throw Refusal.invalid(name + " must be a whole number from 1 to " + max);
+  }
+
+  private static ObjectNode describe(Token token) {
+    ObjectNode item = Json.object().put("id", token.id()).put("name", token.name());
+    item.put("role", token.role().code()).put("revoked", token.revoked());
+    return token.expiresAtMillis() == Token.NEVER
+        ? item
+        : item.put("expires", time(token.expiresAtMillis()));
+  }
+
+  private static ObjectNode describe(Disclosed.Page page) {
+    ObjectNode reply = Json.object();
+    ArrayNode lines = reply.putArray("disclosures");
+    for (Disclosed line : page.lines()) {
+      switch (line) {
+        case Disclosed.Entry entry ->
+            lines
+                .addObject()
+                .put("time", time(entry.timeMillis()))
+                .put("query", HexFormat.of().toHexDigits(entry.query()))
+                .put("origin", entry.origin())
+                .put("asker", entry.asker())
+                .put("relation", entry.relation())
+                .put("bindings", entry.bindings())
+                .put("tuples", entry.tuples());
+        case Disclosed.Gap(long timeMillis, long entries) ->
+            lines.addObject().put("time", time(timeMillis)).put("lost", entries);
+      }
+    }
+    return page.next() == null ? reply : reply.put("next", page.next().toString());
+  }
+
+  private static String time(long millis) {
+    return Instant.ofEpochMilli(millis).toString();
+  }
+}

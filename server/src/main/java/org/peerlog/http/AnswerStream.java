@@ -1,0 +1,326 @@
+package org.peerlog.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import io.netty.buffer.Unpooled;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.buffer.BufferInternal;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Queries;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.http.format.AnswerLines;
+import org.peerlog.http.format.QueryRequest;
+import org.peerlog.value.Value;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries one answer from its worker to its client.
+ *
+ * <p>The worker turns rows into JSON while they are hot in its cache, and wakes the event loop only
+ * when a buffer is full, when rows have waited {@link #LINGER_MILLIS}, or at the verdict. So a
+ * quick query costs one hand-over and one write.
+ *
+ * <p>Invariant: the engine's verdict is sent only after every row before it. If any row is dropped,
+ * the client gets an incomplete verdict or none.
+ */
+final class AnswerStream implements AnswerListener {
+  static final String CONTENT_TYPE = "application/x-ndjson";
+
+  private static final Logger LOG = LoggerFactory.getLogger(AnswerStream.class);
+  private static final int BUFFER_BYTES = 56 << 10;
+  private static final long LINGER_MILLIS = 30;
+
+  /** How long after the deadline the engine has for its verdict, of the second that is promised. */
+  private static final Duration GRACE = Duration.ofMillis(850);
+
+  private static final long NO_TIMER = -1;
+
+  private final Call call;
+  private final QueryRequest request;
+  private final Shared shared;
+  private final int width;
+
+  // Guarded by this: the worker fills, and the event loop takes.
+  private final AnswerLines lines = new AnswerLines();
+  private final Deque<Part> parts = new ArrayDeque<>();
+  private long partsBytes;
+  private int rowsInLines;
+  private boolean isWakingSoon = true;
+  private boolean isOver;
+  private @Nullable Verdict verdict;
+
+  // Confined to the event loop.
+  private final HttpServerResponse response;
+  private final Vertx vertx;
+  private Queries.@Nullable Admitted admitted;
+  private long lingerTimer = NO_TIMER;
+  private long timer = NO_TIMER;
+  private long rowsSent;
+  private boolean isBehind;
+  private boolean isEnded;
+
+  /** What all of a node's streams have in common. */
+  record Shared(
+      Backlog backlog, Duration patience, Timer complete, Timer incomplete, Counter cancelled) {}
+
+  private record Part(ByteBuffer lines, int rows) {}
+
+  AnswerStream(Call call, QueryRequest request, List<String> columns, Shared shared) {
+    this.call = call;
+    this.request = request;
+    this.shared = shared;
+    this.width = columns.size();
+    this.response = call.exchange().response();
+    this.vertx = call.exchange().loop().owner();
+    lines.columns(columns);
+  }
+
+  /** Call it on the event loop, in the same turn as the query was admitted. */
+  void start(Queries.Admitted query) {
+    admitted = query;
+    response.putHeader(HttpHeaders.CONTENT_TYPE, CONTENT_TYPE).closeHandler(_ -> hungUp());
+    if (response.closed()) {
+      hungUp();
+    } else {
+      linger();
+    }
+  }
+
+  @Override
+  public synchronized void rows(Value[] cells, int count) {
+    if (isOver) {
+      return;
+    }
+    boolean filled = false;
+    for (int row = 0; row < count; row++) {
+      lines.row(cells, row * width, width);
+      rowsInLines++;
+      if (lines.size() >= BUFFER_BYTES) {
+        cutPart();
+        filled = true;
+      }
+    }
+    if (filled) {
+      onLoop(this::send);
+    }
+    if (rowsInLines > 0 && !isWakingSoon) {
+      isWakingSoon = true;
+      onLoop(this::linger);
+    }
+  }
+
+  @Override
+  public synchronized void verdict(Verdict reached) {
+    if (!isOver) {
+      isOver = true;
+      verdict = reached;
+      onLoop(this::send);
+    }
+  }
+
+  /** The node has no room for what this client has not read. Any thread may call. */
+  void evict() {
+    onLoop(
+        () ->
+            abandon(Missing.Reason.LIMIT, "the client fell too far behind in reading the answer"));
+  }
+
+  private void linger() {
+    if (!isEnded) {
+      lingerTimer = vertx.setTimer(LINGER_MILLIS, _ -> flush());
+    }
+  }
+
+  private void flush() {
+    synchronized (this) {
+      isWakingSoon = false;
+      if (lines.size() > 0 && verdict == null) {
+        cutPart();
+      }
+    }
+    send();
+  }
+
+  private void cutPart() {
+    var part = new Part(lines.take(), rowsInLines);
+    rowsInLines = 0;
+    parts.add(part);
+    partsBytes += part.lines().capacity();
+  }
+
+  /** Writes as much as the client has room for. */
+  private void send() {
+    boolean progressed = !isBehind;
+    while (!isEnded) {
+      Part part;
+      Verdict reached;
+      long behind;
+      synchronized (this) {
+        part = response.writeQueueFull() ? null : parts.poll();
+        partsBytes -= part == null ? 0 : part.lines().capacity();
+        behind = partsBytes;
+        reached = verdict;
+      }
+      if (part != null) {
+        write(part);
+        progressed = true;
+      } else if (behind == 0 && reached != null) {
+        end(reached);
+      } else {
+        await(behind, progressed);
+        return;
+      }
+    }
+  }
+
+  private void write(Part part) {
+    if (!response.headWritten()) {
+      response.setChunked(true).drainHandler(_ -> onLoop(this::send));
+    }
+    rowsSent += part.rows();
+    response.write(wrap(part.lines()));
+  }
+
+  /** Waits for the client if it is behind, and otherwise for the engine; for neither for ever. */
+  private void await(long bytesBehind, boolean progressed) {
+    if (bytesBehind > 0 && progressed) {
+      setTimer(
+          shared.patience(),
+          () -> abandon(Missing.Reason.LIMIT, "the client stopped reading the answer"));
+    } else if (bytesBehind == 0 && (isBehind || timer == NO_TIMER)) {
+      setTimer(
+          request.deadline().plus(GRACE).minus(call.exchange().sinceArrival()), this::engineIsLate);
+    }
+    noteBehind(bytesBehind);
+  }
+
+  private void engineIsLate() {
+    synchronized (this) {
+      if (verdict != null) {
+        return; // Its send is next in line.
+      }
+    }
+    abandon(Missing.Reason.DEADLINE, "the origin was too busy to sum up by the deadline");
+  }
+
+  private void abandon(Missing.Reason reason, String detail) {
+    if (!isEnded) {
+      cancel();
+      end(unfinished(call, reason, detail, rowsSent));
+    }
+  }
+
+  private void hungUp() {
+    if (!isEnded) {
+      cancel();
+      finish();
+      LOG.info(
+          "query {} at {} by {}: the client hung up",
+          id(),
+          call.peer().name(),
+          call.caller().name());
+    }
+  }
+
+  private void cancel() {
+    boolean isRunning;
+    synchronized (this) {
+      isRunning = verdict == null;
+      isOver = true;
+      if (response.headWritten()) { // Until then, the columns are in there, and nothing is behind.
+        parts.clear();
+        var _ = lines.take();
+      }
+    }
+    if (isRunning) {
+      requireNonNull(admitted).cancel().run();
+      shared.cancelled().increment();
+    }
+  }
+
+  private void end(Verdict reached) {
+    finish();
+    ByteBuffer last;
+    synchronized (this) {
+      parts.forEach(this::write);
+      lines.verdict(reached, id(), request.profile());
+      last = lines.take();
+    }
+    call.exchange().sent(response.end(wrap(last)));
+    Duration took = call.exchange().sinceArrival();
+    (reached.isComplete() ? shared.complete() : shared.incomplete()).record(took);
+    LOG.info(
+        "query {} at {} by {}: {}, {} rows, {} ms",
+        id(),
+        call.peer().name(),
+        call.caller().name(),
+        reached.isComplete() ? "complete" : reached.missing().getFirst().reason().code(),
+        reached.stats().rows(),
+        took.toMillis());
+  }
+
+  private void finish() {
+    isEnded = true;
+    vertx.cancelTimer(lingerTimer);
+    vertx.cancelTimer(timer);
+    noteBehind(0);
+  }
+
+  private void noteBehind(long bytes) {
+    if (isBehind || bytes > 0) {
+      isBehind = bytes > 0;
+      shared.backlog().update(this, bytes);
+    }
+  }
+
+  private void setTimer(Duration delay, Runnable action) {
+    vertx.cancelTimer(timer);
+    timer =
+        vertx.setTimer(
+            Math.max(1, delay.toMillis()),
+            _ -> {
+              timer = NO_TIMER;
+              action.run();
+            });
+  }
+
+  private void onLoop(Runnable action) {
+    try {
+      call.exchange().loop().runOnContext(_ -> action.run());
+    } catch (RejectedExecutionException e) {
+      LOG.debug("an answer outlived the server, and its connection is closed");
+    }
+  }
+
+  private String id() {
+    return HexFormat.of().toHexDigits(requireNonNull(admitted).queryId());
+  }
+
+  /** The verdict on a query that the origin itself ended, or never began. */
+  static Verdict unfinished(Call call, Missing.Reason reason, String detail, long rows) {
+    var stats =
+        new Verdict.Stats(rows, 0, 0, 0, 0, 0, 0, 0, call.exchange().sinceArrival().toMillis());
+    var missing = new Missing(call.peer().name().toString(), reason, detail);
+    return new Verdict(List.of(missing), Map.of(), stats, Map.of());
+  }
+
+  static Buffer wrap(ByteBuffer lines) {
+    return BufferInternal.buffer(Unpooled.wrappedBuffer(lines));
+  }
+}

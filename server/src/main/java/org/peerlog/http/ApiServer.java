@@ -1,0 +1,135 @@
+package org.peerlog.http;
+
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.ServerSSLOptions;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManagerFactory;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.trust.Credentials;
+
+/**
+ * The listening socket and its event loops. HTTP/1.1 only: a connection has one request at a time.
+ */
+public final class ApiServer implements AutoCloseable {
+  private static final long SWEEP_MILLIS = 250;
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  private final Limits limits;
+  private final Vertx vertx;
+  private final Connections connections;
+  private final Routes routes;
+  private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+
+  /** A thread for each task: an upload may wait long for its client, and must hold up no other. */
+  private final ExecutorService background =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("http-background").factory());
+
+  public ApiServer(Services services, Limits limits) {
+    this.limits = limits;
+    this.vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(limits.threads())
+                .setPreferNativeTransport(true)
+                .setFileSystemOptions(
+                    new FileSystemOptions()
+                        .setClassPathResolvingEnabled(false)
+                        .setFileCachingEnabled(false)));
+    this.connections = new Connections(limits, services.metrics());
+    this.routes = new Routes(services, limits, connections, background);
+  }
+
+  /**
+   * @param credentials null for plain HTTP
+   * @throws IOException if the port can't be had
+   */
+  public void listen(String host, int port, @Nullable Credentials credentials) throws IOException {
+    var options =
+        new HttpServerOptions().setHost(host).setPort(port).setHttp2ClearTextEnabled(false);
+    options.setAcceptBacklog(ACCEPT_BACKLOG).setMaxChunkSize(64 << 10).setMaxHeaderSize(16 << 10);
+    if (credentials != null) {
+      options.setSsl(true).setUseAlpn(false).setKeyCertOptions(keys(credentials));
+    }
+    Supplier<Deployable> oneLoop = () -> _ -> serve(options);
+    try {
+      join(vertx.deployVerticle(oneLoop, new DeploymentOptions().setInstances(limits.threads())));
+    } catch (CompletionException e) {
+      throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+    }
+    vertx.setPeriodic(SWEEP_MILLIS, _ -> connections.dropOverdue());
+  }
+
+  /** New connections get the new certificate. */
+  public void renew(Credentials credentials) {
+    for (HttpServer server : servers) {
+      join(
+          server.updateSSLOptions(
+              new ServerSSLOptions().setKeyCertOptions(keys(credentials)), true));
+    }
+  }
+
+  /** Takes no more requests, and waits for those under way, but no longer than {@code grace}. */
+  public void drain(Duration grace) {
+    routes.stopAdmitting();
+    var drained = Future.join(servers.stream().map(server -> server.shutdown(grace)).toList());
+    join(drained.timeout(grace.toMillis(), TimeUnit.MILLISECONDS).otherwiseEmpty());
+  }
+
+  @Override
+  public void close() {
+    routes.stopAdmitting();
+    connections.dropAll();
+    background.shutdownNow();
+    join(vertx.close());
+  }
+
+  List<Route> routes() {
+    return routes.table();
+  }
+
+  private Future<HttpServer> serve(HttpServerOptions options) {
+    HttpServer server = vertx.createHttpServer(options);
+    server.connectionHandler(connections::opened).requestHandler(routes.router(vertx));
+    server.exceptionHandler(_ -> {}); // A failed handshake is the client's to report.
+    return server.listen().onSuccess(servers::add);
+  }
+
+  private static KeyCertOptions keys(Credentials credentials) {
+    try {
+      char[] inMemoryOnly = {};
+      var store = KeyStore.getInstance("PKCS12");
+      store.load(null, null);
+      store.setKeyEntry(
+          "node", credentials.key(), inMemoryOnly, new Certificate[] {credentials.certificate()});
+      var factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      factory.init(store, inMemoryOnly);
+      return KeyCertOptions.wrap(factory);
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("the node's key was checked when it was read", e);
+    }
+  }
+
+  private static void join(Future<?> future) {
+    var _ = future.toCompletionStage().toCompletableFuture().join();
+  }
+}

@@ -1,0 +1,86 @@
+package org.peerlog.http;
+
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * A request's body as a stream, for one reader off the event loop. The socket is read only a little
+ * ahead of that reader, so a fast client waits in TCP and not in memory.
+ */
+final class BodyStream extends InputStream {
+  private static final int PARTS_AHEAD = 32;
+  private static final int PARTS_PER_REQUEST = PARTS_AHEAD / 2;
+  private static final Buffer END = Buffer.buffer(0);
+  private static final Buffer CUT_SHORT = Buffer.buffer(0);
+
+  private final Exchange exchange;
+  private final BlockingQueue<Buffer> parts = new LinkedBlockingQueue<>();
+  private Buffer part = Buffer.buffer(0);
+  private int position;
+  private int partsTaken;
+  private boolean ended;
+
+  /** Make it on the event loop. */
+  BodyStream(Exchange exchange) {
+    this.exchange = exchange;
+    HttpServerRequest request = exchange.request().pause();
+    request.handler(parts::add).endHandler(_ -> parts.add(END));
+    request.exceptionHandler(_ -> parts.add(CUT_SHORT));
+    exchange.response().closeHandler(_ -> parts.add(CUT_SHORT));
+    exchange.inviteBody();
+    request.fetch(PARTS_AHEAD);
+  }
+
+  @Override
+  public int read() throws IOException {
+    return advance() ? part.getByte(position++) & 0xFF : -1;
+  }
+
+  @Override
+  public int read(byte[] bytes, int offset, int length) throws IOException {
+    if (length == 0) {
+      return 0;
+    }
+    if (!advance()) {
+      return -1;
+    }
+    int count = Math.min(length, part.length() - position);
+    part.getBytes(position, position + count, bytes, offset);
+    position += count;
+    return count;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The markers are empty, and known by identity.
+  private boolean advance() throws IOException {
+    while (!ended && position == part.length()) {
+      Buffer next = take();
+      if (next == CUT_SHORT) {
+        throw new IOException("the body was cut short");
+      }
+      ended = next == END;
+      part = next;
+      position = 0;
+      if (!ended && ++partsTaken % PARTS_PER_REQUEST == 0) {
+        exchange.loop().runOnContext(_ -> exchange.request().fetch(PARTS_PER_REQUEST));
+      }
+    }
+    return !ended;
+  }
+
+  private Buffer take() throws IOException {
+    exchange.client().awaitProgress();
+    try {
+      return parts.take();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the node is shutting down");
+    } finally {
+      exchange.client().awaitNothing();
+    }
+  }
+}

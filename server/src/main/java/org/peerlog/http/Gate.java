@@ -1,0 +1,93 @@
+package org.peerlog.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import org.peerlog.access.Caller;
+import org.peerlog.access.IdentityProvider;
+import org.peerlog.access.Keyring;
+import org.peerlog.copy.Copy;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
+import org.peerlog.value.Value;
+
+/** The only way to a {@link Call}: decides who is asking, and whether they may, here and now. */
+final class Gate {
+  private static final String BEARER = "Bearer ";
+
+  private final Services services;
+  private final Services.Access access;
+
+  Gate(Services services) {
+    this.services = services;
+    this.access = services.access();
+  }
+
+  /** Fails or throws unless the request may go on. No byte of its body has been read by then. */
+  Future<Call> admit(Exchange exchange, Route route) {
+    Peer peer = services.directory().get().peer(Value.of(exchange.pathParameter("peer")));
+    Copy copy = peer == null ? null : services.copies().apply(peer.id());
+    Keyring keyring = peer == null ? null : access.keyrings().of(peer);
+    if (peer == null || copy == null || keyring == null) {
+      throw Refusal.notFound("this node has no copy of that peer; check its name, and the address");
+    }
+    String secret = bearerToken(exchange.request());
+    if (route.needs() != Route.Needs.NOTHING && !access.keyrings().isCurrent(peer)) {
+      throw Refusal.unavailable(
+          "this copy of %s is waiting for its partner; ask the other copy, or try again shortly"
+              .formatted(peer.name()));
+    }
+    return identify(exchange, peer, keyring, secret)
+        .map(caller -> authorise(new Call(exchange, caller, copy), route));
+  }
+
+  private Future<Caller> identify(Exchange exchange, Peer peer, Keyring keyring, String secret) {
+    long now = access.clock().millis();
+    IdentityProvider provider =
+        IdentityProvider.looksLikeJwt(secret)
+            ? access.identityProviders().get(peer.name().toString())
+            : null;
+    Caller known =
+        provider == null ? keyring.identify(secret, now) : provider.recognise(secret, now);
+    if (known != null) {
+      return Future.succeededFuture(known);
+    }
+    exchange.request().pause();
+    return exchange.inBackground(() -> verify(requireNonNull(provider), secret));
+  }
+
+  private static Caller verify(IdentityProvider provider, String jwt) {
+    try {
+      return provider.verify(jwt);
+    } catch (IOException e) {
+      throw Refusal.unavailable(e.getMessage() + "; try again shortly");
+    }
+  }
+
+  private Call authorise(Call call, Route route) {
+    call.exchange().authenticated();
+    if (!call.caller().role().includes(route.role())) {
+      throw Refusal.forbidden("only the peer's owner may do this; use an owner's token");
+    }
+    int primary = call.peer().primary();
+    if (route.needs() == Route.Needs.PRIMARY && primary != services.node().id()) {
+      NodeAddress address = services.directory().get().node(primary);
+      throw address == null
+          ? call.notServing()
+          : Refusal.redirect(address.url() + call.exchange().request().path());
+    }
+    return call;
+  }
+
+  private static String bearerToken(HttpServerRequest request) {
+    String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw Refusal.unauthenticated(
+          "there is no token; send the header Authorization: Bearer TOKEN");
+    }
+    return header.substring(BEARER.length()).strip();
+  }
+}

@@ -1,0 +1,19 @@
+package org.peerlog.http;
+
+import java.time.Duration;
+
+/**
+ * What clients may take of a node.
+ *
+ * @param bodyBytes for one body that is not CSV
+ * @param backlogBytes for answers that their clients have not read yet, all together
+ * @param uploads CSV uploads under way at once; others wait their turn
+ * @param patience with a client that should be sending or reading, and is not
+ */
+public record Limits(
+    int threads,
+    int connections,
+    int bodyBytes,
+    long backlogBytes,
+    int uploads,
+    Duration patience) {}

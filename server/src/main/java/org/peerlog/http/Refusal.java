@@ -1,0 +1,129 @@
+package org.peerlog.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpServerResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.access.UnauthenticatedException;
+import org.peerlog.language.Diagnostic;
+import org.peerlog.language.InvalidException;
+import org.peerlog.language.Span;
+import org.peerlog.replication.UnavailableException;
+import org.peerlog.store.ConflictException;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.UnreadableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A reply other than 200. Every failure in a route becomes one, so no client sees a stack trace.
+ */
+final class Refusal extends RuntimeException {
+  private static final Logger LOG = LoggerFactory.getLogger(Refusal.class);
+
+  private final int status;
+  private final transient ObjectNode body = Json.object();
+  private final transient ObjectNode error = body.putObject("error");
+  private final transient Map<String, String> headers = new HashMap<>();
+
+  private Refusal(int status, String code, @Nullable String message) {
+    super(message, null, false, false);
+    this.status = status;
+    error.put("code", code).put("message", message);
+  }
+
+  static Refusal redirect(String location) {
+    return new Refusal(307, "redirect", "this is the replica; send writes to " + location)
+        .header("Location", location);
+  }
+
+  static Refusal invalid(String message) {
+    return new Refusal(400, "invalid", message);
+  }
+
+  static Refusal unauthenticated(@Nullable String message) {
+    return new Refusal(401, "unauthenticated", message).header("WWW-Authenticate", "Bearer");
+  }
+
+  static Refusal forbidden(String message) {
+    return new Refusal(403, "forbidden", message);
+  }
+
+  static Refusal notFound(String message) {
+    return new Refusal(404, "not_found", message);
+  }
+
+  static Refusal tooLarge(int limitBytes) {
+    return new Refusal(
+        413,
+        "too_large",
+        "the body is over " + limitBytes + " bytes; split it, or send facts as CSV, of any size");
+  }
+
+  static Refusal busy(Duration retryAfter) {
+    long seconds = Math.max(1, Math.ceilDiv(retryAfter.toMillis(), 1000));
+    return new Refusal(429, "busy", "too much is being asked; try again in " + seconds + " s")
+        .header("Retry-After", Long.toString(seconds))
+        .with("retry_after_ms", retryAfter.toMillis());
+  }
+
+  static Refusal unavailable(@Nullable String message) {
+    return new Refusal(503, "unavailable", message).header("Retry-After", "1");
+  }
+
+  static Refusal of(Throwable failure) {
+    return switch (failure) {
+      case Refusal refusal -> refusal;
+      case CompletionException e when e.getCause() != null -> of(requireNonNull(e.getCause()));
+      case InvalidException e -> of(e.diagnostic());
+      case UnauthenticatedException e -> unauthenticated(e.getMessage());
+      case ConflictException e ->
+          new Refusal(409, "conflict", e.getMessage()).with("version", e.newest());
+      case UnavailableException _, UnreadableException _, StoreFailedException _ ->
+          unavailable(failure.getMessage());
+      case RejectedExecutionException _ -> stopping();
+      default -> {
+        LOG.error("a request failed", failure);
+        yield new Refusal(
+            500, "internal", "the node failed; its operator will find why in its log");
+      }
+    };
+  }
+
+  static Refusal stopping() {
+    return unavailable("this node is shutting down; ask the peer's other copy");
+  }
+
+  private static Refusal of(Diagnostic diagnostic) {
+    Refusal refusal = invalid(diagnostic.message());
+    refusal.error.put("problem", diagnostic.code());
+    Span span = diagnostic.span();
+    return span == null ? refusal : refusal.with("line", span.line()).with("column", span.column());
+  }
+
+  Refusal with(String field, long value) {
+    error.put(field, value);
+    return this;
+  }
+
+  int status() {
+    return status;
+  }
+
+  Future<Void> sendTo(HttpServerResponse response) {
+    headers.forEach(response::putHeader);
+    return Json.send(response.setStatusCode(status), body);
+  }
+
+  private Refusal header(String name, String value) {
+    headers.put(name, value);
+    return this;
+  }
+}

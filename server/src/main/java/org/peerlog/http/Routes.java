@@ -1,0 +1,148 @@
+package org.peerlog.http;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+import static java.util.Objects.requireNonNull;
+import static org.peerlog.access.Role.AUDITOR;
+import static org.peerlog.access.Role.OWNER;
+import static org.peerlog.http.Route.Needs.CURRENT_TOKENS;
+import static org.peerlog.http.Route.Needs.NOTHING;
+import static org.peerlog.http.Route.Needs.PRIMARY;
+
+import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** The whole API in one table. A test holds {@code openapi.json} to it. */
+final class Routes {
+  static final String PREFIX = "/v1/peers/:peer";
+
+  private static final String JSON = "application/json";
+
+  private final Services services;
+  private final Connections connections;
+  private final Executor background;
+  private final Gate gate;
+  private final StaticFiles files = new StaticFiles();
+  private final List<Route> table;
+  private volatile boolean isStopping;
+
+  Routes(Services services, Limits limits, Connections connections, Executor background) {
+    this.services = services;
+    this.connections = connections;
+    this.background = background;
+    this.gate = new Gate(services);
+    var bodies = new Bodies(limits.bodyBytes());
+    var queries = new QueryRoutes(services, bodies, limits);
+    var writes = new WriteRoutes(bodies, limits);
+    var rules = new RulesRoutes(bodies);
+    var status = new StatusRoutes(services);
+    var access = new AccessRoutes(services.access(), bodies);
+    this.table =
+        List.of(
+            new Route(POST, "/query", AUDITOR, CURRENT_TOKENS, queries::query),
+            new Route(GET, "/status", AUDITOR, NOTHING, status::status),
+            new Route(GET, "/saved-queries", AUDITOR, CURRENT_TOKENS, this::savedQueries),
+            new Route(POST, "/facts", OWNER, PRIMARY, writes::changeFacts),
+            new Route(POST, "/facts/:relation", OWNER, PRIMARY, writes::loadCsv),
+            new Route(PUT, "/rules", OWNER, PRIMARY, writes::putRules),
+            new Route(GET, "/rules", OWNER, CURRENT_TOKENS, rules::rules),
+            new Route(POST, "/rules/check", OWNER, CURRENT_TOKENS, rules::check),
+            new Route(GET, "/relations", OWNER, CURRENT_TOKENS, rules::relations),
+            new Route(GET, "/copies", OWNER, NOTHING, status::copies),
+            new Route(GET, "/disclosures", OWNER, CURRENT_TOKENS, access::disclosures),
+            new Route(GET, "/tokens", OWNER, CURRENT_TOKENS, access::listTokens),
+            new Route(POST, "/tokens", OWNER, CURRENT_TOKENS, access::createToken),
+            new Route(DELETE, "/tokens/:id", OWNER, CURRENT_TOKENS, access::revokeToken));
+  }
+
+  List<Route> table() {
+    return table;
+  }
+
+  /** From now on, new requests are sent elsewhere. */
+  void stopAdmitting() {
+    isStopping = true;
+  }
+
+  Router router(Vertx vertx) {
+    Router router = Router.router(vertx);
+    for (Route route : table) {
+      router.route(route.method(), PREFIX + route.path()).handler(guarded(route));
+    }
+    router
+        .route(PREFIX + "/*")
+        .handler(guarded(new Route(GET, "/*", AUDITOR, NOTHING, _ -> noRoute())));
+    router.get("/healthz").handler(open(this::health));
+    router.get("/metrics").handler(open(this::metrics));
+    router.get("/openapi.json").handler(open(exchange -> files.serve(exchange, "openapi.json")));
+    router.get("/").handler(open(exchange -> files.serve(exchange, "console/index.html")));
+    router.get("/console/*").handler(folder(""));
+    router.get("/webjars/*").handler(folder("META-INF/resources/"));
+    router.route().handler(open(_ -> noRoute()));
+    router.errorHandler(
+        400, open(_ -> Future.failedFuture(Refusal.invalid("the request's address is malformed"))));
+    router.errorHandler(404, open(_ -> noRoute()));
+    return router;
+  }
+
+  private Handler<RoutingContext> guarded(Route route) {
+    return open(
+        exchange -> gate.admit(exchange, route).compose(call -> route.action().serve(call)));
+  }
+
+  private Handler<RoutingContext> folder(String root) {
+    return open(
+        exchange ->
+            files.serve(exchange, root + requireNonNull(exchange.request().path()).substring(1)));
+  }
+
+  private Handler<RoutingContext> open(Function<Exchange, Future<?>> action) {
+    return routing -> {
+      Connections.Client client = connections.of(routing.request());
+      if (client == null) {
+        return;
+      }
+      if (!client.isReading()) {
+        client.drop(); // It sends requests and reads no replies, which would pile up here.
+        return;
+      }
+      var exchange = new Exchange(routing, client, background, services.metrics());
+      try {
+        if (isStopping) {
+          throw Refusal.stopping();
+        }
+        action.apply(exchange).onFailure(exchange::refuse);
+      } catch (RuntimeException failure) {
+        exchange.refuse(failure);
+      }
+    };
+  }
+
+  private Future<?> savedQueries(Call call) {
+    return call.exchange().reply(JSON, Buffer.buffer(services.savedQueries()));
+  }
+
+  private Future<?> health(Exchange exchange) {
+    return exchange.reply(Json.object().put("status", "ok").put("node", services.node().name()));
+  }
+
+  private Future<?> metrics(Exchange exchange) {
+    return exchange
+        .inBackground(() -> Buffer.buffer(services.metrics().scrape()))
+        .compose(text -> exchange.reply("text/plain; version=0.0.4; charset=utf-8", text));
+  }
+
+  private static Future<?> noRoute() {
+    return Future.failedFuture(
+        Refusal.notFound("nothing answers that method and path; /openapi.json lists what does"));
+  }
+}

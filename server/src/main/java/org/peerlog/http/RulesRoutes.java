@@ -1,0 +1,113 @@
+package org.peerlog.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.peerlog.http.format.Utf8;
+import org.peerlog.language.Declaration;
+import org.peerlog.language.Diagnostic;
+import org.peerlog.language.Export;
+import org.peerlog.language.InvalidException;
+import org.peerlog.language.Program;
+import org.peerlog.language.Relation;
+import org.peerlog.store.Page;
+import org.peerlog.store.Snapshot;
+import org.peerlog.value.Text;
+import org.peerlog.value.Type;
+import org.peerlog.value.Value;
+
+/** What an owner can learn of its rules and relations without changing them. */
+final class RulesRoutes {
+  private final Bodies bodies;
+
+  RulesRoutes(Bodies bodies) {
+    this.bodies = bodies;
+  }
+
+  Future<?> rules(Call call) {
+    String source = call.latest().program().source();
+    return call.exchange().reply("text/plain; charset=utf-8", Buffer.buffer(source));
+  }
+
+  Future<?> relations(Call call) {
+    Exchange exchange = call.exchange();
+    Snapshot latest = call.latest();
+    return exchange
+        .inBackground(call.copy()::relationSizes)
+        .map(sizes -> describe(latest.program(), sizes).put("version", latest.version()))
+        .compose(exchange::reply);
+  }
+
+  /** A dry run of installing rules. */
+  Future<?> check(Call call) {
+    Exchange exchange = call.exchange();
+    return bodies.read(
+        exchange,
+        Utf8::decode,
+        source ->
+            exchange.inBackground(() -> check(source, call.latest())).compose(exchange::reply));
+  }
+
+  private static ObjectNode check(String source, Snapshot latest) {
+    Program proposed = Program.parse(source);
+    for (Relation relation : latest.program().relations()) {
+      Declaration old = relation.declaration();
+      Relation successor = proposed.relation(relation.name());
+      Declaration next = successor == null ? null : successor.declaration();
+      if (old != null
+          && (next == null || !types(old).equals(types(next)))
+          && hasFacts(latest, old)) {
+        throw new InvalidException(
+            new Diagnostic(
+                "relation_has_facts",
+                next == null ? null : next.span(),
+                "these rules drop or retype " + relation.name() + ", which still has facts",
+                "keep its declaration, or remove its facts first"));
+      }
+    }
+    return describe(proposed, Map.of());
+  }
+
+  private static List<Type> types(Declaration declaration) {
+    return declaration.columns().stream().map(Declaration.Column::type).toList();
+  }
+
+  private static boolean hasFacts(Snapshot snapshot, Declaration declaration) {
+    Page page = snapshot.read(declaration.indexes().getFirst(), Value.NONE);
+    while (page.rows() == 0 && page.rest() != null) {
+      page = page.rest().get();
+    }
+    return page.rows() > 0;
+  }
+
+  private static ObjectNode describe(Program program, Map<String, Long> sizes) {
+    ObjectNode reply = Json.object();
+    ArrayNode relations = reply.putArray("relations");
+    for (Relation relation : program.relations()) {
+      ObjectNode item = relations.addObject().put("name", relation.name());
+      item.put("arity", relation.arity()).put("rules", relation.rules().size());
+      if (relation.declaration() != null) {
+        ArrayNode columns = item.putArray("columns");
+        for (Declaration.Column column : relation.declaration().columns()) {
+          columns.addObject().put("name", column.name()).put("type", column.type().toString());
+        }
+      }
+      if (sizes.containsKey(relation.name())) {
+        item.put("facts", sizes.get(relation.name()));
+      }
+      switch (relation.export()) {
+        case Export.Private _ -> item.put("export", "private");
+        case Export.Public _ -> item.put("export", "public");
+        case Export.To(Set<Text> peers) -> {
+          ArrayNode names = item.put("export", "restricted").putArray("exported_to");
+          peers.stream().map(Text::toString).sorted().forEach(names::add);
+        }
+      }
+    }
+    return reply;
+  }
+}

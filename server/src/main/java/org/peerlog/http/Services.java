@@ -1,0 +1,40 @@
+package org.peerlog.http;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.access.DisclosureLog;
+import org.peerlog.access.IdentityProvider;
+import org.peerlog.access.Keyrings;
+import org.peerlog.copy.Copy;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.engine.api.Queries;
+
+/**
+ * What the API serves.
+ *
+ * @param copies this node's copy of a peer, by the peer's id
+ * @param savedQueries a JSON document, served as it is
+ */
+public record Services(
+    NodeAddress node,
+    Supplier<Directory> directory,
+    IntFunction<@Nullable Copy> copies,
+    Queries queries,
+    Access access,
+    String savedQueries,
+    PrometheusMeterRegistry metrics) {
+
+  /**
+   * @param identityProviders by the name of the peer that believes it
+   */
+  public record Access(
+      Keyrings keyrings,
+      Map<String, IdentityProvider> identityProviders,
+      DisclosureLog disclosures,
+      InstantSource clock) {}
+}

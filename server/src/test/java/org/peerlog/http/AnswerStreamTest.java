@@ -1,0 +1,181 @@
+package org.peerlog.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.access.TwoCopies.eventually;
+import static org.peerlog.http.TestApi.COMPLETE;
+import static org.peerlog.http.TestApi.QUERY;
+import static org.peerlog.http.TestApi.ROOMY;
+import static org.peerlog.http.TestApi.parse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.engine.api.Question;
+import org.peerlog.value.Invariants;
+import org.peerlog.value.Value;
+
+class AnswerStreamTest {
+  private static final Value PADDING = Value.of("x".repeat(100));
+
+  private Path folder;
+
+  @BeforeEach
+  void start(@TempDir Path scratch) {
+    folder = scratch;
+  }
+
+  @Test
+  void rowsArriveWhileTheQueryStillRuns() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      var answer =
+          api.query("{\"query\": \"?- e(N, T).\", \"profile\": true, \"as_of\": {\"smelt\": 3}}");
+      TestApi.Asked asked = api.asked();
+      assertThat(asked.question().asOf()).isEqualTo(Map.of("smelt", 3L));
+      assertThat(asked.question().asker()).isEqualTo(new Question.Asker("auditor", false));
+      Iterator<JsonNode> lines = answer.get();
+      assertThat(lines.next()).isEqualTo(parse("{\"columns\": [\"N\", \"T\"]}"));
+      for (int n = 0; n < 2; n++) {
+        asked.listener().rows(new Value[] {Value.of(n), Value.of("é")}, 1);
+        assertThat(lines.next()).isEqualTo(parse("{\"rows\": [[" + n + ", \"é\"]]}"));
+      }
+      asked.listener().verdict(COMPLETE);
+      assertThat(lines.next())
+          .isEqualTo(
+              parse(
+                  """
+                  {"status": "complete", "missing": [], "versions": {"acme": 7},
+                   "stats": {"rows": 1, "peers": 2, "messages": 3, "bytes": 4, "facts_read": 5,
+                             "tuples_shipped": 6, "hops": 7, "attempts": 8, "elapsed_ms": 9},
+                   "work": {"acme": {"facts_read": 5, "tuples_shipped": 6}},
+                   "query_id": "0000000000000abc"}
+                  """));
+      assertThat(lines.hasNext()).isFalse();
+      assertThat(asked.cancelled()).isFalse();
+    }
+  }
+
+  @Test
+  void aClientThatFallsBehindStillGetsEveryRowBeforeTheVerdict() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      var answer = api.query(QUERY);
+      TestApi.Asked asked = api.asked();
+      produce(asked, 200_000);
+      asked.listener().verdict(COMPLETE);
+      long rows = 0;
+      Iterator<JsonNode> lines = answer.get();
+      JsonNode line = lines.next();
+      for (; !line.has("status"); line = lines.next()) {
+        for (JsonNode row : line.path("rows")) {
+          Invariants.check(row.get(0).asLong() == rows++, "a row is out of place");
+        }
+      }
+      assertThat(rows).isEqualTo(200_000);
+      assertThat(line.get("status").asText()).isEqualTo("complete");
+    }
+  }
+
+  @Test
+  void whenMemoryRunsOutTheClientFurthestBehindIsToldAndOthersAreNotHurt() throws Exception {
+    try (var api =
+            new TestApi(folder, new Limits(1, 100, 1 << 20, 2 << 20, 2, Duration.ofMinutes(1)));
+        Socket laggard = api.connectAndQuery()) {
+      TestApi.Asked huge = api.asked();
+      var answer = api.query(QUERY);
+      TestApi.Asked small = api.asked();
+      produce(huge, 200_000);
+      eventually(huge.cancelled()::get);
+      huge.listener().verdict(COMPLETE);
+      assertThat(new String(laggard.getInputStream().readAllBytes(), UTF_8))
+          .contains(
+              "\"status\":\"incomplete\",\"missing\":[{\"peer\":\"acme\",\"reason\":\"limit\"")
+          .doesNotContain("\"status\":\"complete\"");
+
+      small.listener().verdict(COMPLETE);
+      assertThat(last(answer.get()).get("status").asText()).isEqualTo("complete");
+      assertThat(api.metrics.get("peerlog.http.backlog.bytes").gauge().value()).isZero();
+    }
+  }
+
+  @Test
+  void aClientThatStopsReadingLosesItsQueryAndThenItsConnection() throws Exception {
+    try (var api =
+            new TestApi(folder, new Limits(1, 100, 1 << 20, 1 << 30, 2, Duration.ofSeconds(1)));
+        var _ = api.connectAndQuery()) {
+      TestApi.Asked asked = api.asked();
+      produce(asked, 200_000);
+      eventually(asked.cancelled()::get);
+      eventually(() -> api.metrics.get("peerlog.http.connections").gauge().value() == 0);
+    }
+  }
+
+  @Test
+  void hangingUpCancelsTheQuery() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      Socket client = api.connectAndQuery();
+      TestApi.Asked asked = api.asked();
+      client.close();
+      eventually(asked.cancelled()::get);
+    }
+  }
+
+  @Test
+  void aVerdictComesEvenIfTheEngineGivesNone() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      JsonNode verdict = last(api.query("{\"query\": \"?- e(N, T).\", \"deadline_ms\": 1}").get());
+      assertThat(verdict.at("/missing/0/reason").asText()).isEqualTo("deadline");
+      assertThat(api.asked().cancelled()).isTrue();
+    }
+  }
+
+  @Test
+  void aFutureVersionOfTheOriginIsGone() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      JsonNode verdict =
+          last(api.query("{\"query\": \"?- e(N, T).\", \"as_of\": {\"acme\": 8}}").get());
+      assertThat(verdict.get("status").asText()).isEqualTo("incomplete");
+      assertThat(verdict.at("/missing/0/reason").asText()).isEqualTo("version_gone");
+    }
+  }
+
+  @Test
+  void aQueryUnderWayOutlivesTheStartOfAShutdown() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      Iterator<JsonNode> lines = api.query(QUERY).get();
+      var drained = CompletableFuture.runAsync(() -> api.server.drain(Duration.ofMinutes(1)));
+      eventually(() -> !isHealthy(api));
+      api.asked().listener().verdict(COMPLETE);
+      assertThat(last(lines).get("status").asText()).isEqualTo("complete");
+      drained.get();
+    }
+  }
+
+  private static boolean isHealthy(TestApi api) {
+    try {
+      return api.call("GET //healthz", "", "").status() == 200;
+    } catch (Exception refused) {
+      return false;
+    }
+  }
+
+  private static void produce(TestApi.Asked asked, int rows) {
+    for (int n = 0; n < rows; n++) {
+      asked.listener().rows(new Value[] {Value.of(n), PADDING}, 1);
+    }
+  }
+
+  private static JsonNode last(Iterator<JsonNode> lines) {
+    JsonNode line = lines.next();
+    while (lines.hasNext()) {
+      line = lines.next();
+    }
+    return line;
+  }
+}

@@ -1,0 +1,89 @@
+package org.peerlog.http;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.peerlog.copy.Copy;
+import org.peerlog.directory.Peer;
+import org.peerlog.language.Index;
+import org.peerlog.language.Program;
+import org.peerlog.replication.Role;
+import org.peerlog.replication.State;
+import org.peerlog.replication.Status;
+import org.peerlog.store.Page;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.Write;
+import org.peerlog.value.Value;
+
+/** A copy at version 7 with one stored fact, which notes its writes and ends them as it is told. */
+final class FakeCopy implements Copy, Snapshot {
+  private static final long VERSION = 7;
+  private static final Program PROGRAM = Program.parse(".decl e(n: int, t: text). .export e.");
+
+  final List<Write> writes = new CopyOnWriteArrayList<>();
+  volatile Function<Integer, CompletableFuture<Long>> outcome =
+      n -> CompletableFuture.completedFuture(VERSION + n);
+  volatile State state = State.SERVING;
+
+  private final Peer peer;
+
+  FakeCopy(Peer peer) {
+    this.peer = peer;
+  }
+
+  @Override
+  public Peer peer() {
+    return peer;
+  }
+
+  @Override
+  public Status status() {
+    return new Status(
+        Role.PRIMARY, state, VERSION, VERSION, true, new Status.Partner(state, VERSION), "");
+  }
+
+  @Override
+  public CompletableFuture<Long> write(Write write) {
+    writes.add(write);
+    return outcome.apply(writes.size());
+  }
+
+  @Override
+  public Reading open(Pin pin) {
+    if (state != State.SERVING) {
+      return new Reading.Unavailable();
+    }
+    return pin instanceof Pin.AsOf(long version) && version > VERSION
+        ? new Reading.VersionGone("in the future")
+        : new Reading.Ready(this);
+  }
+
+  @Override
+  public Map<String, Long> relationSizes() {
+    return Map.of("e", 1L);
+  }
+
+  @Override
+  public long version() {
+    return VERSION;
+  }
+
+  @Override
+  public Program program() {
+    return PROGRAM;
+  }
+
+  @Override
+  public Program currentProgram() {
+    return PROGRAM;
+  }
+
+  @Override
+  public Page read(Index index, Value[] key) {
+    return new Page(new Value[] {Value.of(1), Value.of("one")}, 1, null);
+  }
+}

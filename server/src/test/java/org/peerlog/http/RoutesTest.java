@@ -1,0 +1,196 @@
+package org.peerlog.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.http.TestApi.QUERY;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.access.Issuer;
+import org.peerlog.access.Role;
+import org.peerlog.access.TwoCopies;
+import org.peerlog.engine.api.Disclosures;
+import org.peerlog.replication.State;
+import org.peerlog.replication.UnavailableException;
+import org.peerlog.store.ConflictException;
+import org.peerlog.store.Write;
+
+class RoutesTest {
+  private TestApi api;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws Exception {
+    api = new TestApi(folder, TestApi.ROOMY);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    api.close();
+  }
+
+  @Test
+  void openApiDescribesExactlyTheRoutesThatExist() throws Exception {
+    var described = new TreeSet<String>();
+    for (var path : api.call("GET //openapi.json", "", "").json().get("paths").properties()) {
+      for (var operation : path.getValue().properties()) {
+        String method = operation.getKey().toUpperCase(Locale.ROOT);
+        JsonNode role = operation.getValue().get("x-role");
+        if (role == null) {
+          assertThat(api.call(method + " /" + path.getKey(), "", "").status()).isEqualTo(200);
+        } else {
+          described.add(
+              method + " " + path.getKey().replaceAll("\\{(\\w+)}", ":$1") + " " + role.asText());
+        }
+      }
+    }
+    assertThat(api.server.routes())
+        .map(
+            route ->
+                route.method() + " " + Routes.PREFIX + route.path() + " " + route.role().code())
+        .containsExactlyInAnyOrderElementsOf(described);
+  }
+
+  @Test
+  void everyRouteChecksTheTokenAndItsRole() throws Exception {
+    String jwt = api.issuer.sign(Issuer.goodClaims());
+    String forgedJwt = new Issuer().sign(Issuer.goodClaims());
+    for (Route route : api.server.routes()) {
+      String request = route.method() + " " + route.path().replace(":", "");
+      for (String token : List.of("", "wrong", api.tokens.ownerOfSmelt, forgedJwt)) {
+        assertThat(api.call(request, token, "{}").status()).as(request).isEqualTo(401);
+      }
+      for (String token : List.of(api.tokens.auditor, jwt)) {
+        boolean forbidden = api.call(request, token, "{}").status() == 403;
+        assertThat(forbidden).as(request).isEqualTo(route.role() == Role.OWNER);
+      }
+    }
+    assertThat(api.copy.writes).isEmpty();
+    assertThat(api.call("GET /status", jwt, "").json().at("/caller/name").asText())
+        .isEqualTo("jwt:dana");
+    assertThat(api.call("GET //v1/peers/smelt/status", jwt, "").status()).isEqualTo(401);
+  }
+
+  @Test
+  void aNamedTokenWorksUntilItExpiresOrIsRevoked() throws Exception {
+    JsonNode brief =
+        api.asOwner("POST /tokens", "{\"name\": \"eli\", \"expires_in_s\": 600}").json();
+    JsonNode dana = api.asOwner("POST /tokens", "{\"name\": \"dana\"}").json();
+    assertThat(statusWith(brief)).isEqualTo(200);
+    api.skewMillis.set(600_000);
+    assertThat(statusWith(brief)).isEqualTo(401);
+    assertThat(statusWith(dana)).isEqualTo(200);
+    assertThat(api.asOwner("DELETE /tokens/" + dana.get("id").asText(), "").status())
+        .isEqualTo(200);
+    assertThat(statusWith(dana)).isEqualTo(401);
+
+    JsonNode listed = api.asOwner("GET /tokens", "").json();
+    assertThat(listed.toString()).doesNotContain(dana.get("token").asText());
+    assertThat(listed.at("/tokens/3/name").asText()).isEqualTo("owner");
+    assertThat(api.asOwner("DELETE /tokens/" + listed.at("/tokens/3/id").asText(), "").status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void eachWayThatAWriteOrQueryFailsHasItsStatus() throws Exception {
+    api.copy.outcome = _ -> CompletableFuture.failedFuture(new ConflictException(6, 7));
+    assertThat(api.asOwner("POST /facts", "{\"if_version\": 6}").status()).isEqualTo(409);
+    api.copy.outcome = _ -> CompletableFuture.failedFuture(new UnavailableException("alone"));
+    assertThat(api.asOwner("PUT /rules", "").status()).isEqualTo(503);
+    assertThat(
+            api.call("POST //v1/peers/smelt/facts/e", api.tokens.ownerOfSmelt, "n,t")
+                .header("Location"))
+        .isEqualTo("http://n1/v1/peers/smelt/facts/e");
+
+    assertThat(
+            api.asOwner("POST /query", "{\"query\": \"\\n?- e(.\"}")
+                .json()
+                .at("/error/line")
+                .asInt())
+        .isEqualTo(2);
+    api.isBusy = true;
+    TestApi.Reply busy = api.asOwner("POST /query", QUERY);
+    assertThat(busy.status()).isEqualTo(429);
+    assertThat(busy.header("Retry-After")).isEqualTo("2");
+    api.copy.state = State.CATCHING_UP;
+    assertThat(api.asOwner("POST /query", QUERY).status()).isEqualTo(503);
+    assertThat(api.asOwner("GET /status", "").json().get("state").asText())
+        .isEqualTo("catching_up");
+  }
+
+  @Test
+  void aCsvErrorCountsOnlyThePrefixThatWasSaved() throws Exception {
+    String csv = "n,t\n" + "1,x\n".repeat(300_000);
+    assertThat(api.asOwner("POST /facts/e", csv).json().get("rows").asInt()).isEqualTo(300_000);
+    int chunkRows =
+        ((Write.Facts) api.copy.writes.getFirst()).add().values().iterator().next().size();
+
+    api.copy.writes.clear();
+    api.copy.outcome =
+        n ->
+            n == 3
+                ? CompletableFuture.failedFuture(new UnavailableException("alone"))
+                : CompletableFuture.completedFuture(1L);
+    TestApi.Reply reply = api.asOwner("POST /facts/e", csv);
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.json().at("/error/rows").asInt()).isEqualTo(2 * chunkRows);
+  }
+
+  @Test
+  void aDryRunFindsWhatAnInstallWouldAndChangesNothing() throws Exception {
+    assertThat(
+            api.asOwner("POST /rules/check", ".decl e(a: int, b: text). p(1).")
+                .json()
+                .get("relations"))
+        .hasSize(2);
+    for (String rules : List.of("p(X).", "", ".decl e(n: text, t: text).")) {
+      assertThat(api.asOwner("POST /rules/check", rules).status()).isEqualTo(400);
+    }
+    assertThat(api.copy.writes).isEmpty();
+  }
+
+  @Test
+  void anOwnerSeesSizesCopiesAndDisclosures() throws Exception {
+    assertThat(api.asOwner("GET /relations", "").json().at("/relations/0/facts").asInt())
+        .isEqualTo(1);
+    assertThat(api.asOwner("GET /copies", "").json().findValuesAsText("role"))
+        .containsExactly("primary", "replica");
+    for (String asker : List.of("dana", "eli")) {
+      api.disclosures.record(
+          new Disclosures.Disclosure(1, TwoCopies.ACME, TwoCopies.SMELT, asker, "e", 2, 3));
+    }
+    JsonNode first = api.asOwner("GET /disclosures?limit=1", "").json();
+    JsonNode second =
+        api.asOwner("GET /disclosures?before=" + first.get("next").asText(), "").json();
+    assertThat(first.findValuesAsText("asker")).containsExactly("eli");
+    assertThat(second.findValuesAsText("asker")).containsExactly("dana");
+    assertThat(second.has("next")).isFalse();
+  }
+
+  @Test
+  void theConsoleComesWithAStrictPolicyAndNothingElseIsServed() throws Exception {
+    TestApi.Reply page = api.call("GET //", "", "");
+    assertThat(page.header("Content-Type")).startsWith("text/html");
+    assertThat(page.header("Content-Security-Policy")).startsWith("default-src 'none'");
+    for (String path :
+        List.of(
+            "/logback.xml",
+            "/console/../logback.xml",
+            "/console/%2e%2e/logback.xml",
+            "/console/",
+            "/console/x/../../console/index.html")) {
+      assertThat(api.call("GET /" + path, "", "").status()).as(path).isEqualTo(404);
+    }
+  }
+
+  private int statusWith(JsonNode created) throws Exception {
+    return api.call("GET /status", created.get("token").asText(), "").status();
+  }
+}

@@ -1,0 +1,197 @@
+package org.peerlog.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.peerlog.access.DisclosureLog;
+import org.peerlog.access.Issuer;
+import org.peerlog.access.TwoCopies;
+import org.peerlog.copy.Copy;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Queries;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Verdict;
+
+/** The real server on a real port, in front of a fake copy and an engine that the test plays. */
+final class TestApi implements AutoCloseable {
+  static final String QUERY = "{\"query\": \"?- e(N, T).\"}";
+  static final Limits ROOMY = new Limits(1, 100, 1 << 20, 1 << 30, 2, Duration.ofMinutes(1));
+  static final Verdict COMPLETE =
+      new Verdict(
+          List.of(),
+          Map.of("acme", 7L),
+          new Verdict.Stats(1, 2, 3, 4, 5, 6, 7, 8, 9),
+          Map.of("acme", new Verdict.Work(5, 6)));
+
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  final TwoCopies tokens;
+  final Issuer issuer = new Issuer();
+  final FakeCopy copy = new FakeCopy(TwoCopies.ACME);
+  final DisclosureLog disclosures;
+  final ApiServer server;
+  final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  final AtomicLong skewMillis = new AtomicLong();
+  volatile boolean isBusy;
+
+  private final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
+  private final int port;
+
+  record Asked(Question question, AnswerListener listener, AtomicBoolean cancelled) {}
+
+  record Reply(HttpResponse<String> response) {
+    int status() {
+      return response.statusCode();
+    }
+
+    JsonNode json() {
+      return parse(response.body());
+    }
+
+    String header(String name) {
+      return response.headers().firstValue(name).orElse("");
+    }
+  }
+
+  TestApi(Path folder, Limits limits) throws Exception {
+    tokens = new TwoCopies(folder);
+    InstantSource clock = () -> Instant.now().plusMillis(skewMillis.get());
+    disclosures = new DisclosureLog(folder.resolve("disclosures"), 1 << 20, clock, metrics);
+    URI keys = Files.writeString(folder.resolve("keys"), issuer.publicKeys()).toUri();
+    List<Copy> copies = List.of(copy, new FakeCopy(TwoCopies.SMELT));
+    var services =
+        new Services(
+            TwoCopies.DIRECTORY.nodes().getFirst(),
+            () -> TwoCopies.DIRECTORY,
+            copies::get,
+            this::admit,
+            new Services.Access(
+                tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),
+            "{\"queries\": []}",
+            metrics);
+    server = new ApiServer(services, limits);
+    port = listen();
+  }
+
+  /** The next query that reached the engine. */
+  Asked asked() throws InterruptedException {
+    return requireNonNull(asked.poll(1, TimeUnit.MINUTES));
+  }
+
+  /** A request such as "GET /status", to acme unless the path has two slashes in front. */
+  Reply call(String request, String token, String body) throws Exception {
+    return new Reply(
+        CLIENT.send(build(request, token, body), HttpResponse.BodyHandlers.ofString()));
+  }
+
+  Reply asOwner(String request, String body) throws Exception {
+    return call(request, tokens.owner, body);
+  }
+
+  CompletableFuture<Iterator<JsonNode>> query(String body) {
+    return CLIENT
+        .sendAsync(build("POST /query", tokens.auditor, body), HttpResponse.BodyHandlers.ofLines())
+        .thenApply(response -> response.body().map(TestApi::parse).iterator());
+  }
+
+  /** A connection with a small buffer, on which these bytes have been sent. */
+  Socket connect(String bytes) throws IOException {
+    var socket = new Socket();
+    socket.setReceiveBufferSize(16 << 10);
+    socket.setSoTimeout(60_000);
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    socket.getOutputStream().write(bytes.getBytes(UTF_8));
+    return socket;
+  }
+
+  /** The head of an owner's POST to acme, with the connection to be closed after it. */
+  String head(String path, String lastHeader) {
+    return "POST /v1/peers/acme%s HTTP/1.1\r\nHost: x\r\nConnection: close\r\nAuthorization: Bearer %s\r\n%s\r\n\r\n"
+        .formatted(path, tokens.owner, lastHeader);
+  }
+
+  Socket connectAndQuery() throws IOException {
+    return connect(head("/query", "Content-Length: " + QUERY.length()) + QUERY);
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    disclosures.close();
+    tokens.close();
+  }
+
+  static JsonNode parse(String json) {
+    try {
+      return JSON.readTree(json);
+    } catch (JsonProcessingException e) {
+      throw new AssertionError("not JSON: " + json, e);
+    }
+  }
+
+  private HttpRequest build(String request, String token, String body) {
+    String[] words = request.split(" ", 2);
+    String path = words[1].startsWith("//") ? words[1].substring(1) : "/v1/peers/acme" + words[1];
+    var builder = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+    if (!token.isEmpty()) {
+      builder.header("Authorization", "Bearer " + token);
+    }
+    return builder
+        .method(words[0], HttpRequest.BodyPublishers.ofString(body))
+        .timeout(Duration.ofMinutes(1))
+        .build();
+  }
+
+  private Queries.Admission admit(Question question, AnswerListener listener) {
+    if (isBusy) {
+      return new Queries.Busy(Duration.ofMillis(1500));
+    }
+    var query = new Asked(question, listener, new AtomicBoolean());
+    asked.add(query);
+    return new Queries.Admitted(0xABC, () -> query.cancelled().set(true));
+  }
+
+  private int listen() throws IOException {
+    for (int tries = 1; ; tries++) {
+      int candidate = new Random().nextInt(20_000, 32_000);
+      try {
+        server.listen("127.0.0.1", candidate, null);
+        return candidate;
+      } catch (IOException taken) {
+        if (tries == 20) {
+          throw taken;
+        }
+      }
+    }
+  }
+}
