@@ -33,4 +33,11 @@ public interface Copy {
 
   /** About how many facts each stored relation has; empty unless serving. It reads the disk. */
   Map<String, Long> relationSizes();
+
+  /**
+   * Holds the copy's state as it is now, while queries and writes go on. It waits for the disk.
+   *
+   * @throws org.peerlog.replication.UnavailableException unless the copy is serving
+   */
+  Backup backUp();
 }

@@ -84,7 +84,7 @@ final class HostedCopy implements Copy {
 
   @Override
   public CompletableFuture<Long> write(Write write) {
-    var pending = new PendingWrite(node.timer(), node.meters());
+    var pending = new PendingWrite(write, node.timer(), node.meters());
     mailbox.post(
         () -> {
           if (replicator == null) {
@@ -94,6 +94,15 @@ final class HostedCopy implements Copy {
           }
         });
     return pending.outcome();
+  }
+
+  @Override
+  public Backup backUp() {
+    Store open = store;
+    if (open == null || !status.serving()) {
+      throw new UnavailableException("this copy is not serving; back up the other");
+    }
+    return new Backup(nameOf(peer), open.checkpoint());
   }
 
   /**

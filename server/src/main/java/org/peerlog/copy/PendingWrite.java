@@ -1,5 +1,6 @@
 package org.peerlog.copy;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -7,22 +8,28 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Receipt;
 import org.peerlog.replication.UnavailableException;
+import org.peerlog.store.Write;
 
 /** A write's outcome as a future, which ends even if this node's own disk hangs. */
 final class PendingWrite implements Receipt {
-  private static final long LONGEST_WAIT_SECONDS = 120;
+  private static final Duration FACTS_WAIT = Duration.ofMinutes(2);
+
+  /** New rules may ask for an index over every fact. */
+  private static final Duration RULES_WAIT = Duration.ofHours(2);
 
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
   private final long startNanos = System.nanoTime();
   private final CopyMeters meters;
   private final Future<?> alarm;
 
-  PendingWrite(ScheduledExecutorService timer, CopyMeters meters) {
+  PendingWrite(Write write, ScheduledExecutorService timer, CopyMeters meters) {
     this.meters = meters;
     Runnable giveUp =
         () ->
-            outcome.completeExceptionally(new UnavailableException("the primary's disk is stuck"));
-    alarm = timer.schedule(giveUp, LONGEST_WAIT_SECONDS, TimeUnit.SECONDS);
+            outcome.completeExceptionally(
+                new UnavailableException("the write was not synced in time"));
+    Duration wait = write instanceof Write.Rules ? RULES_WAIT : FACTS_WAIT;
+    alarm = timer.schedule(giveUp, wait.toSeconds(), TimeUnit.SECONDS);
   }
 
   CompletableFuture<Long> outcome() {

@@ -23,7 +23,11 @@ final class Pipeline {
   private record Queued(Write write, Receipt receipt) {}
 
   private record Decided(
-      long version, int bytes, Receipt receipt, @Nullable RuntimeException refusal) {
+      long version,
+      int bytes,
+      boolean isRules,
+      Receipt receipt,
+      @Nullable RuntimeException refusal) {
     void tell() {
       if (refusal == null) {
         receipt.acknowledged(version);
@@ -58,6 +62,11 @@ final class Pipeline {
     return queued.isEmpty() && decided.isEmpty();
   }
 
+  /** New rules may ask for an index over every fact, which takes as long as it takes. */
+  boolean awaitsRules() {
+    return decided.stream().anyMatch(Decided::isRules);
+  }
+
   boolean canCommit() {
     return !queued.isEmpty() && unconfirmedBytes < limits.unconfirmedBytes();
   }
@@ -74,9 +83,10 @@ final class Pipeline {
         group.add(entry);
         version = entry.version();
         unconfirmedBytes += entry.payload().length;
-        decided.add(new Decided(version, entry.payload().length, next.receipt, null));
+        boolean isRules = next.write instanceof Write.Rules;
+        decided.add(new Decided(version, entry.payload().length, isRules, next.receipt, null));
       } catch (InvalidException | ConflictException refusal) {
-        decided.add(new Decided(version, 0, next.receipt, refusal));
+        decided.add(new Decided(version, 0, false, next.receipt, refusal));
       }
       queued.remove();
     }

@@ -124,6 +124,7 @@ final class Primary extends Replicator {
     Position end = Position.endOf(store);
     if (end.equals(current.partnersEnd)) {
       current.close();
+      store.abandonPrepared();
       epochs.open(current.epoch);
       current.phase = Phase.OPENING;
       send(new Message.Open(current.epoch, end));
@@ -154,7 +155,7 @@ final class Primary extends Replicator {
       if (quietTicks >= limits.retryTicks() << doublings) {
         seekPartner();
       }
-    } else if (quietTicks >= limits.patienceTicks() << doublings) {
+    } else if (quietTicks >= limits.patienceTicks() << doublings && !pipeline.awaitsRules()) {
       leave("the replica's node is up, but the replica does not respond");
     } else {
       host.probe();

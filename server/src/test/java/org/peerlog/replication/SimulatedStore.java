@@ -73,7 +73,7 @@ final class SimulatedStore implements Store {
   }
 
   static Write write(String name) {
-    return new Write.Rules(name);
+    return new Write.Facts(Map.of(), Map.of(name, List.of()), OptionalLong.empty());
   }
 
   /** A write that applies only on top of a version. */

@@ -9,6 +9,7 @@ import org.peerlog.store.ConflictException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.Write;
 
 class WriteTest {
   private final Pair pair = new Pair();
@@ -85,6 +86,16 @@ class WriteTest {
       pair.primary.flush();
     }
     assertThat(outcome.exceptionNow()).hasMessageContaining("does not respond");
+  }
+
+  @Test
+  void newRulesMayTakeAsLongAsTheirIndexesNeed() {
+    var outcome = pair.send(new Write.Rules(".index bom(part)."));
+    for (int i = 0; i < 10 * Pair.LIMITS.patienceTicks(); i++) {
+      pair.primary.event(Replicator::tick);
+    }
+    pair.settle();
+    assertThat(outcome).isCompletedWithValue(1L);
   }
 
   @Test

@@ -1,0 +1,113 @@
+package org.peerlog.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.peerlog.store.Checkpoint;
+import org.peerlog.store.Installation;
+import org.peerlog.store.Store;
+import org.peerlog.value.MalformedException;
+
+/**
+ * A peer's rules, facts and past versions as one zip file: a label, then a checkpoint's files.
+ *
+ * <p>A restored copy is just an old disk, so it serves only once it has met its partner, and a
+ * restore can never overwrite anything newer.
+ */
+public final class Backup implements AutoCloseable {
+  private static final String LABEL = "peerlog-backup.txt";
+  private static final String STORE = "store/";
+  private static final Pattern LABEL_TEXT =
+      Pattern.compile("peer ([a-z][a-z0-9_-]{0,62})\nversion (\\d{1,18})\n");
+  private static final int LONGEST_LABEL = 200;
+  private static final int BUFFER_BYTES = 1 << 20;
+
+  /** Whose backup it is, and of which version. */
+  public record Label(String peer, long version) {}
+
+  private final String peer;
+  private final Checkpoint checkpoint;
+
+  Backup(String peer, Checkpoint checkpoint) {
+    this.peer = peer;
+    this.checkpoint = checkpoint;
+  }
+
+  public Label label() {
+    return new Label(peer, checkpoint.version());
+  }
+
+  /** Closes the stream, but only if all went well: part of a backup must not pass for a whole. */
+  public void writeTo(OutputStream out) throws IOException {
+    var zip = new ZipOutputStream(out);
+    zip.setLevel(Deflater.NO_COMPRESSION); // The store's files are compressed already.
+    zip.putNextEntry(new ZipEntry(LABEL));
+    zip.write("peer %s\nversion %d\n".formatted(peer, checkpoint.version()).getBytes(UTF_8));
+    for (Path file : checkpoint.files()) {
+      zip.putNextEntry(new ZipEntry(STORE + file.getFileName()));
+      Files.copy(file, zip);
+    }
+    zip.close();
+  }
+
+  @Override
+  public void close() {
+    checkpoint.close();
+  }
+
+  /**
+   * Reads a backup's label. The list of contents comes last, so this also shows that it is whole.
+   *
+   * @throws MalformedException if the file is cut short, or is no backup
+   */
+  public static Label inspect(Path file) throws IOException {
+    try (var zip = new ZipFile(file.toFile())) {
+      ZipEntry label = zip.getEntry(LABEL);
+      byte[] text =
+          label == null ? new byte[0] : zip.getInputStream(label).readNBytes(LONGEST_LABEL);
+      Matcher fields = LABEL_TEXT.matcher(new String(text, UTF_8));
+      if (!fields.matches()) {
+        throw new MalformedException("it is a zip file, but not one that `peerlog backup` made");
+      }
+      return new Label(fields.group(1), Long.parseLong(fields.group(2)));
+    } catch (ZipException | EOFException e) {
+      throw new MalformedException("it is cut short, or is not a backup");
+    }
+  }
+
+  /**
+   * Makes a backup the state of a store that no node has open.
+   *
+   * @throws MalformedException if the file is damaged; the store is then unchanged
+   */
+  public static void restore(Path file, Store store) throws IOException {
+    try (var zip =
+            new ZipInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES));
+        Installation installation = store.install()) {
+      byte[] buffer = new byte[BUFFER_BYTES];
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        int length = entry.getName().startsWith(STORE) ? buffer.length : 0;
+        while (length == buffer.length) {
+          length = zip.readNBytes(buffer, 0, buffer.length);
+          installation.write(entry.getName().substring(STORE.length()), buffer, 0, length);
+        }
+      }
+      installation.commit();
+    } catch (ZipException | EOFException | IllegalArgumentException e) {
+      throw new MalformedException("it is damaged (" + e.getMessage() + ")");
+    }
+  }
+}

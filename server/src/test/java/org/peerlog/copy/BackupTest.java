@@ -1,0 +1,92 @@
+package org.peerlog.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerlog.copy.Rack.RULES;
+import static org.peerlog.copy.Rack.add;
+import static org.peerlog.copy.Rack.facts;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.directory.Peer;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Store;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Value;
+
+class BackupTest {
+  private static final Peer ACME = new Peer(1, Value.of("acme"), 0, 1);
+
+  private final Rack rack = new Rack(ACME);
+  private final Path folder;
+  private final Path file;
+
+  /** The backup has the facts 0 and 1; a third is written while it is being read. */
+  BackupTest(@TempDir Path folder) throws IOException {
+    this.folder = folder;
+    file = folder.resolve("acme.zip");
+    rack.start(0, folder.resolve("n0"));
+    rack.start(1, folder.resolve("n1"));
+    rack.awaitPaired();
+    rack.copy(0, ACME).write(RULES).join();
+    rack.copy(0, ACME).write(add(0, 2)).join();
+    try (Backup backup = rack.copy(1, ACME).backUp()) {
+      rack.copy(0, ACME).write(add(2, 3)).join();
+      backup.writeTo(Files.newOutputStream(file));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    rack.close();
+  }
+
+  @Test
+  void aPeerThatLostBothDisksComesBackFromOneRestore() throws IOException {
+    assertThat(Backup.inspect(file)).isEqualTo(new Backup.Label("acme", 2));
+    rack.stop(0);
+    rack.stop(1);
+    restoreInto(folder.resolve("restored"));
+    rack.start(0, folder.resolve("empty"));
+    rack.start(1, folder.resolve("restored"));
+    rack.awaitPaired();
+
+    assertThat(rack.copy(0, ACME).write(add(7, 8)).join()).isEqualTo(3);
+    assertThat(facts(rack.copy(0, ACME), new Pin.Latest())).containsExactly(0L, 1L, 7L);
+  }
+
+  @Test
+  void aRestoreNeverUndoesWhatThePartnerHolds() throws IOException {
+    rack.stop(0);
+    restoreInto(folder.resolve("restored"));
+    rack.start(0, folder.resolve("restored"));
+    rack.awaitPaired();
+    assertThat(facts(rack.copy(0, ACME), new Pin.Latest())).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void aDamagedOrShortFileRestoresNothing() throws IOException {
+    byte[] whole = Files.readAllBytes(file);
+    try (Store store = rack.stores.open(folder.resolve("target"))) {
+      Files.write(file, Arrays.copyOf(whole, whole.length / 2));
+      assertThatThrownBy(() -> Backup.inspect(file)).isInstanceOf(MalformedException.class);
+      assertThatThrownBy(() -> Backup.restore(file, store)).isInstanceOf(MalformedException.class);
+
+      whole[whole.length / 2] ^= 1;
+      Files.write(file, whole);
+      assertThatThrownBy(() -> Backup.restore(file, store)).isInstanceOf(MalformedException.class);
+      assertThat(store.lastVersion()).isZero();
+    }
+  }
+
+  private void restoreInto(Path data) throws IOException {
+    try (Store store = rack.stores.open(Copies.folderOf(data, "acme"))) {
+      Backup.restore(file, store);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package org.peerlog.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerlog.copy.Rack.RULES;
+import static org.peerlog.copy.Rack.add;
+import static org.peerlog.copy.Rack.await;
+import static org.peerlog.copy.Rack.facts;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.directory.Peer;
+import org.peerlog.language.InvalidException;
+import org.peerlog.replication.State;
+import org.peerlog.replication.UnavailableException;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Write;
+import org.peerlog.value.Value;
+
+class CopiesTest {
+  private static final Peer ACME = new Peer(1, Value.of("acme"), 0, 1);
+  private static final Pin LATEST = new Pin.Latest();
+
+  private final Path folder;
+  private final Rack rack = new Rack(ACME);
+
+  CopiesTest(@TempDir Path folder) {
+    this.folder = folder;
+    rack.start(0, folder.resolve("n0"));
+    rack.start(1, folder.resolve("n1"));
+    rack.awaitPaired();
+    save(RULES);
+  }
+
+  @AfterEach
+  void stop() {
+    rack.close();
+  }
+
+  @Test
+  void pipelinedWritesGetConsecutiveVersionsAndARefusalTakesNone() {
+    Copy primary = rack.copy(0, ACME);
+    var refused = primary.write(new Write.Rules("oops("));
+    var outcomes = IntStream.range(0, 200).mapToObj(n -> primary.write(add(n, n + 1))).toList();
+
+    assertThat(outcomes.stream().map(CompletableFuture::join)).isEqualTo(range(2, 202));
+    assertThat(refused.exceptionNow()).isInstanceOf(InvalidException.class);
+    assertThat(facts(rack.copy(1, ACME), LATEST)).isEqualTo(range(0, 200));
+  }
+
+  @Test
+  void aCopyThatRestartsAloneAnswersNothing() {
+    rack.stop(1);
+    assertThatThrownBy(() -> save(add(0, 1))).hasCauseInstanceOf(UnavailableException.class);
+    assertThat(rack.node(0).open(ACME, LATEST)).isInstanceOf(Reading.Ready.class);
+
+    rack.stop(0);
+    rack.start(0, folder.resolve("n0"));
+    await(() -> rack.copy(0, ACME).status().storedVersion() == 1);
+    assertThat(rack.node(0).open(ACME, LATEST)).isInstanceOf(Reading.Unavailable.class);
+  }
+
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {0, 1})
+  void anEmptyDiskIsRebuiltFromACheckpointWithItsPastVersions(int wiped) {
+    save(add(0, 10));
+    save(add(10, 30_000));
+    rack.stop(wiped);
+    rack.start(wiped, folder.resolve("empty"));
+    await(() -> rack.copy(wiped, ACME).status().serving());
+    rack.awaitPaired();
+
+    assertThat(count(1 - wiped, "checkpoints")).isPositive();
+    assertThat(facts(rack.copy(wiped, ACME), new Pin.AsOf(2))).isEqualTo(range(0, 10));
+    save(add(30_000, 30_001));
+    assertThat(facts(rack.copy(wiped, ACME), LATEST)).isEqualTo(range(0, 30_001));
+  }
+
+  @Test
+  void aLostMachineIsReplacedWhileTheOtherCopyGoesOnServing() {
+    save(add(0, 10));
+    rack.stop(0);
+    rack.start(2, folder.resolve("n2"));
+    var moved = new Peer(ACME.id(), ACME.name(), 2, 1);
+    rack.place(moved);
+    await(
+        () -> {
+          assertThat(rack.copy(1, moved).status().serving()).isTrue();
+          return rack.copy(2, moved).status().paired();
+        });
+
+    assertThat(rack.copy(2, moved).write(add(10, 11)).join()).isEqualTo(3);
+    assertThat(facts(rack.copy(2, moved), LATEST)).isEqualTo(range(0, 11));
+  }
+
+  @Test
+  void aCopyThatTheDirectoryMovesAwayStopsAnswering() {
+    Copy old = rack.copy(1, ACME);
+    rack.place(new Peer(ACME.id(), ACME.name(), 0, 2));
+    assertThat(rack.node(1).open(ACME, LATEST)).isInstanceOf(Reading.Unavailable.class);
+    await(() -> old.status().state() == State.STOPPED);
+    assertThatThrownBy(() -> old.write(add(0, 1)).join())
+        .hasCauseInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void onlyThePartnerIsHeardAndNonsenseIsDropped() {
+    byte[] knock = {1, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+    double meetings = count(0, "meetings");
+    double rejected = count(0, "rejected.frames");
+    rack.node(0).received(2, knock);
+    rack.node(0).received(1, new byte[0]);
+    rack.node(0).received(1, new byte[] {1, 2, 3});
+    rack.node(0).received(1, new byte[] {99});
+    save(add(0, 1));
+    assertThat(count(0, "rejected.frames")).isEqualTo(rejected + 4);
+    assertThat(count(0, "meetings")).isEqualTo(meetings);
+
+    rack.node(0).received(1, knock);
+    await(() -> count(0, "meetings") > meetings);
+  }
+
+  @Test
+  void aStoreThatWillNotOpenStopsItsCopyAndSaysWhatToDo() throws IOException {
+    rack.stop(1);
+    Files.writeString(Copies.folderOf(folder.resolve("n1"), "acme").resolve("metadata"), "garbage");
+    rack.start(1, folder.resolve("n1"));
+    await(() -> rack.copy(1, ACME).status().state() == State.STOPPED);
+    assertThat(rack.copy(1, ACME).status().reason()).contains("corrupt", "move that folder away");
+  }
+
+  private void save(Write write) {
+    rack.copy(0, ACME).write(write).join();
+  }
+
+  private double count(int node, String name) {
+    return rack.meters(node).counter("peerlog.replication." + name).count();
+  }
+
+  private static List<Long> range(long from, long to) {
+    return LongStream.range(from, to).boxed().toList();
+  }
+}

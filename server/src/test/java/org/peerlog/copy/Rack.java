@@ -1,0 +1,152 @@
+package org.peerlog.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.store.Page;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Write;
+import org.peerlog.store.rocks.RocksStores;
+import org.peerlog.transport.Links;
+import org.peerlog.value.Int;
+import org.peerlog.value.Value;
+
+/** Several nodes' copies in one process, with real stores and threads, and links in memory. */
+final class Rack implements AutoCloseable {
+  static final Write RULES = new Write.Rules(".decl n(value: int).");
+
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** The log keeps only its last append, so a copy that is further behind needs a checkpoint. */
+  final RocksStores stores =
+      new RocksStores(new StoreSettings(64 << 20, true, Duration.ofDays(1), 1));
+
+  private final Map<Integer, Copies> running = new ConcurrentHashMap<>();
+  private final Map<Integer, MeterRegistry> meters = new ConcurrentHashMap<>();
+  private Directory directory;
+
+  Rack(Peer... peers) {
+    directory = new Directory(1, List.of(), List.of(peers));
+  }
+
+  static Write add(long from, long to) {
+    List<Value[]> rows =
+        LongStream.range(from, to).mapToObj(n -> new Value[] {Value.of(n)}).toList();
+    return new Write.Facts(Map.of(), Map.of("n", rows), OptionalLong.empty());
+  }
+
+  static List<Long> facts(Copy copy, Pin pin) {
+    Snapshot snapshot = ((Reading.Ready) copy.open(pin)).snapshot();
+    var facts = new ArrayList<Long>();
+    Page page = snapshot.read(snapshot.program().indexes().getFirst(), Value.NONE);
+    while (true) {
+      for (int row = 0; row < page.rows(); row++) {
+        facts.add(((Int) page.cells()[row]).value());
+      }
+      if (page.rest() == null) {
+        return facts.stream().sorted().toList();
+      }
+      page = page.rest().get();
+    }
+  }
+
+  static void await(BooleanSupplier condition) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(deadline - System.nanoTime()).as("time left to wait").isPositive();
+      LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+    }
+  }
+
+  void start(int node, Path data) {
+    meters.put(node, new SimpleMeterRegistry());
+    var copies = new Copies(node, data, stores, new Wire(node), meters(node));
+    running.put(node, copies);
+    copies.follow(directory);
+    running.values().forEach(other -> other.restored(node));
+  }
+
+  void stop(int node) {
+    Objects.requireNonNull(running.remove(node)).close();
+    running.values().forEach(other -> other.lost(node));
+  }
+
+  void place(Peer... peers) {
+    directory = new Directory(directory.serial() + 1, List.of(), List.of(peers));
+    running.values().forEach(copies -> copies.follow(directory));
+  }
+
+  void awaitPaired() {
+    await(
+        () ->
+            directory.peers().stream()
+                .allMatch(
+                    peer -> isPaired(peer.primary(), peer) && isPaired(peer.replica(), peer)));
+  }
+
+  private boolean isPaired(int node, Peer peer) {
+    return copy(node, peer).peer().equals(peer) && copy(node, peer).status().paired();
+  }
+
+  Copies node(int node) {
+    return Objects.requireNonNull(running.get(node));
+  }
+
+  Copy copy(int node, Peer peer) {
+    return Objects.requireNonNull(node(node).copy(peer.id()));
+  }
+
+  MeterRegistry meters(int node) {
+    return Objects.requireNonNull(meters.get(node));
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(running.keySet()).forEach(this::stop);
+    stores.close();
+  }
+
+  private final class Wire implements Links {
+    private final int self;
+
+    Wire(int self) {
+      this.self = self;
+    }
+
+    @Override
+    public void send(int node, byte[] frame) {
+      Copies to = running.get(node);
+      if (to != null) {
+        to.received(self, frame);
+      }
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void probe(int node) {}
+
+    @Override
+    public boolean isCongested(int node) {
+      return false;
+    }
+  }
+}
