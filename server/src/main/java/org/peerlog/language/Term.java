@@ -11,6 +11,10 @@ public sealed interface Term extends Expression {
   record Variable(String name, Span span) implements Term {
     /** Whether it was written as a lone {@code _}. */
     public boolean isAnonymous() {
+      return isAnonymous(name);
+    }
+
+    public static boolean isAnonymous(String name) {
       return name.startsWith("_#");
     }
 

@@ -1,0 +1,96 @@
+package org.peerlog.plan;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+
+/**
+ * A binding pattern: for each column, whether the caller gives its value, wants it back, or does
+ * not care. A wanted column says where in the answer it goes, so that a tail call may reorder
+ * columns and still be forwarded.
+ */
+public final class Adornment {
+  /** Given by the caller, and differing from call to call. */
+  static final byte BOUND = -1;
+
+  /** Given by the caller, and traceable to a constant: there will be few values. */
+  static final byte FIXED = -2;
+
+  static final byte IGNORED = -3;
+
+  private final byte[] columns;
+  private final int given;
+  private final int wanted;
+
+  /**
+   * @param columns each one of the constants above, or a place in the answer
+   */
+  Adornment(byte[] columns) {
+    this.columns = columns;
+    this.given = (int) IntStream.range(0, columns.length).filter(this::isGiven).count();
+    this.wanted = (int) IntStream.range(0, columns.length).filter(i -> columns[i] >= 0).count();
+  }
+
+  public static Adornment readFrom(ByteReader in) {
+    var adornment = new Adornment(in.getRaw(in.getInt(Byte.MAX_VALUE)));
+    var places = new BitSet();
+    for (byte column : adornment.columns) {
+      if (column < IGNORED || column >= adornment.wanted || (column >= 0 && places.get(column))) {
+        throw new MalformedException("not a binding pattern");
+      }
+      if (column >= 0) {
+        places.set(column);
+      }
+    }
+    return adornment;
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.putBytes(columns);
+  }
+
+  public int arity() {
+    return columns.length;
+  }
+
+  /** The width of a binding. */
+  public int given() {
+    return given;
+  }
+
+  /** The width of an answer. */
+  public int wanted() {
+    return wanted;
+  }
+
+  byte column(int column) {
+    return columns[column];
+  }
+
+  boolean isGiven(int column) {
+    return columns[column] == BOUND || columns[column] == FIXED;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Adornment that && Arrays.equals(columns, that.columns);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(columns);
+  }
+
+  /** As in the literature: b for bound and f for free, and _ for a column that nobody wants. */
+  @Override
+  public String toString() {
+    return IntStream.range(0, columns.length)
+        .mapToObj(i -> isGiven(i) ? "b" : columns[i] == IGNORED ? "_" : "f")
+        .collect(Collectors.joining());
+  }
+}

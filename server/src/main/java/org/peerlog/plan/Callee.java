@@ -1,0 +1,17 @@
+package org.peerlog.plan;
+
+/** What a call evaluates. */
+public sealed interface Callee {
+  /** A relation, at whichever peer the call names. */
+  record Named(Goal goal) implements Callee {}
+
+  /** A part of the calling rule, such as an aggregate's body. It never leaves its peer. */
+  record Inline(Plan plan) implements Callee {
+    @Override
+    public Goal goal() {
+      return plan.goal();
+    }
+  }
+
+  Goal goal();
+}

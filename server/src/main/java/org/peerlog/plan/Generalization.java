@@ -1,0 +1,88 @@
+package org.peerlog.plan;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Literal;
+import org.peerlog.language.Relation;
+import org.peerlog.language.Rule;
+import org.peerlog.language.Term;
+
+/**
+ * Finds the given columns that a recursive goal is better off without. "Is X a source of K?" for
+ * thousands of X would walk K's closure once for each; with X left free it is walked once, and
+ * filtered.
+ */
+final class Generalization {
+  private Generalization() {}
+
+  /** The columns to leave free. Some other given column always remains to drive the recursion. */
+  static NavigableSet<Integer> of(Scope scope, Relation relation, Adornment adornment) {
+    NavigableSet<Integer> freed = new TreeSet<>();
+    IntStream.range(0, relation.arity())
+        .filter(i -> adornment.column(i) == Adornment.BOUND)
+        .forEach(freed::add);
+    boolean recursive = false;
+    for (Rule rule : relation.rules()) {
+      if (!freed.isEmpty()
+          && rule.body().stream().anyMatch(literal -> recursion(rule, literal) != null)) {
+        recursive = true;
+        freed.retainAll(useless(scope, rule, adornment));
+      }
+    }
+    return Tactics.GENERALIZE && recursive && freed.size() < adornment.given()
+        ? freed
+        : new TreeSet<>();
+  }
+
+  /** The columns whose values do nothing to narrow this rule's recursion. */
+  private static Set<Integer> useless(Scope scope, Rule rule, Adornment adornment) {
+    List<Term> head = rule.head().arguments();
+    List<Integer> given =
+        IntStream.range(0, head.size()).filter(adornment::isGiven).boxed().toList();
+    List<Literal> order =
+        BodyOrder.of(
+            scope,
+            rule.body(),
+            given.stream().flatMap(i -> Variables.in(head.get(i))).collect(Collectors.toSet()));
+    Set<Integer> useless = new HashSet<>();
+    if (recursion(rule, order.getFirst()) instanceof Literal.Atom first && Scope.isLocal(first)) {
+      // Left recursion: the rule begins by asking the more general question anyway.
+      given.stream().filter(i -> !passesThrough(head, first, i)).forEach(useless::add);
+    } else if (recursion(rule, order.getLast()) instanceof Literal.Atom last && order.size() > 1) {
+      // Right recursion: the value is only handed along, and is tested at the far end.
+      List<String> occurrences =
+          Stream.concat(Variables.in(head), order.stream().flatMap(Variables::in)).toList();
+      given.stream()
+          .filter(
+              i ->
+                  passesThrough(head, last, i)
+                      && Variables.in(head.get(i))
+                          .allMatch(name -> Collections.frequency(occurrences, name) == 2))
+          .forEach(useless::add);
+    }
+    return useless;
+  }
+
+  private static boolean passesThrough(List<Term> head, Literal.Atom call, int column) {
+    return head.get(column) instanceof Term.Variable in
+        && call.arguments().get(column) instanceof Term.Variable out
+        && in.name().equals(out.name());
+  }
+
+  /** The literal, if it calls the rule's own relation by name, at any peer. */
+  static Literal.@Nullable Atom recursion(Rule rule, Literal literal) {
+    return literal instanceof Literal.Atom atom
+            && atom.relation().equals(rule.head().relation())
+            && atom.arguments().size() == rule.head().arguments().size()
+        ? atom
+        : null;
+  }
+}

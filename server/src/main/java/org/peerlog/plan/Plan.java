@@ -1,0 +1,57 @@
+package org.peerlog.plan;
+
+/**
+ * How to evaluate one goal. A frame starts with the peer's name and then the binding. Equal only to
+ * itself.
+ */
+public final class Plan {
+  private final Goal goal;
+  private final Source source;
+  private final boolean selfContained;
+  private final StepTree tree;
+
+  /**
+   * Whose rules these are.
+   *
+   * @param relation the ordinal of the rules' head, which names it opaquely in a chain of negations
+   * @param isQueryText whether a client wrote them, rather than the peer's owner
+   */
+  public record Source(int relation, boolean isQueryText) {}
+
+  Plan(Goal goal, Source source, boolean selfContained, StepTree tree) {
+    this.goal = goal;
+    this.source = source;
+    this.selfContained = selfContained;
+    this.tree = tree;
+  }
+
+  public Goal goal() {
+    return goal;
+  }
+
+  public Source source() {
+    return source;
+  }
+
+  /** Whether it needs no other peer and no recursion, and so can be finished on the spot. */
+  public boolean isSelfContained() {
+    return selfContained;
+  }
+
+  /** Whether some rule ends in a {@link Step.Forward}. Such a goal keeps no answers of its own. */
+  public boolean forwards() {
+    return tree.forwards();
+  }
+
+  public Branch[] roots() {
+    return tree.roots();
+  }
+
+  public int frameSize() {
+    return tree.frameSize();
+  }
+
+  public int callSites() {
+    return tree.callSites();
+  }
+}

@@ -1,0 +1,138 @@
+package org.peerlog.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Literal;
+import org.peerlog.language.Program;
+import org.peerlog.language.Query;
+import org.peerlog.language.Relation;
+import org.peerlog.language.Rule;
+import org.peerlog.language.Span;
+import org.peerlog.language.Term;
+
+/** The plans for one program, each made when first asked for. Safe for many threads. */
+public final class Planner {
+  /** The place of what the planner makes up. */
+  static final Span NOWHERE = new Span(0, 0);
+
+  /** Callers choose the adornments, so there could be very many. */
+  private static final int MAX_PLANS = 10_000;
+
+  private final Scope scope;
+  private final Map<Goal, Plan> plans = new ConcurrentHashMap<>();
+
+  public Planner(Program program) {
+    this(new Scope(program.relations(), null, _ -> false));
+  }
+
+  private Planner(Scope scope) {
+    this.scope = scope;
+  }
+
+  /**
+   * A planner for a query's own rules and body.
+   *
+   * @param mayRead which of this program's relations the asker may see
+   */
+  public Planner forQuery(Query query, Predicate<String> mayRead) {
+    return new Planner(new Scope(query.relations(), scope, mayRead));
+  }
+
+  /** The plan of the query's body, which takes an empty binding. */
+  public Plan plan(Query query) {
+    var context = new RuleCompiler.Context(scope, "?-", new Plan.Source(0, true), false);
+    return anonymous(context, List.of(), List.of(), List.copyOf(query.columns()), query.body());
+  }
+
+  /** Null if there is no such relation of that arity. */
+  public @Nullable Plan plan(Goal goal) {
+    Plan known = plans.get(goal);
+    if (known != null) {
+      return known;
+    }
+    Relation relation = scope.own(goal.relation());
+    if (relation == null || relation.arity() != goal.adornment().arity()) {
+      return null;
+    }
+    if (plans.size() >= MAX_PLANS) {
+      plans.clear();
+    }
+    return plans.computeIfAbsent(goal, _ -> compile(relation, goal));
+  }
+
+  private Plan compile(Relation relation, Goal goal) {
+    Adornment adornment = goal.adornment();
+    var context =
+        new RuleCompiler.Context(
+            scope, relation.name(), scope.sourceOf(relation), !readsOwnAnswers(relation));
+    List<Term> columns =
+        IntStream.range(0, relation.arity())
+            .<Term>mapToObj(i -> new Term.Variable("#" + i, NOWHERE))
+            .toList();
+    var head = new Literal.Atom(relation.name(), null, columns, NOWHERE);
+    NavigableSet<Integer> freed = Generalization.of(scope, relation, adornment);
+    List<List<StepTree.Placed>> rules = new ArrayList<>();
+    if (!freed.isEmpty()) {
+      rules.add(new RuleCompiler(context, columns, adornment).generalized(head, freed));
+    } else {
+      if (relation.declaration() != null) {
+        rules.add(
+            new RuleCompiler(context, columns, adornment).facts(relation.declaration(), head));
+      }
+      for (Rule rule : relation.rules()) {
+        rules.add(new RuleCompiler(context, rule.head().arguments(), adornment).body(rule.body()));
+      }
+    }
+    return new Plan(
+        goal,
+        context.source(),
+        scope.isSelfContained(relation),
+        StepTree.of(rules, adornment.given()));
+  }
+
+  /**
+   * Left and non-linear recursion need a table of their answers, so forwarding would only do the
+   * work twice.
+   */
+  private boolean readsOwnAnswers(Relation relation) {
+    for (Rule rule : relation.rules()) {
+      List<Literal> calls =
+          rule.body().stream().filter(literal -> !scope.isSelfContained(literal)).toList();
+      for (int i = 0; i < calls.size() - 1; i++) {
+        if (Generalization.recursion(rule, calls.get(i)) instanceof Literal.Atom atom
+            && Scope.isLocal(atom)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The plan of a rule without a name, whose head is the inputs and then the outputs. */
+  static Plan anonymous(
+      RuleCompiler.Context context,
+      List<? extends Term> inputs,
+      List<Byte> given,
+      List<Term> outputs,
+      List<Literal> body) {
+    List<Term> head = Stream.concat(inputs.stream(), outputs.stream()).toList();
+    var columns = new byte[head.size()];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = i < inputs.size() ? given.get(i) : (byte) (i - inputs.size());
+    }
+    var adornment = new Adornment(columns);
+    var steps = new RuleCompiler(context, head, adornment).body(body);
+    return new Plan(
+        new Goal(context.relation(), adornment),
+        context.source(),
+        context.scope().isSelfContained(body),
+        StepTree.of(List.of(steps), inputs.size()));
+  }
+}

@@ -1,0 +1,291 @@
+package org.peerlog.plan;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.peerlog.language.Declaration;
+import org.peerlog.language.Literal;
+import org.peerlog.language.Term;
+
+/** Turns one rule, under one adornment of its head, into steps. */
+final class RuleCompiler {
+  private final Context context;
+  private final Slots slots = new Slots();
+  private final List<StepTree.Placed> steps = new ArrayList<>();
+  private final List<Term> answer;
+  private final Deque<Literal> rest = new ArrayDeque<>();
+  private int slotsPlaced;
+
+  /**
+   * @param mayForward whether the goal's callers have a return address to pass on
+   */
+  record Context(Scope scope, String relation, Plan.Source source, boolean mayForward) {}
+
+  /** Starts with the steps that match the binding against the head. */
+  RuleCompiler(Context context, List<? extends Term> head, Adornment adornment) {
+    this.context = context;
+    var wanted = new Term[adornment.wanted()];
+    Map<Operand, Term> given = new LinkedHashMap<>();
+    for (int i = 0; i < head.size(); i++) {
+      if (adornment.isGiven(i)) {
+        given.put(slots.allocate(adornment.column(i) == Adornment.FIXED), head.get(i));
+      } else if (adornment.column(i) != Adornment.IGNORED) {
+        wanted[adornment.column(i)] = head.get(i);
+      }
+    }
+    answer = List.of(wanted);
+    slotsPlaced = slots.count();
+    given.forEach((slot, term) -> unify(term, slot));
+  }
+
+  /** The ordinary case: the body in its best order. */
+  List<StepTree.Placed> body(List<Literal> body) {
+    rest.addAll(BodyOrder.of(context.scope(), body, slots.bound()));
+    while (!rest.isEmpty()) {
+      switch (rest.removeFirst()) {
+        case Literal.Atom atom when context.scope().stored(atom) instanceof Declaration stored ->
+            lookup(stored, atom, false);
+        case Literal.Atom atom when rest.isEmpty() && isTailCall(atom, slots.bound()) -> {
+          add(
+              new Step.Forward(
+                  target(
+                      atom,
+                      answer.stream()
+                          .map(term -> atom.arguments().indexOf(occurrence(atom, term)))
+                          .toList(),
+                      Set.of())));
+          return steps;
+        }
+        case Literal.Atom atom -> call(atom);
+        case Literal.Negation(var atom)
+            when context.scope().stored(atom) instanceof Declaration stored ->
+            lookup(stored, atom, true);
+        case Literal.Negation(var atom) ->
+            add(new Step.Await(target(atom, List.of(), Set.of()), null, 0));
+        case Literal.Comparison comparison -> compare(comparison);
+        case Literal.Aggregate aggregate -> aggregate(aggregate);
+      }
+    }
+    return emit();
+  }
+
+  /** The head's own stored facts. */
+  List<StepTree.Placed> facts(Declaration declaration, Literal.Atom head) {
+    lookup(declaration, head, false);
+    return emit();
+  }
+
+  /** The head's own answers, asked for with some given columns left free and then filtered. */
+  List<StepTree.Placed> generalized(Literal.Atom head, NavigableSet<Integer> freed) {
+    List<Integer> wanted = new ArrayList<>(freed);
+    answer.forEach(term -> wanted.add(head.arguments().indexOf(term)));
+    Target target = target(head, wanted, freed);
+    add(
+        new Step.Call(
+            target,
+            slots.match(wanted.stream().map(head.arguments()::get).toList()),
+            freed.size(),
+            null));
+    return emit();
+  }
+
+  private List<StepTree.Placed> emit() {
+    add(new Step.Emit(answer.stream().map(slots::operand).toList()));
+    return steps;
+  }
+
+  private void lookup(Declaration declaration, Literal.Atom atom, boolean negated) {
+    IndexChoice choice = IndexChoice.best(declaration, atom, slots.bound());
+    List<Operand> key =
+        choice.index().columns().stream()
+            .limit(choice.keyWidth())
+            .map(column -> slots.operand(atom.arguments().get(column)))
+            .toList();
+    add(new Step.Lookup(choice.index(), key, slots.match(atom.arguments()), negated));
+  }
+
+  private void compare(Literal.Comparison comparison) {
+    if (!slots.isBound(comparison.left())) {
+      assign((Term) comparison.left(), slots.operand(comparison.right()));
+    } else if (!slots.isBound(comparison.right())) {
+      assign((Term) comparison.right(), slots.operand(comparison.left()));
+    } else {
+      add(
+          new Step.Test(
+              comparison.operator(),
+              slots.operand(comparison.left()),
+              slots.operand(comparison.right())));
+    }
+  }
+
+  private void assign(Term variable, Operand value) {
+    if (value instanceof Operand.Arithmetic) {
+      Operand.Slot slot = slots.allocate(false);
+      add(new Step.Assign(slot.index(), value));
+      unify(variable, slot);
+    } else {
+      unify(variable, value);
+    }
+  }
+
+  private void unify(Term term, Operand value) {
+    if (term instanceof Term.Variable variable && !slots.isBound(variable)) {
+      slots.bind(variable, value);
+    } else {
+      add(new Step.Test(Literal.Comparison.Operator.EQUAL, value, slots.operand(term)));
+    }
+  }
+
+  private void aggregate(Literal.Aggregate aggregate) {
+    List<Operand> groups = aggregate.groups().stream().map(slots::operand).toList();
+    Plan body =
+        inline(
+            aggregate.groups(),
+            groups.stream().map(this::given).toList(),
+            aggregate.terms(),
+            aggregate.body());
+    Operand.Slot result = slots.allocate(false);
+    add(
+        new Step.Await(
+            target(new Callee.Inline(body), groups, Operand.Slot.SELF),
+            aggregate.fold(),
+            result.index()));
+    unify(aggregate.result(), result);
+  }
+
+  private void call(Literal.Atom atom) {
+    List<String> needed = Stream.concat(neededLater(), Variables.in(atom)).toList();
+    List<Integer> wanted =
+        IntStream.range(0, atom.arguments().size())
+            .filter(
+                i ->
+                    atom.arguments().get(i) instanceof Term.Variable variable
+                        && !slots.isBound(variable)
+                        && Collections.frequency(needed, variable.name()) > 1)
+            .boxed()
+            .toList();
+    Target target = target(atom, wanted, Set.of());
+    List<Term> columns = wanted.stream().map(atom.arguments()::get).toList();
+    Map<String, Term> found = new LinkedHashMap<>();
+    columns.forEach(term -> Variables.in(term).forEach(name -> found.put(name, term)));
+    boolean refines =
+        Tactics.REFINE
+            && target.traced()
+            && !columns.isEmpty()
+            && !context.scope().isSelfContained(atom);
+    List<Literal> refinement = refines ? takeWhatNeedsOnly(found) : List.of();
+    if (refinement.isEmpty()) {
+      add(new Step.Call(target, slots.match(columns), 0, null));
+    } else {
+      found.keySet().retainAll(neededLater().toList());
+      List<Term> kept = List.copyOf(found.values());
+      Plan plan =
+          inline(columns, Collections.nCopies(columns.size(), Adornment.BOUND), kept, refinement);
+      add(new Step.Call(target, slots.match(kept), 0, plan));
+    }
+  }
+
+  /**
+   * Takes the next literals that need nothing bound before the call, and adds what they bind to
+   * {@code found}. A tail call is better left to be forwarded.
+   */
+  private List<Literal> takeWhatNeedsOnly(Map<String, Term> found) {
+    List<Literal> taken = new ArrayList<>();
+    while (!rest.isEmpty() && Variables.in(rest.getFirst()).noneMatch(slots.bound()::contains)) {
+      Set<String> bound = new HashSet<>(slots.bound());
+      bound.addAll(found.keySet());
+      if (rest.size() == 1
+          && rest.getFirst() instanceof Literal.Atom last
+          && isTailCall(last, bound)) {
+        break;
+      }
+      Literal literal = rest.removeFirst();
+      Variables.in(literal)
+          .forEach(name -> found.putIfAbsent(name, new Term.Variable(name, Planner.NOWHERE)));
+      taken.add(literal);
+    }
+    return taken;
+  }
+
+  /**
+   * Whether the atom's answers, as they are, are the head's. A call with every column given is not
+   * counted: it has at most one answer, so a table serves any number of callers at no more cost.
+   */
+  private boolean isTailCall(Literal.Atom atom, Set<String> bound) {
+    List<String> free = Variables.in(atom).filter(name -> !bound.contains(name)).toList();
+    Set<String> wanted = Variables.in(answer).collect(Collectors.toSet());
+    return Tactics.FORWARD
+        && context.mayForward()
+        && !context.scope().isSelfContained(atom)
+        && !answer.isEmpty()
+        && wanted.size() == answer.size()
+        && free.containsAll(wanted)
+        && Set.copyOf(free).size() == free.size();
+  }
+
+  private static Term occurrence(Literal.Atom atom, Term variable) {
+    return atom.arguments().stream()
+        .filter(term -> Variables.in(term).toList().equals(Variables.in(variable).toList()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Stream<String> neededLater() {
+    return Stream.concat(rest.stream().flatMap(Variables::in), Variables.in(answer));
+  }
+
+  /**
+   * A call that wants these columns back, in this order, and gives all that is bound and not {@code
+   * withheld}.
+   */
+  private Target target(Literal.Atom atom, List<Integer> wanted, Set<Integer> withheld) {
+    var columns = new byte[atom.arguments().size()];
+    List<Operand> binding = new ArrayList<>();
+    for (int i = 0; i < columns.length; i++) {
+      if (slots.isBound(atom.arguments().get(i)) && !withheld.contains(i)) {
+        binding.add(slots.operand(atom.arguments().get(i)));
+        columns[i] = given(binding.getLast());
+      } else {
+        columns[i] = wanted.contains(i) ? (byte) wanted.indexOf(i) : Adornment.IGNORED;
+      }
+    }
+    Operand peer = atom.peer() == null ? Operand.Slot.SELF : slots.operand(atom.peer());
+    return target(
+        new Callee.Named(new Goal(atom.relation(), new Adornment(columns))), binding, peer);
+  }
+
+  private Target target(Callee callee, List<Operand> binding, Operand peer) {
+    List<Operand> arguments = Stream.concat(binding.stream(), Stream.of(peer)).toList();
+    return new Target(
+        callee, arguments, Tactics.TRACE && !arguments.stream().allMatch(slots::isFixed));
+  }
+
+  private byte given(Operand operand) {
+    return slots.isFixed(operand) ? Adornment.FIXED : Adornment.BOUND;
+  }
+
+  private Plan inline(
+      List<? extends Term> inputs, List<Byte> given, List<Term> outputs, List<Literal> body) {
+    return Planner.anonymous(
+        new Context(context.scope(), context.relation(), context.source(), true),
+        inputs,
+        given,
+        outputs,
+        body);
+  }
+
+  private void add(Step step) {
+    steps.add(new StepTree.Placed(step, slotsPlaced, slots.count()));
+    slotsPlaced = slots.count();
+  }
+}

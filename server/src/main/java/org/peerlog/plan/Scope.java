@@ -1,0 +1,100 @@
+package org.peerlog.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Declaration;
+import org.peerlog.language.Literal;
+import org.peerlog.language.Relation;
+import org.peerlog.language.Term;
+
+/** The relations that some rules can see without leaving their peer. */
+final class Scope {
+  /** How deeply self-contained relations may nest, since they are evaluated on the stack. */
+  private static final int MAX_HEIGHT = 6;
+
+  private final Map<String, Relation> own = new LinkedHashMap<>();
+  private final Map<String, Plan.Source> sources = new HashMap<>();
+  private final Set<String> selfContained = new HashSet<>();
+  private final @Nullable Scope outer;
+  private final Predicate<String> mayReadOuter;
+
+  /** A query's rules have the peer's as their {@code outer} scope. */
+  Scope(Collection<Relation> relations, @Nullable Scope outer, Predicate<String> mayReadOuter) {
+    this.outer = outer;
+    this.mayReadOuter = mayReadOuter;
+    for (Relation relation : relations) {
+      own.put(relation.name(), relation);
+      sources.put(relation.name(), new Plan.Source(own.size(), outer != null));
+    }
+    for (int height = 0; height < MAX_HEIGHT; height++) {
+      selfContained.addAll(
+          relations.stream()
+              .filter(
+                  relation ->
+                      relation.rules().stream().allMatch(rule -> isSelfContained(rule.body())))
+              .map(Relation::name)
+              .toList());
+    }
+  }
+
+  static boolean isLocal(Literal.Atom atom) {
+    return atom.peer() == null || atom.peer() instanceof Term.Self;
+  }
+
+  @Nullable Relation own(String name) {
+    return own.get(name);
+  }
+
+  Plan.Source sourceOf(Relation relation) {
+    return requireNonNull(sources.get(relation.name()));
+  }
+
+  /** The declaration, if the atom can be answered from this peer's stored facts alone. */
+  @Nullable Declaration stored(Literal.Atom atom) {
+    Scope home = homeOf(atom);
+    Relation relation = home == null ? null : home.own(atom.relation());
+    return relation != null && relation.rules().isEmpty() ? relation.declaration() : null;
+  }
+
+  boolean isSelfContained(Relation relation) {
+    return selfContained.contains(relation.name());
+  }
+
+  boolean isSelfContained(List<Literal> body) {
+    return body.stream().allMatch(this::isSelfContained);
+  }
+
+  boolean isSelfContained(Literal literal) {
+    return switch (literal) {
+      case Literal.Atom atom ->
+          homeOf(atom) instanceof Scope home && home.selfContained.contains(atom.relation());
+      case Literal.Negation(var atom) -> isSelfContained(atom);
+      case Literal.Comparison _ -> true;
+      case Literal.Aggregate aggregate -> isSelfContained(aggregate.body());
+    };
+  }
+
+  /**
+   * Null leaves the atom to be a call, which finds out at run time what is wrong with it, if
+   * anything.
+   */
+  private @Nullable Scope homeOf(Literal.Atom atom) {
+    if (!isLocal(atom)) {
+      return null;
+    }
+    Relation relation = own.get(atom.relation());
+    if (relation != null) {
+      return relation.arity() == atom.arguments().size() ? this : null;
+    }
+    return outer != null && mayReadOuter.test(atom.relation()) ? outer.homeOf(atom) : null;
+  }
+}

@@ -1,0 +1,83 @@
+package org.peerlog.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Expression;
+import org.peerlog.language.Term;
+import org.peerlog.value.Value;
+
+/**
+ * Where one rule's variables are, as far as it has been compiled. Slots are given out in the order
+ * of binding, so rules that begin alike compile to equal steps whatever their variables are called.
+ */
+final class Slots {
+  private final Map<String, Operand> variables = new HashMap<>();
+  private final BitSet fixed = new BitSet();
+  private int count;
+
+  Slots() {
+    allocate(true);
+  } // for Operand.Slot.SELF
+
+  int count() {
+    return count;
+  }
+
+  Set<String> bound() {
+    return variables.keySet();
+  }
+
+  boolean isBound(Expression expression) {
+    return Variables.areBound(expression, bound());
+  }
+
+  /** Whether the operand comes from a constant: see {@link Adornment#FIXED}. */
+  boolean isFixed(Operand operand) {
+    return operand.slots().allMatch(fixed::get);
+  }
+
+  Operand.Slot allocate(boolean isFixed) {
+    fixed.set(count, isFixed);
+    return new Operand.Slot(count++);
+  }
+
+  void bind(Term.Variable variable, Operand operand) {
+    variables.put(variable.name(), operand);
+  }
+
+  Operand operand(Expression expression) {
+    return switch (expression) {
+      case Term.Variable variable ->
+          requireNonNull(variables.get(variable.name()), variable.name());
+      case Term.Constant(var value) -> new Operand.Constant(value);
+      case Term.Self _ -> Operand.Slot.SELF;
+      case Expression.Arithmetic(var operator, var left, var right) ->
+          new Operand.Arithmetic(operator, operand(left), operand(right));
+      case Expression.Minus(var operand) ->
+          new Operand.Arithmetic(
+              Expression.Operator.SUBTRACT, new Operand.Constant(Value.of(0)), operand(operand));
+    };
+  }
+
+  /** Matches rows against these terms, and binds the variables that are new. */
+  Match match(List<? extends Term> terms) {
+    var slots = new int[terms.size()];
+    @Nullable Operand[] expected = new Operand[terms.size()];
+    for (int i = 0; i < slots.length; i++) {
+      if (terms.get(i) instanceof Term.Variable variable && !isBound(variable)) {
+        Operand.Slot slot = allocate(false);
+        bind(variable, slot);
+        slots[i] = slot.index();
+      } else {
+        expected[i] = operand(terms.get(i));
+      }
+    }
+    return new Match(slots, expected);
+  }
+}

@@ -1,0 +1,66 @@
+package org.peerlog.plan;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Index;
+import org.peerlog.language.Literal;
+import org.peerlog.value.Value;
+
+/** One thing to do with a frame. The frames that survive it go on to the next. */
+public sealed interface Step {
+  /** Joins with stored facts, or if negated, goes on only when there are none. */
+  record Lookup(Index index, List<Operand> key, Match match, boolean negated) implements Step {}
+
+  record Test(Literal.Comparison.Operator operator, Operand left, Operand right) implements Step {
+    public boolean holds(Value[] frame) {
+      int order = left.in(frame).compareTo(right.in(frame));
+      return switch (operator) {
+        case EQUAL -> order == 0;
+        case NOT_EQUAL -> order != 0;
+        case LESS -> order < 0;
+        case AT_MOST -> order <= 0;
+        case GREATER -> order > 0;
+        case AT_LEAST -> order >= 0;
+      };
+    }
+  }
+
+  record Assign(int slot, Operand value) implements Step {}
+
+  /**
+   * Joins with a call's answers as they come.
+   *
+   * @param probes how many leading columns of an answer are already known, and so worth hashing
+   * @param refinement the steps after the call that need only its answer. They are run once for
+   *     each distinct answer, not once for each binding that reaches it; {@code match} then applies
+   *     to what they give.
+   */
+  record Call(Target target, Match match, int probes, @Nullable Plan refinement) implements Step {}
+
+  /**
+   * A negation or an aggregate: decided only once the call is complete.
+   *
+   * @param fold null for a negation
+   * @param slot where the aggregate's value goes
+   */
+  record Await(Target target, Literal.Aggregate.@Nullable Fold fold, int slot) implements Step {}
+
+  /** A tail call, whose answers are the head's: the callee is given our own return address. */
+  record Forward(Target target) implements Step {}
+
+  record Emit(List<Operand> answer) implements Step {}
+
+  /** All that the step reads. */
+  default Stream<Operand> operands() {
+    return switch (this) {
+      case Lookup lookup -> lookup.match().operands();
+      case Test test -> Stream.of(test.left(), test.right());
+      case Assign assign -> Stream.of(assign.value());
+      case Call call -> Stream.concat(call.target().arguments().stream(), call.match().operands());
+      case Await await -> await.target().arguments().stream();
+      case Forward forward -> forward.target().arguments().stream();
+      case Emit emit -> emit.answer().stream();
+    };
+  }
+}

@@ -1,0 +1,59 @@
+package org.peerlog.plan;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The steps of a goal's rules, merged wherever rules begin alike. */
+record StepTree(Branch[] roots, int frameSize, int callSites, boolean forwards) {
+  /** A step in one rule: it fills the slots from {@code slotsBefore} up to {@code slotsAfter}. */
+  record Placed(Step step, int slotsBefore, int slotsAfter) {}
+
+  static StepTree of(List<List<Placed>> rules, int bindingWidth) {
+    var merger = new Merger();
+    Branch[] roots = merger.merge(rules, 0, new BitSet());
+    List<Placed> all = rules.stream().flatMap(List::stream).toList();
+    return new StepTree(
+        roots,
+        all.stream().mapToInt(Placed::slotsAfter).reduce(1 + bindingWidth, Math::max),
+        merger.callSites,
+        all.stream().anyMatch(placed -> placed.step() instanceof Step.Forward));
+  }
+
+  private static final class Merger {
+    private int callSites;
+
+    /** Also adds to {@code read} every slot that the merged steps read. */
+    Branch[] merge(List<List<Placed>> rules, int depth, BitSet read) {
+      Map<Placed, List<List<Placed>>> alike = new LinkedHashMap<>();
+      for (List<Placed> rule : rules) {
+        if (depth < rule.size()) {
+          alike.computeIfAbsent(rule.get(depth), _ -> new ArrayList<>()).add(rule);
+        }
+      }
+      List<Branch> branches = new ArrayList<>();
+      alike.forEach(
+          (placed, sharing) -> {
+            Step step = placed.step();
+            boolean calls =
+                step instanceof Step.Call
+                    || step instanceof Step.Await
+                    || step instanceof Step.Forward;
+            int callSite = calls ? callSites++ : -1;
+            var later = new BitSet();
+            Branch[] next = merge(sharing, depth + 1, later);
+            BitSet live = later.get(0, placed.slotsBefore());
+            boolean once = later.get(placed.slotsBefore(), placed.slotsAfter()).isEmpty();
+            branches.add(new Branch(step, next, live.stream().toArray(), once, callSite));
+            read.or(live);
+            step.operands()
+                .flatMapToInt(Operand::slots)
+                .filter(slot -> slot < placed.slotsBefore())
+                .forEach(read::set);
+          });
+      return branches.toArray(Branch[]::new);
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package org.peerlog.plan;
+
+/** Switches for comparing rival designs. With none, this is textbook dQSQ. */
+final class Tactics {
+  private static final String CHOSEN = System.getProperty("peerlog.tactics", "");
+
+  static final boolean FORWARD = CHOSEN.contains("forward");
+  static final boolean TRACE = CHOSEN.contains("trace");
+  static final boolean REFINE = CHOSEN.contains("refine");
+  static final boolean GENERALIZE = CHOSEN.contains("generalize");
+
+  private Tactics() {}
+}
