@@ -1,9 +1,15 @@
 package org.peerlog.engine.api;
 
 import java.util.Locale;
+import org.peerlog.directory.Peer;
 
 /** A peer that was called and could not answer. */
 public record Missing(String peer, Reason reason, String detail) {
+  public static Missing unreachable(Peer peer) {
+    return new Missing(
+        peer.name().toString(), Reason.UNREACHABLE, "neither of its copies could be reached");
+  }
+
   public enum Reason {
     UNREACHABLE,
     DEADLINE,

@@ -1,0 +1,209 @@
+package org.peerlog.engine;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.peerlog.directory.Directory;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.origin.Health;
+import org.peerlog.engine.origin.Inquiry;
+import org.peerlog.engine.origin.Office;
+import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.Message;
+
+/**
+ * Runs queries on one node: as their origin, and as a site for anybody's. A node may have several
+ * engines, each with its share of query ids. Not thread-safe.
+ *
+ * <p>The host passes in events, calls {@link #work} for as long as {@link #hasWork}, and calls
+ * {@link #tick} every few tens of milliseconds.
+ */
+public final class Engine {
+  private final Surroundings surroundings;
+  private final Host host;
+  private final Office office = new Desk();
+  private final Sites sites;
+  private final Health health = new Health();
+  private final Codec codec = new Codec();
+  private final Long2ObjectMap<Inquiry> inquiries = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** Messages from this node to itself. They wait here so that no handler runs inside another. */
+  private final ArrayDeque<Message> loopback = new ArrayDeque<>();
+
+  public Engine(Surroundings surroundings, Host host) {
+    this.surroundings = surroundings;
+    this.host = host;
+    this.sites = new Sites(surroundings, host, office);
+  }
+
+  /**
+   * @param query fresh and random
+   */
+  public void ask(long query, Question question, AnswerListener listener) {
+    var inquiry = new Inquiry(office, query, question, listener);
+    inquiries.put(query, inquiry);
+    advance(query, Inquiry::start);
+    drainLoopback();
+  }
+
+  public void cancel(long query) {
+    advance(query, Inquiry::cancel);
+    drainLoopback();
+  }
+
+  /**
+   * @throws MalformedException if the frame is; nothing has changed then
+   */
+  public void receive(int node, byte[] frame) {
+    dispatch(node, Codec.decode(frame), frame.length);
+    drainLoopback();
+  }
+
+  /** See {@link Links.Listener#lost}. */
+  public void lost(int node) {
+    health.lost(node);
+    sites.lost(node);
+    advanceAll(inquiry -> inquiry.lost(node));
+  }
+
+  public void restored(int node) {
+    health.restored(node);
+  }
+
+  public void tick() {
+    advanceAll(Inquiry::tick);
+    sites.tick();
+  }
+
+  public boolean hasWork() {
+    return sites.hasWork();
+  }
+
+  /** Gives one query one slice. */
+  public void work() {
+    sites.work();
+    drainLoopback();
+  }
+
+  /** Ends the query that holds the most memory here, as too big. */
+  public void shedLargest() {
+    sites.shedLargest();
+    drainLoopback();
+  }
+
+  public Footprint footprint() {
+    long answers = inquiries.values().stream().mapToLong(Inquiry::memoryBytes).sum();
+    return new Footprint(
+        inquiries.size(), sites.size(), answers + sites.memoryBytes(), sites.largestBytes());
+  }
+
+  /** What an engine holds. All of it is zero once its queries are over. */
+  public record Footprint(int inquiries, int sites, long bytes, long largestSiteBytes) {}
+
+  private void dispatch(int node, Message message, int bytes) {
+    switch (message) {
+      case Message.Work work -> {
+        // Batches for the origin travel inside reports, so that it sees them in causal order.
+        if (!inquiries.containsKey(work.query())) {
+          sites.receive(node, work);
+        }
+      }
+      case Message.Release release -> sites.receive(node, release);
+      case Message.Check check -> sites.check(node, check);
+      case Message.Finish finish -> sites.finish(node, finish);
+      case Message.Report report ->
+          toInquiry(node, report, inquiry -> inquiry.receive(node, report, bytes));
+      case Message.Trouble trouble ->
+          toInquiry(node, trouble, inquiry -> inquiry.receive(node, trouble));
+    }
+  }
+
+  private void toInquiry(int node, Message message, Consumer<Inquiry> action) {
+    if (inquiries.get(message.query()) instanceof Inquiry inquiry
+        && inquiry.isAt(message.attempt())) {
+      advance(message.query(), action);
+    } else {
+      office.send(
+          node,
+          new Message.Finish(message.query(), message.attempt())); // It may not have been told.
+    }
+  }
+
+  private void advance(long query, Consumer<Inquiry> action) {
+    if (inquiries.get(query) instanceof Inquiry inquiry) {
+      action.accept(inquiry);
+      if (inquiry.isOver()) {
+        inquiries.remove(query);
+      }
+    }
+  }
+
+  private void advanceAll(Consumer<Inquiry> action) {
+    for (long query : inquiries.keySet().toLongArray()) {
+      advance(query, action);
+    }
+    drainLoopback();
+  }
+
+  private void drainLoopback() {
+    while (loopback.poll() instanceof Message message) {
+      dispatch(surroundings.node(), message, 0);
+    }
+  }
+
+  private final class Desk implements Office {
+    @Override
+    public int send(int node, Message message) {
+      if (node == node()) {
+        loopback.add(message);
+        return 0;
+      }
+      byte[] frame = codec.encode(message);
+      host.links().send(node, frame);
+      return frame.length;
+    }
+
+    @Override
+    public int node() {
+      return surroundings.node();
+    }
+
+    @Override
+    public Directory directory() {
+      return surroundings.directory().get();
+    }
+
+    @Override
+    public Health health() {
+      return health;
+    }
+
+    @Override
+    public long nowMillis() {
+      return host.nowMillis();
+    }
+
+    @Override
+    public long freshId() {
+      return host.randomLong();
+    }
+
+    @Override
+    public void probe(int node) {
+      host.links().probe(node);
+    }
+
+    @Override
+    public void openSite(Message.Work first, Question question) {
+      sites.open(first, question);
+    }
+
+    @Override
+    public void deliver(int sender, Message.Work work) {
+      sites.receive(sender, work);
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package org.peerlog.engine;
+
+import org.peerlog.transport.Links;
+
+/** The world outside an {@link Engine}: real in a node, made up in a simulation. */
+public interface Host {
+  /** Only {@code send}, {@code probe} and {@code isCongested} are used; the host flushes. */
+  Links links();
+
+  /** Never goes back. Shared with no other node. */
+  long nowMillis();
+
+  long randomLong();
+
+  /** A bug in the engine, which ended one query. */
+  void crashed(long query, RuntimeException error);
+}

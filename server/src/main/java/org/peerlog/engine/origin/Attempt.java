@@ -1,0 +1,159 @@
+package org.peerlog.engine.origin;
+
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Terms;
+
+/** One try at a query, along one route, from its first message until its ledger is settled. */
+final class Attempt {
+  /** How long the ledger may stand still before links are probed. Doubles while nothing moves. */
+  private static final long STALL_MILLIS = 250;
+
+  private static final long MAX_STALL_MILLIS = 1000;
+
+  /** Stands for the peer of a release, which is for a whole node. */
+  private static final int ANY_PEER = -1;
+
+  final int number;
+
+  private final Office office;
+  private final long query;
+  private final Tally tally;
+  private final byte[] terms;
+  private final Ledger ledger = new Ledger();
+  private final IntSet nodes = new IntLinkedOpenHashSet();
+  private final Set<Missing> missing = new LinkedHashSet<>();
+  private long nextId;
+  private long stallMillis = STALL_MILLIS;
+  private long checkAt;
+
+  Attempt(Office office, long query, int number, Terms terms, Tally tally) {
+    this.office = office;
+    this.query = query;
+    this.number = number;
+    this.tally = tally;
+    this.terms = terms.encode();
+    this.nextId = office.freshId();
+    this.checkAt = office.nowMillis() + stallMillis;
+  }
+
+  void start(Question question, long millisLeft) {
+    long id = nextId++;
+    ledger.produce(
+        office.node(), new Message.Produced(id, office.node(), 0, question.origin().id()));
+    nodes.add(office.node());
+    office.openSite(
+        new Message.Work(query, number, id, terms, 0, millisLeft, new byte[0]), question);
+  }
+
+  /**
+   * Returns false if the attempt is spoilt: a node lost its tables, or a peer was seen at two
+   * versions.
+   */
+  boolean receive(int node, Message.Report report, AnswerListener listener) {
+    nodes.add(node);
+    if (!ledger.receive(node, report)) {
+      return false;
+    }
+    while (ledger.applyNext() instanceof Ledger.Applied(int sender, Message.Report applied)) {
+      if (!tally.add(applied)) {
+        return false;
+      }
+      stallMillis = STALL_MILLIS;
+      checkAt = office.nowMillis() + stallMillis;
+      applied.failures().forEach(failure -> missing.add(failure.missing()));
+      for (Message.Produced message : applied.produced()) {
+        nodes.add(message.node());
+        // Only now may the origin's site see this batch: the versions that it rests on are known.
+        if (message.node() == office.node() && sender != office.node()) {
+          office.deliver(
+              sender,
+              new Message.Work(
+                  query, number, message.id(), terms, applied.hops(), 0, applied.batch()));
+        }
+      }
+      tally.deliver(applied.rows(), listener);
+    }
+    for (Ledger.Release release : ledger.takeReleases()) {
+      long id = nextId++;
+      ledger.produce(
+          office.node(), new Message.Produced(id, release.node(), release.level(), ANY_PEER));
+      send(
+          release.node(),
+          new Message.Release(query, number, id, release.level(), release.throughReport()));
+    }
+    return true;
+  }
+
+  boolean isSettled() {
+    return ledger.isSettled();
+  }
+
+  boolean involves(int node) {
+    return nodes.contains(node);
+  }
+
+  List<Missing> missing() {
+    return List.copyOf(missing);
+  }
+
+  /** The peers that still owe work. */
+  IntSet debtors() {
+    IntSet peers = new IntLinkedOpenHashSet();
+    ledger.debts().forEach(debt -> peers.add(debt.message().peer()));
+    peers.remove(ANY_PEER);
+    return peers;
+  }
+
+  /**
+   * Finds out why nothing moves, if nothing does. A fault can only hide at one end of an
+   * outstanding message, or between them. Nothing is probed while a query makes progress, so a
+   * healthy mesh carries no heartbeats.
+   */
+  void checkIfStalled() {
+    if (office.nowMillis() < checkAt) {
+      return;
+    }
+    stallMillis = Math.min(2 * stallMillis, MAX_STALL_MILLIS);
+    checkAt = office.nowMillis() + stallMillis;
+    IntSet suspects = new IntLinkedOpenHashSet();
+    for (Ledger.Debt debt : ledger.debts()) {
+      int node = debt.message().node();
+      suspects.add(debt.sender());
+      // The other copy is probed as well, so that the next attempt need not stall to find that it
+      // too is gone.
+      if (suspects.add(node)
+          && office.directory().peer(debt.message().peer()) instanceof Peer peer
+          && peer.partnerOf(node) != office.node()) {
+        office.probe(peer.partnerOf(node));
+      }
+    }
+    suspects.remove(office.node());
+    suspects.forEach(
+        node -> {
+          send(node, new Message.Check(query, number));
+          office.probe(node);
+        });
+  }
+
+  void finish() {
+    nodes.forEach(node -> send(node, new Message.Finish(query, number)));
+  }
+
+  private void send(int node, Message message) {
+    if (node == office.node()
+        || !office.health().isDown(node)
+        || !(message instanceof Message.Finish)) {
+      int bytes = office.send(node, message);
+      tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
+    }
+  }
+}

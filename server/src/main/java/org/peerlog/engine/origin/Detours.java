@@ -1,0 +1,69 @@
+package org.peerlog.engine.origin;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.peerlog.engine.wire.Route;
+
+/** What one query's attempts have run into, and so which copies its next attempt should use. */
+final class Detours {
+  private final int originNode;
+  private final int originPeer;
+  private final Health health;
+  private final LongSet unavailable = new LongOpenHashSet(0);
+
+  /** How often each link between two other nodes has failed. */
+  private final Map<Cut, Integer> cuts = new LinkedHashMap<>();
+
+  private record Cut(int reporter, int silent) {}
+
+  Detours(int originNode, int originPeer, Health health) {
+    this.originNode = originNode;
+    this.originPeer = originPeer;
+    this.health = health;
+  }
+
+  void copyUnavailable(int peer, int node, long now) {
+    unavailable.add(Route.copy(peer, node));
+    health.shun(
+        node, now); // It has probably just started, and its other copies are no further along.
+  }
+
+  void linkLost(int reporter, int silent, long now) {
+    var reversed = new Cut(silent, reporter);
+    Cut cut =
+        cuts.containsKey(reversed) || silent == originNode ? reversed : new Cut(reporter, silent);
+    cuts.merge(cut, 1, Integer::sum);
+    health.shun(cut.silent, now);
+  }
+
+  /** Gives another chance to all that is not known to be down. */
+  void forgive() {
+    unavailable.clear();
+    cuts.clear();
+  }
+
+  /**
+   * Goes round a cut by one end's other copies, then by the other's, then by both. If it is met
+   * even so, one end is given up.
+   */
+  Route route(long now) {
+    IntSet down = health.down();
+    IntSet shunned = cuts.isEmpty() ? health.shunned(now) : new IntOpenHashSet();
+    cuts.forEach(
+        (cut, failures) -> {
+          if (failures != 2) {
+            (failures >= 4 ? down : shunned).add(cut.silent);
+          }
+          if (failures == 2 || failures == 3) {
+            shunned.add(cut.reporter);
+          }
+        });
+    down.remove(originNode);
+    shunned.remove(originNode);
+    return new Route(originNode, originPeer, down, shunned, new LongOpenHashSet(unavailable));
+  }
+}

@@ -1,0 +1,249 @@
+package org.peerlog.engine.origin;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.store.Pin;
+import org.peerlog.value.Value;
+
+/**
+ * One query at its origin, from the question to the verdict. A fault starts a new attempt: the same
+ * versions, other copies, and no row sent twice.
+ *
+ * <p>Invariant: the verdict is complete only when one attempt's ledger is settled with nothing
+ * missing.
+ */
+public final class Inquiry {
+  /** Attempts after these wait a little, so that a lasting fault is not hammered. */
+  private static final int PROMPT_ATTEMPTS = 4;
+
+  private static final long BACKOFF_MILLIS = 50;
+  private static final long MAX_BACKOFF_MILLIS = 1000;
+
+  private final Office office;
+  private final long query;
+  private final Question question;
+  private final AnswerListener listener;
+  private final long startedAt;
+  private final long deadline;
+  private final Tally tally;
+  private final Detours detours;
+
+  /** Null between attempts. */
+  private @Nullable Attempt attempt;
+
+  private int attempts;
+  private long retryAt;
+  private boolean over;
+
+  /** From the last attempt that ran to its end, if that lacked a peer that may yet come back. */
+  private List<Missing> lastMissing = List.of();
+
+  private boolean awaitsReturn;
+
+  public Inquiry(Office office, long query, Question question, AnswerListener listener) {
+    this.office = office;
+    this.query = query;
+    this.question = question;
+    this.listener = listener;
+    startedAt = office.nowMillis();
+    deadline = startedAt + question.timeLeft().toMillis();
+    tally = new Tally(question.query().columns().size());
+    detours = new Detours(office.node(), question.origin().id(), office.health());
+  }
+
+  public void start() {
+    Int2ObjectMap<Pin> pins = new Int2ObjectLinkedOpenHashMap<>(0);
+    question
+        .asOf()
+        .forEach(
+            (name, version) -> {
+              if (office.directory().peer(Value.of(name)) instanceof Peer peer) {
+                pins.put(peer.id(), new Pin.AsOf(version));
+              }
+            });
+    tally.pin(pins);
+    long now = office.nowMillis();
+    attempt =
+        new Attempt(
+            office,
+            query,
+            attempts++,
+            new Terms(detours.route(now), question.asker().name(), pins),
+            tally);
+    attempt.start(question, Math.max(0, deadline - now));
+  }
+
+  public boolean isOver() {
+    return over;
+  }
+
+  public boolean isAt(int number) {
+    return attempt != null && attempt.number == number;
+  }
+
+  public long memoryBytes() {
+    return tally.memoryBytes();
+  }
+
+  /**
+   * @param bytes the report's size on the wire; 0 from the origin's own site
+   */
+  public void receive(int node, Message.Report report, int bytes) {
+    Attempt current = requireNonNull(attempt);
+    tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
+    if (!current.receive(node, report, listener)) {
+      retry();
+    } else if (current.isSettled()) {
+      settle(current.missing());
+    }
+  }
+
+  public void receive(int node, Message.Trouble trouble) {
+    int subject = trouble.subject();
+    switch (trouble.cause()) {
+      case LINK_LOST -> {
+        if (!office.health().isDown(subject)) {
+          detours.linkLost(node, subject, office.nowMillis());
+        }
+        retry();
+      }
+      case COPY_UNAVAILABLE -> {
+        if (subject == question.origin().id()) {
+          end(
+              List.of(
+                  new Missing(
+                      nameOf(subject),
+                      Missing.Reason.UNREACHABLE,
+                      "this copy has stopped serving; ask the other")));
+        } else {
+          detours.copyUnavailable(subject, node, office.nowMillis());
+          retry();
+        }
+      }
+      case TOO_BIG ->
+          giveUp(
+              new Missing(
+                  nameOf(subject),
+                  Missing.Reason.LIMIT,
+                  "the query needs more memory than one query may have there; bind more of its"
+                      + " arguments"));
+      case INTERNAL_ERROR ->
+          giveUp(
+              new Missing(
+                  nameOf(subject),
+                  Missing.Reason.EVALUATION_ERROR,
+                  "an internal error; see that node's log for query " + Long.toHexString(query)));
+    }
+  }
+
+  public void lost(int node) {
+    if (attempt != null && attempt.involves(node)) {
+      retry();
+    }
+  }
+
+  public void tick() {
+    long now = office.nowMillis();
+    if (now >= deadline) {
+      end(lastMissing.isEmpty() ? missingAtDeadline() : lastMissing);
+    } else if (attempt != null) {
+      attempt.checkIfStalled();
+    } else if (now >= retryAt
+        && (!awaitsReturn || lastMissing.stream().anyMatch(this::mayBeBack))) {
+      if (awaitsReturn) {
+        detours.forgive();
+      }
+      awaitsReturn = false;
+      start();
+    }
+  }
+
+  /** Ends without a verdict, since nobody is listening. */
+  public void cancel() {
+    abandonAttempt();
+    over = true;
+  }
+
+  private void settle(List<Missing> missing) {
+    if (missing.stream().noneMatch(each -> each.reason() == Missing.Reason.UNREACHABLE)) {
+      end(missing);
+      return;
+    }
+    abandonAttempt();
+    lastMissing = missing;
+    awaitsReturn = true;
+    retryAt = office.nowMillis() + backoffMillis();
+  }
+
+  private boolean mayBeBack(Missing missing) {
+    return missing.reason() == Missing.Reason.UNREACHABLE
+        && office.directory().peer(Value.of(missing.peer())) instanceof Peer peer
+        && !office.health().isDown(peer);
+  }
+
+  private void retry() {
+    abandonAttempt();
+    if (attempts < PROMPT_ATTEMPTS) {
+      start();
+    } else {
+      retryAt = office.nowMillis() + BACKOFF_MILLIS;
+    }
+  }
+
+  private long backoffMillis() {
+    return Math.min(BACKOFF_MILLIS * attempts, MAX_BACKOFF_MILLIS);
+  }
+
+  private List<Missing> missingAtDeadline() {
+    List<Missing> missing = new ArrayList<>(attempt == null ? List.of() : attempt.missing());
+    IntSet debtors = attempt == null ? IntSet.of() : attempt.debtors();
+    debtors.forEach(
+        id ->
+            missing.add(
+                office.directory().peer(id) instanceof Peer peer && office.health().isDown(peer)
+                    ? Missing.unreachable(peer)
+                    : late(id)));
+    return missing.isEmpty() ? List.of(late(question.origin().id())) : missing;
+  }
+
+  private Missing late(int peer) {
+    return new Missing(
+        nameOf(peer), Missing.Reason.DEADLINE, "it had not finished when the deadline passed");
+  }
+
+  private void giveUp(Missing cause) {
+    end(Stream.concat(requireNonNull(attempt).missing().stream(), Stream.of(cause)).toList());
+  }
+
+  private void end(List<Missing> missing) {
+    cancel();
+    listener.verdict(
+        tally.verdict(missing, this::nameOf, attempts, office.nowMillis() - startedAt));
+  }
+
+  private void abandonAttempt() {
+    if (attempt != null) {
+      attempt.finish();
+      attempt = null;
+    }
+  }
+
+  private String nameOf(int peer) {
+    return office.directory().peer(peer) instanceof Peer known
+        ? known.name().toString()
+        : "#" + peer;
+  }
+}

@@ -1,0 +1,28 @@
+package org.peerlog.engine.origin;
+
+import org.peerlog.directory.Directory;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Post;
+
+/** What an {@link Inquiry} needs from the engine that it runs in. */
+public interface Office extends Post {
+  int node();
+
+  Directory directory();
+
+  Health health();
+
+  long nowMillis();
+
+  long freshId();
+
+  /** See {@link Links#probe}. */
+  void probe(int node);
+
+  /** Opens the origin's own site for an attempt, in place of any earlier one. */
+  void openSite(Message.Work first, Question question);
+
+  /** Gives the origin's own site a batch that came in a report. */
+  void deliver(int sender, Message.Work work);
+}

@@ -1,0 +1,119 @@
+package org.peerlog.engine.origin;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.table.Meter;
+import org.peerlog.engine.table.RowSet;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.store.Page;
+import org.peerlog.store.Pin;
+
+/** What a query has come to so far, over all its attempts: rows, versions and costs. */
+final class Tally {
+  private final Meter meter = new Meter();
+  private final RowSet rows;
+  private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
+  private long messages;
+  private long bytes;
+  private int hops;
+
+  private static final class Share {
+    final long version;
+    long factsRead;
+    long tuplesShipped;
+
+    Share(long version) {
+      this.version = version;
+    }
+  }
+
+  Tally(int columns) {
+    rows = new RowSet(columns, meter);
+  }
+
+  /** Returns false if the report rests on another version of some peer than earlier ones did. */
+  boolean add(Message.Report report) {
+    for (Message.PeerWork work : report.peers()) {
+      Share share = shares.get(work.peer());
+      if (share == null) {
+        share = new Share(work.version());
+        shares.put(work.peer(), share);
+      }
+      if (share.version != work.version()) {
+        return false;
+      }
+      share.factsRead += work.factsRead();
+      share.tuplesShipped += work.tuplesShipped();
+    }
+    addTraffic(report.messages(), report.bytes());
+    hops = Math.max(hops, report.hops());
+    return true;
+  }
+
+  void addTraffic(long moreMessages, long moreBytes) {
+    messages += moreMessages;
+    bytes += moreBytes;
+  }
+
+  /** Gives the listener those rows that it has not had. */
+  void deliver(Page found, AnswerListener listener) {
+    int before = rows.size();
+    for (int row = 0; row < found.rows(); row++) {
+      rows.add(0, found.cells(), row * rows.width());
+    }
+    if (rows.size() > before) {
+      listener.rows(
+          Arrays.copyOfRange(rows.cells(), before * rows.width(), rows.size() * rows.width()),
+          rows.size() - before);
+    }
+  }
+
+  /** A later attempt must see the versions that the rows already sent rest on. */
+  void pin(Int2ObjectMap<Pin> pins) {
+    shares
+        .int2ObjectEntrySet()
+        .forEach(entry -> pins.put(entry.getIntKey(), new Pin.Served(entry.getValue().version)));
+  }
+
+  long memoryBytes() {
+    return meter.bytes();
+  }
+
+  Verdict verdict(
+      List<Missing> missing, IntFunction<String> nameOf, int attempts, long elapsedMillis) {
+    Map<String, Long> versions = new LinkedHashMap<>();
+    Map<String, Verdict.Work> work = new LinkedHashMap<>();
+    long factsRead = 0;
+    long tuplesShipped = 0;
+    for (Int2ObjectMap.Entry<Share> entry : shares.int2ObjectEntrySet()) {
+      String name = nameOf.apply(entry.getIntKey());
+      Share share = entry.getValue();
+      versions.put(name, share.version);
+      work.put(name, new Verdict.Work(share.factsRead, share.tuplesShipped));
+      factsRead += share.factsRead;
+      tuplesShipped += share.tuplesShipped;
+    }
+    return new Verdict(
+        missing,
+        versions,
+        new Verdict.Stats(
+            rows.size(),
+            shares.size(),
+            messages,
+            bytes,
+            factsRead,
+            tuplesShipped,
+            hops,
+            attempts,
+            elapsedMillis),
+        work);
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * The origin's side of a query: its ledger, its attempts and its verdict. Start at {@link
+ * org.peerlog.engine.origin.Inquiry}.
+ */
+package org.peerlog.engine.origin;

@@ -1,0 +1,171 @@
+package org.peerlog.engine.site;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.engine.table.Chains;
+import org.peerlog.engine.table.Meter;
+import org.peerlog.engine.table.RowSet;
+import org.peerlog.value.Value;
+
+/**
+ * The shape of a traced call. The peers evaluate each subgoal once, and say only which subgoal
+ * tail-calls which, by opaque tags. Which seed gets which answer is then reachability, worked out
+ * here in memory.
+ *
+ * <p>Seeds spread only into vertices that are fruitful, meaning that they lead to some answer. So
+ * "which of these have any?" takes linear time, and a selective question stays cheap.
+ */
+final class CallGraph {
+  private static final int VERTEX_BYTES = 200;
+  private static final int LINK_BYTES = 12;
+
+  private final CallTable table;
+  private final int level;
+  private final Agenda agenda;
+  private final Meter meter;
+  private final Long2ObjectMap<Vertex> vertices = new Long2ObjectOpenHashMap<>();
+  private final RowSet answers;
+  private final Chains answersByVertex = new Chains();
+
+  /** Seeds on their way into vertices, as a stack of pairs. */
+  private final List<Vertex> arrivingAt = new ArrayList<>();
+
+  private final IntArrayList arriving = new IntArrayList();
+
+  private static final class Vertex {
+    final int number;
+    boolean fruitful;
+
+    /** Those that lead here, kept until this becomes fruitful. */
+    final List<Vertex> parents = new ArrayList<>(0);
+
+    final IntArrayList parentSeeds = new IntArrayList(0);
+
+    final List<Vertex> fruitfulChildren = new ArrayList<>(0);
+    final IntSet seeds = new IntOpenHashSet(0);
+
+    Vertex(int number) {
+      this.number = number;
+    }
+  }
+
+  CallGraph(CallTable table, int level) {
+    this.table = table;
+    this.level = level;
+    this.agenda = table.caller.site.agenda;
+    this.meter = table.caller.site.meter;
+    this.answers = new RowSet(table.width(), meter);
+  }
+
+  static boolean isVertex(long tag) {
+    return (tag & 1) == 1;
+  }
+
+  void seed(int seed, long childTag) {
+    Vertex child = vertex(childTag);
+    if (child.fruitful) {
+      arrive(seed, child);
+    } else {
+      child.parentSeeds.add(seed);
+    }
+  }
+
+  void edge(long parentTag, long childTag) {
+    Vertex parent = vertex(parentTag);
+    Vertex child = vertex(childTag);
+    meter.charge(LINK_BYTES);
+    if (child.fruitful) {
+      link(parent, child);
+      bearFruit(parent);
+    } else {
+      child.parents.add(parent);
+    }
+  }
+
+  void answer(long tag, Value[] cells, int from) {
+    Vertex vertex = vertex(tag);
+    if (RowSet.isNew(answers.add(vertex.number, cells, from))) {
+      answersByVertex.add(vertex.number);
+      agenda.spend(vertex.seeds.size());
+      vertex.seeds.forEach(seed -> table.seedAnswer(seed, cells, from));
+      bearFruit(vertex);
+    }
+  }
+
+  private Vertex vertex(long tag) {
+    Vertex vertex = vertices.get(tag);
+    if (vertex == null) {
+      vertex = new Vertex(vertices.size());
+      vertices.put(tag, vertex);
+      meter.charge(VERTEX_BYTES);
+    }
+    return vertex;
+  }
+
+  /**
+   * Marks the vertex and all that lead to it. Each vertex is marked once, so this is linear in all.
+   */
+  private void bearFruit(Vertex first) {
+    var marking = new ArrayDeque<Vertex>();
+    marking.add(first);
+    while (marking.poll() instanceof Vertex vertex) {
+      if (!vertex.fruitful) {
+        vertex.fruitful = true;
+        vertex.parentSeeds.forEach(seed -> arrive(seed, vertex));
+        vertex.parents.forEach(parent -> link(parent, vertex));
+        marking.addAll(vertex.parents);
+        vertex.parents.clear();
+      }
+    }
+  }
+
+  private void link(Vertex parent, Vertex child) {
+    parent.fruitfulChildren.add(child);
+    agenda.spend(parent.seeds.size());
+    parent.seeds.forEach(seed -> arrive(seed, child));
+  }
+
+  private void arrive(int seed, Vertex vertex) {
+    if (table.width() == 0) {
+      table.seedAnswer(
+          seed, Value.NONE, 0); // There is only one possible answer, and the vertex leads to it.
+    } else if (!vertex.seeds.contains(seed)) {
+      if (arriving.isEmpty()) {
+        agenda.add(level, this::spread);
+      }
+      arriving.add(seed);
+      arrivingAt.add(vertex);
+    }
+  }
+
+  private void spread() {
+    while (!arriving.isEmpty()) {
+      int seed = arriving.popInt();
+      Vertex vertex = arrivingAt.removeLast();
+      agenda.spend(1);
+      if (vertex.seeds.add(seed)) {
+        meter.charge(LINK_BYTES);
+        for (int answer = answersByVertex.newest(vertex.number);
+            answer != Chains.END;
+            answer = answersByVertex.older(answer)) {
+          agenda.spend(1);
+          table.seedAnswer(seed, answers.cells(), answer * answers.width());
+        }
+        for (Vertex child : vertex.fruitfulChildren) {
+          arriving.add(seed);
+          arrivingAt.add(child);
+        }
+      }
+      if (!agenda.hasFuel() && !arriving.isEmpty()) {
+        agenda.add(level, this::spread);
+        return;
+      }
+    }
+  }
+}

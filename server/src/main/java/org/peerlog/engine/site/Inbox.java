@@ -1,0 +1,18 @@
+package org.peerlog.engine.site;
+
+import org.peerlog.value.Value;
+
+/**
+ * What a {@link ReturnAddress} leads to. Nothing here runs rules: it only stores, and adds to the
+ * agenda.
+ */
+interface Inbox {
+  /** The width of an answer. */
+  int width();
+
+  void answer(long tag, Value[] cells, int from);
+
+  void edge(long parent, long child);
+
+  void complete(long tag);
+}

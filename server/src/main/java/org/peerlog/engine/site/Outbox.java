@@ -1,0 +1,209 @@
+package org.peerlog.engine.site;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.wire.Batch;
+import org.peerlog.engine.wire.BatchWriter;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Post;
+import org.peerlog.store.Page;
+import org.peerlog.transport.Links;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/**
+ * All that a site has to say since its last report: one batch for each node, and the report that
+ * accounts for them.
+ *
+ * <p>Invariant: a message is reported as consumed only together with, or after, all that it
+ * produced. Work left over counts as a message to oneself.
+ */
+final class Outbox {
+  private static final byte[] NO_BATCH = {};
+
+  /** More than this from one site adds nothing for the reader of a verdict. */
+  private static final int MAX_FAILURES = 1000;
+
+  private final Site site;
+  private final long siteId;
+  private final Int2ObjectMap<Parcel> parcels = new Int2ObjectLinkedOpenHashMap<>(4);
+  private final LongArrayList consumed = new LongArrayList();
+  private final List<Visit> visits = new ArrayList<>();
+  private final List<Message.Failure> failures = new ArrayList<>();
+  private final Set<Message.Failure> everFailed = new HashSet<>();
+  private final IntSet usedLinks = new IntLinkedOpenHashSet(4);
+  private final List<Value> cells = new ArrayList<>();
+  private LongSet peerPairs = new LongOpenHashSet(4);
+  private long lastPeerPair = -1;
+  private int deepestFailure = -1;
+  private int rows;
+  private long localBytes;
+  private int reports;
+  private long messagesSent;
+
+  private static final class Parcel {
+    final BatchWriter batch = new BatchWriter();
+    final int peer;
+    int level;
+
+    Parcel(int peer) {
+      this.peer = peer;
+    }
+  }
+
+  Outbox(Site site, long siteId) {
+    this.site = site;
+    this.siteId = siteId;
+  }
+
+  Batch batchFor(int node, int peer, int level) {
+    Parcel parcel = parcels.get(node);
+    if (parcel == null) {
+      parcel = new Parcel(peer);
+      parcels.put(node, parcel);
+    }
+    parcel.level = Math.max(parcel.level, level);
+    if (parcel.batch.size() > site.limits.batchBytes()) {
+      site.endSlice();
+    }
+    return parcel.batch;
+  }
+
+  /** The statistics count a message for each pair of peers, as if no two shared a node. */
+  void countMessage(int fromPeer, int toPeer) {
+    long pair = (long) fromPeer << Integer.SIZE | toPeer;
+    if (pair != lastPeerPair) {
+      lastPeerPair = pair;
+      peerPairs.add(pair);
+    }
+  }
+
+  /** What a tuple between two peers on this node would have taken on the wire. */
+  void countBytes(Value[] tuple, int from, int width) {
+    localBytes += 3;
+    for (int i = from; i < from + width; i++) {
+      localBytes += tuple[i] instanceof Text text ? 1 + text.utf8().length : 4;
+    }
+  }
+
+  void row(Value[] row) {
+    Collections.addAll(cells, row);
+    rows++;
+  }
+
+  void fail(int level, Missing missing) {
+    var failure = new Message.Failure(level, missing);
+    if ((everFailed.size() < MAX_FAILURES || level > deepestFailure) && everFailed.add(failure)) {
+      failures.add(failure);
+      deepestFailure = Math.max(deepestFailure, level);
+    }
+  }
+
+  void willReport(Visit visit) {
+    visits.add(visit);
+  }
+
+  void consume(long id) {
+    consumed.add(id);
+  }
+
+  int nextReport() {
+    return reports;
+  }
+
+  /** The nodes that this site has sent to. */
+  IntSet usedLinks() {
+    return usedLinks;
+  }
+
+  /** Sends the batches, then the report. */
+  void flush(Post post, int hops, long millisLeft) {
+    int origin = site.terms.route().originNode();
+    List<Message.Produced> produced = new ArrayList<>(parcels.size() + 1);
+    byte[] forOrigin = NO_BATCH;
+    long bytes = localBytes;
+    for (Parcel parcel : parcels.values()) {
+      if (parcel.batch.size() > Links.MAX_FRAME_BYTES / 4 * 3) {
+        throw site.tooBig();
+      }
+    }
+    for (Int2ObjectMap.Entry<Parcel> entry : parcels.int2ObjectEntrySet()) {
+      int node = entry.getIntKey();
+      Parcel parcel = entry.getValue();
+      long id = siteId + messagesSent++;
+      produced.add(new Message.Produced(id, node, parcel.level, parcel.peer));
+      if (node == origin) {
+        forOrigin = parcel.batch.toArray();
+      } else {
+        usedLinks.add(node);
+        bytes +=
+            post.send(
+                node,
+                new Message.Work(
+                    site.query,
+                    site.attempt,
+                    id,
+                    site.encodedTerms,
+                    hops,
+                    millisLeft,
+                    parcel.batch.toArray()));
+      }
+    }
+    long[] done = consumed.toLongArray();
+    consumed.clear();
+    if (!site.agenda.isEmpty()) {
+      long id = siteId + messagesSent++;
+      produced.add(
+          new Message.Produced(id, site.node, site.agenda.deepestLevel(), site.busiestPeer()));
+      consumed.add(id);
+    }
+    List<Message.PeerWork> work = new ArrayList<>(visits.size());
+    visits.forEach(visit -> work.add(visit.takeWork()));
+    var answer = new Page(cells.toArray(Value.NONE), rows, null);
+    usedLinks.add(origin);
+    post.send(
+        origin,
+        new Message.Report(
+            site.query,
+            site.attempt,
+            siteId,
+            reports++,
+            hops,
+            done,
+            produced,
+            site.waits.levels(),
+            work,
+            List.copyOf(failures),
+            peerPairs.size(),
+            bytes,
+            forOrigin,
+            answer));
+    reset();
+  }
+
+  private void reset() {
+    parcels.clear();
+    visits.clear();
+    failures.clear();
+    cells.clear();
+    rows = 0;
+    localBytes = 0;
+    lastPeerPair = -1;
+    if (peerPairs.size() > 32) {
+      peerPairs = new LongOpenHashSet();
+    } else {
+      peerPairs.clear();
+    }
+  }
+}

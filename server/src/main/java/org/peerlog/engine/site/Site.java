@@ -1,0 +1,250 @@
+package org.peerlog.engine.site;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Disclosures;
+import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.table.Meter;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Post;
+import org.peerlog.engine.wire.Route;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.plan.Planner;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Value;
+
+/**
+ * One attempt of one query at one node, with all the peers that the attempt uses there. Confined to
+ * one worker, and never saved: after a fault it is recomputed.
+ */
+public final class Site {
+  private static final int TASK_BYTES = 64;
+
+  final long query;
+  final int attempt;
+  final int node;
+  final Terms terms;
+  final byte[] encodedTerms;
+  final Directory directory;
+  final Peer origin;
+  final Limits limits;
+  final Meter meter = new Meter();
+  final Agenda agenda = new Agenda();
+  final Waits waits = new Waits();
+  final Interpreter interpreter;
+  final Switchboard switchboard;
+  final Outbox outbox;
+
+  /** Only at the origin. */
+  @Nullable QueryText queryText;
+
+  private final Surroundings surroundings;
+  private final Int2ObjectMap<Visit> visits = new Int2ObjectLinkedOpenHashMap<>(4);
+  private final LongSet seen = new LongOpenHashSet(4);
+  private final ArrayDeque<Arrival> inbox = new ArrayDeque<>(4);
+  private int lastPeer;
+  private int hops;
+  private long vertices;
+  private long flushAt;
+
+  record QueryText(Planner planner, boolean isOwners) {}
+
+  private record Arrival(int sender, Message.Ledgered message) {}
+
+  /**
+   * @param id fresh and random
+   * @throws MalformedException if the terms are
+   */
+  public Site(Surroundings surroundings, Message.Work first, long id) {
+    this.surroundings = surroundings;
+    query = first.query();
+    attempt = first.attempt();
+    node = surroundings.node();
+    limits = surroundings.limits();
+    encodedTerms = first.terms();
+    terms = Terms.decode(encodedTerms);
+    directory = surroundings.directory().get();
+    Route route = terms.route();
+    if (!(directory.peer(route.originPeer()) instanceof Peer known
+        && known.livesOn(route.originNode()))) {
+      throw new MalformedException("a query from a peer that is not in the directory");
+    }
+    origin = known;
+    lastPeer = origin.id();
+    interpreter = new Interpreter(agenda, limits.spotFuel());
+    switchboard = new Switchboard(this);
+    outbox = new Outbox(this, id);
+    flushAt = limits.flushFuel();
+  }
+
+  /** Makes this the origin's site, which evaluates the query's own text. */
+  public void ask(Question question) {
+    agenda.add(
+        0,
+        () -> {
+          Visit visit = visit(origin.id(), 0);
+          if (visit != null) {
+            boolean isOwner = question.asker().isOwner();
+            Planner planner =
+                visit.planner.forQuery(
+                    question.query(),
+                    relation -> isOwner || visit.refusal(relation, origin) == null);
+            queryText = new QueryText(planner, isOwner);
+            interpreter.start(
+                new Subgoal.Root(visit.table(planner.plan(question.query()), LongList.of())),
+                Value.NONE);
+          }
+        });
+  }
+
+  /** Queues a message, unless it is a duplicate. */
+  public void receive(int sender, Message.Ledgered message) {
+    if (seen.add(message.id())) {
+      inbox.add(new Arrival(sender, message));
+    }
+  }
+
+  public boolean hasWork() {
+    return !inbox.isEmpty() || !agenda.isEmpty();
+  }
+
+  /**
+   * Works for one slice. Sends only when the work is done or much has gathered, so batches grow by
+   * themselves under load.
+   *
+   * @throws TroubleException if the attempt can't go on
+   */
+  public void work(Post post, long millisLeft) {
+    agenda.refuel(limits.sliceFuel());
+    // Messages first: a release or an answer must not wait behind a recursion that never ends.
+    do {
+      if (inbox.poll() instanceof Arrival arrival) {
+        take(arrival);
+      } else if (!agenda.isEmpty()) {
+        agenda.runNext();
+      }
+    } while (hasWork() && agenda.hasFuel());
+    if (memoryBytes() > limits.queryBytes()) {
+      throw tooBig();
+    }
+    if (!hasWork() || agenda.spent() >= flushAt) {
+      flushAt = agenda.spent() + limits.flushFuel();
+      outbox.flush(post, hops + 1, millisLeft);
+    }
+  }
+
+  public int originNode() {
+    return terms.route().originNode();
+  }
+
+  public IntSet usedLinks() {
+    return outbox.usedLinks();
+  }
+
+  public long memoryBytes() {
+    return meter.bytes() + (long) TASK_BYTES * agenda.size();
+  }
+
+  public long fuelSpent() {
+    return agenda.spent();
+  }
+
+  /** The peer to name if this site is late, too big or broken. */
+  public int busiestPeer() {
+    return lastPeer;
+  }
+
+  /** Tells each peer's owner what this attempt took. */
+  public void close() {
+    for (Visit visit : visits.values()) {
+      visit.forEachTable(
+          table -> {
+            if (table.bindingsFromOthers > 0 || table.tuplesToOthers > 0) {
+              surroundings
+                  .disclosures()
+                  .record(
+                      new Disclosures.Disclosure(
+                          query,
+                          visit.peer,
+                          origin,
+                          terms.asker(),
+                          table.plan.goal().relation(),
+                          table.bindingsFromOthers,
+                          table.tuplesToOthers));
+            }
+          });
+    }
+  }
+
+  /**
+   * Pins the peer's version, if this is the first call to reach it. Null if the version asked for
+   * is gone.
+   */
+  @Nullable Visit visit(int peerId, int level) {
+    lastPeer = peerId;
+    Visit visit = visits.get(peerId);
+    if (visit != null) {
+      return visit;
+    }
+    Peer peer = directory.peer(peerId);
+    if (peer == null) {
+      throw new TroubleException(Message.Trouble.Cause.COPY_UNAVAILABLE, peerId);
+    }
+    switch (surroundings.snapshots().open(peer, terms.pinOf(peer))) {
+      case Reading.Ready(Snapshot snapshot) -> {
+        visit = new Visit(this, peer, snapshot, surroundings.planners().apply(snapshot.program()));
+        visits.put(peerId, visit);
+      }
+      case Reading.VersionGone(String detail) ->
+          outbox.fail(
+              level, new Missing(peer.name().toString(), Missing.Reason.VERSION_GONE, detail));
+      case Reading.Unavailable _ ->
+          throw new TroubleException(Message.Trouble.Cause.COPY_UNAVAILABLE, peerId);
+    }
+    return visit;
+  }
+
+  /** An odd tag that no other site will make. */
+  long nextVertex() {
+    return (vertices++ * (Codec.MAX_NODE + 1) + node) * 2 + 1;
+  }
+
+  /** Stops as soon as may be, and sends what there is. */
+  void endSlice() {
+    agenda.refuel(0);
+    flushAt = 0;
+  }
+
+  TroubleException tooBig() {
+    return new TroubleException(Message.Trouble.Cause.TOO_BIG, lastPeer);
+  }
+
+  private void take(Arrival arrival) {
+    outbox.consume(arrival.message.id());
+    agenda.spend(1);
+    try {
+      switch (arrival.message) {
+        case Message.Work work -> {
+          hops = Math.max(hops, work.hops());
+          switchboard.receive(arrival.sender, work.batch());
+        }
+        case Message.Release release -> waits.release(release.level(), release.throughReport());
+      }
+    } catch (MalformedException _) {
+      throw new TroubleException(Message.Trouble.Cause.LINK_LOST, arrival.sender);
+    }
+  }
+}

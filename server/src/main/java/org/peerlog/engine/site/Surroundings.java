@@ -1,0 +1,19 @@
+package org.peerlog.engine.site;
+
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.peerlog.directory.Directory;
+import org.peerlog.engine.api.Disclosures;
+import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.Snapshots;
+import org.peerlog.language.Program;
+import org.peerlog.plan.Planner;
+
+/** What all of a worker's sites share. */
+public record Surroundings(
+    int node,
+    Supplier<Directory> directory,
+    Snapshots snapshots,
+    Function<Program, Planner> planners,
+    Disclosures disclosures,
+    Limits limits) {}

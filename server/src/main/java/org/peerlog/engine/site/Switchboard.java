@@ -1,0 +1,197 @@
+package org.peerlog.engine.site;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.wire.Batch;
+import org.peerlog.engine.wire.BatchReader;
+import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.Route;
+import org.peerlog.engine.wire.Subquery;
+import org.peerlog.plan.Callee;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.Plan;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Value;
+
+/**
+ * Carries calls to subgoal tables and replies to inboxes, on this node or by way of the outbox.
+ * Every call between peers passes here, so this is where exports are checked.
+ */
+final class Switchboard {
+  private final Site site;
+  private final List<Inbox> inboxes = new ArrayList<>();
+  private final Batch local = new Delivery(-1);
+
+  Switchboard(Site site) {
+    this.site = site;
+  }
+
+  int register(Inbox inbox) {
+    if (inboxes.size() > ReturnAddress.MAX_INBOX) {
+      throw site.tooBig();
+    }
+    inboxes.add(inbox);
+    return inboxes.size() - 1;
+  }
+
+  /**
+   * @param arguments the binding, and after it the name of the peer to ask
+   */
+  void call(SubgoalTable caller, Callee callee, Subquery subquery, long tag, Value[] arguments) {
+    int level = subquery.address().level();
+    Peer from = caller.visit.peer;
+    Value name = arguments[arguments.length - 1];
+    if (name.equals(from.name())) {
+      Plan plan = ownPlan(caller, callee, missing -> site.outbox.fail(level, missing));
+      if (plan != null) {
+        schedule(caller.visit.table(plan, subquery.negated()), subquery, tag, arguments);
+      }
+      return;
+    }
+    Peer to = site.directory.peer(name);
+    int node = to == null ? Route.NOWHERE : site.terms.route().nodeOf(to);
+    if (to == null) {
+      site.outbox.fail(
+          level,
+          new Missing(
+              name.toString(),
+              Missing.Reason.UNKNOWN_PEER,
+              "a call at " + from.name() + " names it, but it is not in the directory"));
+    } else if (node == Route.NOWHERE) {
+      site.outbox.fail(level, Missing.unreachable(to));
+    } else {
+      caller.visit.countTuple();
+      batchFor(node, from.id(), to.id(), level).call(subquery, from.id(), to.id(), tag, arguments);
+    }
+  }
+
+  /** Where to put one entry for this address. */
+  Batch reply(Visit from, ReturnAddress address, boolean isTuple) {
+    if (address.peer() == from.peer.id() && address.node() == site.node) {
+      return local;
+    }
+    if (isTuple) {
+      from.countTuple();
+    }
+    return batchFor(address.node(), from.peer.id(), address.peer(), address.level());
+  }
+
+  void receive(int node, byte[] batch) {
+    BatchReader.read(batch, new Delivery(node));
+  }
+
+  /**
+   * The plan for a call that stays at its peer. A peer's own rules may call anything there; a
+   * query's text may not.
+   */
+  @Nullable Plan ownPlan(SubgoalTable caller, Callee callee, Consumer<Missing> refused) {
+    if (callee instanceof Callee.Inline(Plan plan)) {
+      return plan;
+    }
+    if (!caller.plan.source().isQueryText()) {
+      return plan(caller.visit, callee.goal(), null, refused);
+    }
+    Site.QueryText text = requireNonNull(site.queryText);
+    return text.planner().plan(callee.goal()) instanceof Plan own
+        ? own
+        : plan(caller.visit, callee.goal(), text.isOwners() ? null : caller.visit.peer, refused);
+  }
+
+  /**
+   * @param outsider the caller, unless it may read private relations
+   */
+  private static @Nullable Plan plan(
+      Visit visit, Goal goal, @Nullable Peer outsider, Consumer<Missing> refused) {
+    if (outsider != null && visit.refusal(goal.relation(), outsider) instanceof Missing refusal) {
+      refused.accept(refusal);
+      return null;
+    }
+    Plan plan = visit.planner.plan(goal);
+    if (plan == null) {
+      refused.accept(
+          visit.missing(
+              Missing.Reason.UNKNOWN_RELATION,
+              "it has no relation %s with %d columns"
+                  .formatted(goal.relation(), goal.adornment().arity())));
+    }
+    return plan;
+  }
+
+  private Batch batchFor(int node, int fromPeer, int toPeer, int level) {
+    site.outbox.countMessage(fromPeer, toPeer);
+    return node == site.node ? local : site.outbox.batchFor(node, toPeer, level);
+  }
+
+  private void schedule(SubgoalTable table, Subquery subquery, long tag, Value[] binding) {
+    site.agenda.add(table.level, () -> table.serve(subquery, tag, binding));
+  }
+
+  /** Takes in what one node sent, or what one peer here has for another. */
+  private final class Delivery implements Batch {
+    private final int sender;
+    private final boolean isLocal;
+
+    /**
+     * @param sender negative for this node's own traffic
+     */
+    Delivery(int sender) {
+      this.sender = sender;
+      this.isLocal = sender < 0;
+    }
+
+    @Override
+    public void call(Subquery subquery, int callerId, int calleeId, long tag, Value[] binding) {
+      Peer caller = site.directory.peer(callerId);
+      if (caller == null || callerId == calleeId || !(isLocal || caller.livesOn(sender))) {
+        throw new MalformedException("a node spoke for a peer that is not its own");
+      }
+      int level = subquery.address().level();
+      if (isLocal) {
+        site.outbox.countBytes(binding, 0, subquery.goal().adornment().given());
+      }
+      Visit visit = site.visit(calleeId, level);
+      Plan plan =
+          visit == null
+              ? null
+              : plan(visit, subquery.goal(), caller, missing -> site.outbox.fail(level, missing));
+      if (visit != null && plan != null) {
+        SubgoalTable table = visit.table(plan, subquery.negated());
+        table.bindingsFromOthers++;
+        schedule(table, subquery, tag, binding);
+      }
+    }
+
+    @Override
+    public void answer(int inbox, long tag, Value[] cells, int from, int width) {
+      Inbox target = inbox(inbox);
+      if (width != target.width()) {
+        throw new MalformedException("an answer of the wrong width");
+      }
+      site.agenda.spend(1);
+      target.answer(tag, cells, from);
+    }
+
+    @Override
+    public void edge(int inbox, long parent, long child) {
+      inbox(inbox).edge(parent, child);
+    }
+
+    @Override
+    public void complete(int inbox, long tag) {
+      inbox(inbox).complete(tag);
+    }
+
+    private Inbox inbox(int number) {
+      if (number >= inboxes.size()) {
+        throw new MalformedException("a reply to a call that was never made");
+      }
+      return inboxes.get(number);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package org.peerlog.engine.wire;
+
+import org.peerlog.value.Value;
+
+/**
+ * The entries of a batch, as a receiver: {@link BatchWriter} is one, and {@link BatchReader} feeds
+ * one.
+ */
+public interface Batch {
+  /** The binding is the first cells of the array, which the receiver may keep. */
+  void call(Subquery subquery, int caller, int callee, long tag, Value[] binding);
+
+  void answer(int inbox, long tag, Value[] cells, int from, int width);
+
+  /** Every answer tagged {@code child} also belongs to {@code parent}. */
+  void edge(int inbox, long parent, long child);
+
+  /** Every answer with this tag is in this batch. */
+  void complete(int inbox, long tag);
+}

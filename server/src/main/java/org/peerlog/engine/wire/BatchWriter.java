@@ -1,0 +1,97 @@
+package org.peerlog.engine.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Value;
+
+/**
+ * Packs all that one site has for one node. A subquery is spelled out once, and its bindings refer
+ * to it.
+ */
+public final class BatchWriter implements Batch {
+  /**
+   * An entry starts with a varint: a subquery's number or an inbox, and one of these in the low
+   * bits.
+   */
+  static final int CALL = 0;
+
+  static final int ANSWER = 1;
+  static final int EDGE = 2;
+  static final int COMPLETE = 3;
+  static final int KIND_BITS = 2;
+
+  /** How far back to look for a subquery before spelling it out again. */
+  private static final int RECENT = 16;
+
+  private final ByteWriter out = new ByteWriter(128);
+  private final List<Subquery> subqueries = new ArrayList<>();
+
+  @Override
+  public void call(Subquery subquery, int caller, int callee, long tag, Value[] binding) {
+    int number = numberOf(subquery);
+    start(CALL, number);
+    if (number == subqueries.size()) {
+      define(subquery);
+    }
+    out.putVarint(caller).putVarint(callee).putVarint(tag);
+    values(binding, 0, subquery.goal().adornment().given());
+  }
+
+  @Override
+  public void answer(int inbox, long tag, Value[] cells, int from, int width) {
+    start(ANSWER, inbox).putVarint(tag).putVarint(width);
+    values(cells, from, width);
+  }
+
+  @Override
+  public void edge(int inbox, long parent, long child) {
+    start(EDGE, inbox).putVarint(parent).putVarint(child);
+  }
+
+  @Override
+  public void complete(int inbox, long tag) {
+    start(COMPLETE, inbox).putVarint(tag);
+  }
+
+  public int size() {
+    return out.size();
+  }
+
+  public byte[] toArray() {
+    return out.toArray();
+  }
+
+  private int numberOf(Subquery subquery) {
+    for (int i = subqueries.size() - 1; i >= Math.max(0, subqueries.size() - RECENT); i--) {
+      if (subqueries.get(i).equals(subquery)) {
+        return i;
+      }
+    }
+    return subqueries.size();
+  }
+
+  private void define(Subquery subquery) {
+    subqueries.add(subquery);
+    ReturnAddress address = subquery.address();
+    out.putString(subquery.goal().relation());
+    subquery.goal().adornment().writeTo(out);
+    out.putVarint(address.node()).putVarint(address.peer()).putVarint(address.inbox());
+    out.putByte(
+        (address.traced() ? 1 : 0) | (address.awaits() ? 2 : 0) | (subquery.forwarded() ? 4 : 0));
+    out.putVarint(address.level());
+    for (int level = 0; level < address.level(); level++) {
+      out.putVarint(subquery.negated().getLong(level));
+    }
+  }
+
+  private ByteWriter start(int kind, int subject) {
+    return out.putVarint((long) subject << KIND_BITS | kind);
+  }
+
+  private void values(Value[] cells, int from, int width) {
+    for (int i = 0; i < width; i++) {
+      out.putValue(cells[from + i]);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package org.peerlog.engine.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.store.Page;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+
+/**
+ * Messages to frames and back. Every frame starts with its query's id, by which a node picks the
+ * worker.
+ */
+public final class Codec {
+  /** Nodes' ids are packed into keys beside other things. */
+  public static final int MAX_NODE = 0xFFFF;
+
+  /** Negations nested across peers. */
+  public static final int MAX_LEVEL = 4096;
+
+  private static final int WORK = 1;
+  private static final int RELEASE = 2;
+  private static final int REPORT = 3;
+  private static final int TROUBLE = 4;
+  private static final int CHECK = 5;
+  private static final int FINISH = 6;
+
+  private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
+  private static final List<Message.Trouble.Cause> CAUSES = List.of(Message.Trouble.Cause.values());
+
+  private final ByteWriter out = new ByteWriter(4096);
+
+  public static long queryOf(byte[] frame) {
+    return new ByteReader(frame).getLong();
+  }
+
+  public byte[] encode(Message message) {
+    out.clear();
+    out.putLong(message.query()).putVarint(message.attempt());
+    switch (message) {
+      case Message.Work work ->
+          out.putByte(WORK)
+              .putLong(work.id())
+              .putBytes(work.terms())
+              .putVarint(work.hops())
+              .putVarint(work.millisLeft())
+              .putBytes(work.batch());
+      case Message.Release release ->
+          out.putByte(RELEASE)
+              .putLong(release.id())
+              .putVarint(release.level())
+              .putVarint(release.throughReport());
+      case Message.Report report -> encodeReport(report);
+      case Message.Trouble trouble ->
+          out.putByte(TROUBLE)
+              .putVarint(CAUSES.indexOf(trouble.cause()))
+              .putVarint(trouble.subject());
+      case Message.Check _ -> out.putByte(CHECK);
+      case Message.Finish _ -> out.putByte(FINISH);
+    }
+    return out.toArray();
+  }
+
+  /**
+   * @throws MalformedException if the frame is not a message
+   */
+  public static Message decode(byte[] frame) {
+    var in = new ByteReader(frame);
+    long query = in.getLong();
+    int attempt = in.getInt();
+    return switch (in.getByte()) {
+      case WORK ->
+          new Message.Work(
+              query,
+              attempt,
+              in.getLong(),
+              in.getBytes(),
+              in.getInt(Integer.MAX_VALUE - 1),
+              in.getInt(),
+              in.getBytes());
+      case RELEASE ->
+          new Message.Release(query, attempt, in.getLong(), in.getInt(MAX_LEVEL), in.getInt());
+      case REPORT -> decodeReport(query, attempt, in);
+      case TROUBLE ->
+          new Message.Trouble(
+              query, attempt, CAUSES.get(in.getInt(CAUSES.size() - 1)), in.getInt());
+      case CHECK -> new Message.Check(query, attempt);
+      case FINISH -> new Message.Finish(query, attempt);
+      default -> throw new MalformedException("unknown kind of message");
+    };
+  }
+
+  private void encodeReport(Message.Report report) {
+    out.putByte(REPORT)
+        .putLong(report.site())
+        .putVarint(report.sequence())
+        .putVarint(report.hops());
+    out.putVarint(report.consumed().length);
+    for (long id : report.consumed()) {
+      out.putLong(id);
+    }
+    out.putVarint(report.produced().size());
+    for (Message.Produced sent : report.produced()) {
+      out.putVarint(sent.id() - report.site())
+          .putVarint(sent.node())
+          .putVarint(sent.level())
+          .putVarint(sent.peer());
+    }
+    out.putVarint(report.waiting().length);
+    for (int level : report.waiting()) {
+      out.putVarint(level);
+    }
+    out.putVarint(report.peers().size());
+    for (Message.PeerWork work : report.peers()) {
+      out.putVarint(work.peer())
+          .putVarint(work.version())
+          .putVarint(work.factsRead())
+          .putVarint(work.tuplesShipped());
+    }
+    out.putVarint(report.failures().size());
+    for (Message.Failure failure : report.failures()) {
+      Missing missing = failure.missing();
+      out.putVarint(failure.level())
+          .putString(missing.peer())
+          .putVarint(REASONS.indexOf(missing.reason()))
+          .putString(missing.detail());
+    }
+    out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
+  }
+
+  private static Message.Report decodeReport(long query, int attempt, ByteReader in) {
+    long site = in.getLong();
+    int sequence = in.getInt();
+    int hops = in.getInt(Integer.MAX_VALUE - 1);
+    var consumed = new long[in.getCount()];
+    for (int i = 0; i < consumed.length; i++) {
+      consumed[i] = in.getLong();
+    }
+    List<Message.Produced> produced =
+        list(
+            in,
+            () ->
+                new Message.Produced(
+                    site + in.getVarint(), in.getInt(MAX_NODE), in.getInt(MAX_LEVEL), in.getInt()));
+    var waiting = new int[in.getCount()];
+    for (int i = 0; i < waiting.length; i++) {
+      waiting[i] = in.getInt(MAX_LEVEL);
+    }
+    List<Message.PeerWork> peers =
+        list(
+            in,
+            () ->
+                new Message.PeerWork(in.getInt(), in.getVarint(), in.getVarint(), in.getVarint()));
+    List<Message.Failure> failures =
+        list(
+            in,
+            () ->
+                new Message.Failure(
+                    in.getInt(MAX_LEVEL),
+                    new Missing(
+                        in.getString(),
+                        REASONS.get(in.getInt(REASONS.size() - 1)),
+                        in.getString())));
+    return new Message.Report(
+        query,
+        attempt,
+        site,
+        sequence,
+        hops,
+        consumed,
+        produced,
+        waiting,
+        peers,
+        failures,
+        in.getVarint(),
+        in.getVarint(),
+        in.getBytes(),
+        Page.EMPTY);
+  }
+
+  private static <T> List<T> list(ByteReader in, Supplier<T> item) {
+    List<T> items = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      items.add(item.get());
+    }
+    return items;
+  }
+}

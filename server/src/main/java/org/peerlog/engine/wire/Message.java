@@ -1,0 +1,93 @@
+package org.peerlog.engine.wire;
+
+import java.util.List;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.store.Page;
+
+/** One frame between two nodes. All of a node's peers share its frames. */
+public sealed interface Message {
+  long query();
+
+  /** Counts from 0. A higher attempt supersedes a lower one. */
+  int attempt();
+
+  /** Counted in the origin's ledger, and so reported once consumed. */
+  sealed interface Ledgered extends Message {
+    long id();
+  }
+
+  /**
+   * Subqueries and answers.
+   *
+   * @param terms the encoded {@link Terms}, since any message may be the first to reach a node
+   * @param hops how many messages led to this one
+   * @param batch written by {@link BatchWriter}
+   */
+  record Work(
+      long query, int attempt, long id, byte[] terms, int hops, long millisLeft, byte[] batch)
+      implements Ledgered {}
+
+  /**
+   * From the origin: the calls that were awaited at this level, as of that report, are complete.
+   */
+  record Release(long query, int attempt, long id, int level, int throughReport)
+      implements Ledgered {}
+
+  /**
+   * To the origin: what one site did since its last report.
+   *
+   * @param site a fresh id for the site's tables; two from one node mean that tables were lost
+   * @param waiting the levels at which the site now has negations or aggregates waiting
+   * @param batch the message that {@code produced} lists for the origin's node, if there is one
+   * @param rows of the answer. Only the origin's own site has any, so they never cross the wire.
+   */
+  record Report(
+      long query,
+      int attempt,
+      long site,
+      int sequence,
+      int hops,
+      long[] consumed,
+      List<Produced> produced,
+      int[] waiting,
+      List<PeerWork> peers,
+      List<Failure> failures,
+      long messages,
+      long bytes,
+      byte[] batch,
+      Page rows)
+      implements Message {}
+
+  /** To the origin: the site has given up this attempt, and dropped its tables. */
+  record Trouble(long query, int attempt, Cause cause, int subject) implements Message {
+    public enum Cause {
+      /** Frames to or from the subject, a node, were lost or garbled. */
+      LINK_LOST,
+      /** This node's copy of the subject, a peer, is not serving. */
+      COPY_UNAVAILABLE,
+      /** The query outgrew its memory, at the subject, a peer. */
+      TOO_BIG,
+      /** A bug, met while working for the subject, a peer. */
+      INTERNAL_ERROR
+    }
+  }
+
+  /** From the origin, when nothing has moved for a while: probe the links that you have used. */
+  record Check(long query, int attempt) implements Message {}
+
+  /** From the origin: drop this attempt's state. */
+  record Finish(long query, int attempt) implements Message {}
+
+  /**
+   * A message that a site has sent. Work left over counts as one to itself.
+   *
+   * @param level the deepest that the message works at
+   * @param peer one that it is for, to be named if it is never consumed
+   */
+  record Produced(long id, int node, int level, int peer) {}
+
+  record PeerWork(int peer, long version, long factsRead, long tuplesShipped) {}
+
+  /** Something at this level can never be complete. */
+  record Failure(int level, Missing missing) {}
+}

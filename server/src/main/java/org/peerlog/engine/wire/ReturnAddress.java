@@ -1,0 +1,20 @@
+package org.peerlog.engine.wire;
+
+/**
+ * The call table that a subquery's answers go to. Each answer carries a tag that only that table
+ * can read.
+ *
+ * @param inbox the table's number at its site
+ * @param level how many negations and aggregates lie above the call
+ * @param traced see {@link org.peerlog.plan.Target#traced}
+ * @param awaits whether the caller would like to hear that a binding is complete
+ */
+public record ReturnAddress(
+    int node, int peer, int inbox, int level, boolean traced, boolean awaits) {
+  public static final int MAX_INBOX = (1 << 20) - 1;
+
+  /** A number for this address and an untraced tag, unique within an attempt. */
+  public long key(long tag) {
+    return (long) node << 48 | (long) inbox << 28 | (traced ? 0 : tag);
+  }
+}

@@ -1,0 +1,84 @@
+package org.peerlog.engine.wire;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.peerlog.directory.Peer;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+
+/**
+ * Which copy of each peer an attempt uses. Every site works it out alike, so one attempt meets one
+ * copy.
+ *
+ * @param down nodes that are not to be used
+ * @param shunned nodes to be used only where there is no other choice
+ * @param unavailable single copies that are not to be used, by {@link #copy}
+ */
+public record Route(
+    int originNode, int originPeer, IntSet down, IntSet shunned, LongSet unavailable) {
+  /** Neither copy may be used. */
+  public static final int NOWHERE = -1;
+
+  private static final int UNUSABLE = Integer.MAX_VALUE;
+
+  public static long copy(int peer, int node) {
+    return (long) peer << Integer.SIZE | node;
+  }
+
+  public int nodeOf(Peer peer) {
+    if (peer.id() == originPeer) {
+      return originNode;
+    }
+    int primary = cost(peer, peer.primary());
+    int replica = cost(peer, peer.replica());
+    return replica < primary ? peer.replica() : primary < UNUSABLE ? peer.primary() : NOWHERE;
+  }
+
+  /**
+   * A peer's two nodes are neighbours in the directory. Keeping to those of the origin's parity
+   * therefore halves the nodes that a query touches, and still spreads a hub's load over both of
+   * its copies.
+   */
+  private int cost(Peer peer, int node) {
+    if ((!down.isEmpty() && down.contains(node))
+        || (!unavailable.isEmpty() && unavailable.contains(copy(peer.id(), node)))) {
+      return UNUSABLE;
+    }
+    if (!shunned.isEmpty() && shunned.contains(node)) {
+      return 3;
+    }
+    return node == originNode ? 0 : 1 + ((node ^ originNode) & 1);
+  }
+
+  void writeTo(ByteWriter out) {
+    out.putVarint(originNode).putVarint(originPeer);
+    out.putVarint(down.size());
+    down.forEach(out::putVarint);
+    out.putVarint(shunned.size());
+    shunned.forEach(out::putVarint);
+    out.putVarint(unavailable.size());
+    unavailable.forEach(out::putVarint);
+  }
+
+  static Route readFrom(ByteReader in) {
+    int originNode = in.getInt(Codec.MAX_NODE);
+    int originPeer = in.getInt();
+    IntSet down = readNodes(in);
+    IntSet shunned = readNodes(in);
+    LongSet unavailable = new LongOpenHashSet(0);
+    for (int left = in.getCount(); left > 0; left--) {
+      unavailable.add(in.getVarint());
+    }
+    return new Route(originNode, originPeer, down, shunned, unavailable);
+  }
+
+  private static IntSet readNodes(ByteReader in) {
+    IntSet nodes = new IntOpenHashSet(0);
+    for (int left = in.getCount(); left > 0; left--) {
+      nodes.add(in.getInt(Codec.MAX_NODE));
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,52 @@
+package org.peerlog.engine.wire;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.peerlog.directory.Peer;
+import org.peerlog.store.Pin;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+
+/**
+ * What the origin lays down for one attempt.
+ *
+ * @param asker the auditor's name, for disclosure logs
+ * @param pins by peer; the rest use their latest version
+ */
+public record Terms(Route route, String asker, Int2ObjectMap<Pin> pins) {
+  private static final Pin LATEST = new Pin.Latest();
+
+  public Pin pinOf(Peer peer) {
+    return pins.getOrDefault(peer.id(), LATEST);
+  }
+
+  public byte[] encode() {
+    var out = new ByteWriter(64);
+    route.writeTo(out);
+    out.putString(asker).putVarint(pins.size());
+    for (Int2ObjectMap.Entry<Pin> entry : pins.int2ObjectEntrySet()) {
+      out.putVarint(entry.getIntKey());
+      switch (entry.getValue()) {
+        case Pin.Latest _ -> out.putByte(0);
+        case Pin.AsOf(long version) -> out.putByte(1).putVarint(version);
+        case Pin.Served(long version) -> out.putByte(2).putVarint(version);
+      }
+    }
+    return out.toArray();
+  }
+
+  public static Terms decode(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    var terms = new Terms(Route.readFrom(in), in.getString(), new Int2ObjectOpenHashMap<>(0));
+    for (int left = in.getCount(); left > 0; left--) {
+      terms.pins.put(
+          in.getInt(),
+          switch (in.getInt(2)) {
+            case 0 -> LATEST;
+            case 1 -> new Pin.AsOf(in.getVarint());
+            default -> new Pin.Served(in.getVarint());
+          });
+    }
+    return terms;
+  }
+}

@@ -1,0 +1,137 @@
+package org.peerlog.node.query;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.peerlog.engine.Engine;
+import org.peerlog.engine.Host;
+import org.peerlog.engine.site.Surroundings;
+import org.peerlog.transport.Links;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One thread, and the engine that it alone touches. */
+final class Worker implements Host {
+  private static final Logger log = LoggerFactory.getLogger(Worker.class);
+
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** While there is more to do, frames gather for this long and share their writes. */
+  private static final long FLUSH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** Rules run on the stack, one frame or so for each literal. */
+  private static final long STACK_BYTES = 32L << 20;
+
+  private final Links links;
+  private final Engine engine;
+  private final Consumer<Worker> afterTick;
+  private final Queue<Consumer<Engine>> events = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean asleep = new AtomicBoolean();
+  private final Thread thread;
+  private volatile boolean running = true;
+  private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0, 0, 0);
+
+  /**
+   * @param afterTick runs on this worker's thread
+   */
+  Worker(int number, Surroundings surroundings, Links links, Consumer<Worker> afterTick) {
+    this.links = links;
+    this.afterTick = afterTick;
+    this.engine = new Engine(surroundings, this);
+    this.thread =
+        Thread.ofPlatform()
+            .name("query-" + number)
+            .stackSize(STACK_BYTES)
+            .daemon()
+            .unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void submit(Consumer<Engine> event) {
+    events.add(event);
+    if (asleep.get() && asleep.compareAndSet(true, false)) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** As of the last tick. */
+  Engine.Footprint footprint() {
+    return footprint;
+  }
+
+  void stop() throws InterruptedException {
+    running = false;
+    LockSupport.unpark(thread);
+    thread.join();
+  }
+
+  private void run() {
+    long nextTick = System.nanoTime();
+    long nextFlush = nextTick;
+    while (running) {
+      while (events.poll() instanceof Consumer<Engine> event) {
+        guarded(event);
+      }
+      guarded(Engine::work);
+      long now = System.nanoTime();
+      if (now - nextTick >= 0) {
+        nextTick = now + TICK_NANOS;
+        guarded(Engine::tick);
+        footprint = engine.footprint();
+        afterTick.accept(this);
+      }
+      boolean idle = !engine.hasWork() && events.isEmpty();
+      if (idle || now - nextFlush >= 0) {
+        links.flush();
+        nextFlush = now + FLUSH_NANOS;
+      }
+      if (idle) {
+        sleep(nextTick - now);
+        nextFlush = System.nanoTime() + FLUSH_NANOS;
+      }
+    }
+  }
+
+  private void sleep(long nanos) {
+    asleep.set(true);
+    if (events.isEmpty()) {
+      LockSupport.parkNanos(nanos);
+    }
+    asleep.set(false);
+  }
+
+  private void guarded(Consumer<Engine> event) {
+    try {
+      event.accept(engine);
+    } catch (RuntimeException e) {
+      log.error("A query worker met a bug; the query concerned will end at its deadline", e);
+    }
+  }
+
+  @Override
+  public Links links() {
+    return links;
+  }
+
+  @Override
+  public long nowMillis() {
+    return Math.floorDiv(System.nanoTime(), 1_000_000);
+  }
+
+  @Override
+  public long randomLong() {
+    return ThreadLocalRandom.current().nextLong();
+  }
+
+  @Override
+  public void crashed(long query, RuntimeException error) {
+    log.error("query={} met a bug", Long.toHexString(query), error);
+  }
+}

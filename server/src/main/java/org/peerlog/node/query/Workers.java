@@ -1,0 +1,142 @@
+package org.peerlog.node.query;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.peerlog.directory.Directory;
+import org.peerlog.engine.Engine;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Disclosures;
+import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.Queries;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Snapshots;
+import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.language.Program;
+import org.peerlog.plan.Planner;
+import org.peerlog.transport.Links;
+import org.peerlog.value.MalformedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's query workers. A query's id picks its worker, so its state needs no locks. */
+public final class Workers implements Queries, Links.Listener, AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Workers.class);
+
+  private final List<Worker> workers = new ArrayList<>();
+  private final long memoryBytes;
+  private final Counter malformed;
+
+  /** Whoever knows a query's id can send it answers, so ids must not be guessable. */
+  private final SecureRandom ids = new SecureRandom();
+
+  /**
+   * @param memoryBytes for the tables of all queries together
+   */
+  public record Settings(int threads, long memoryBytes) {}
+
+  public Workers(
+      int node,
+      Supplier<Directory> directory,
+      Snapshots snapshots,
+      Links links,
+      Disclosures disclosures,
+      Settings settings,
+      MeterRegistry metrics) {
+    memoryBytes = settings.memoryBytes();
+    LoadingCache<Program, Planner> planners =
+        Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Planner::new);
+    var surroundings =
+        new Surroundings(
+            node,
+            directory,
+            snapshots,
+            planners::get,
+            disclosures,
+            Limits.withMemory(memoryBytes / 4 * 3));
+    for (int i = 0; i < settings.threads(); i++) {
+      workers.add(new Worker(i, surroundings, links, this::shedIfOverBudget));
+    }
+    malformed = Counter.builder("peerlog.query.frames.malformed").register(metrics);
+    Gauge.builder("peerlog.query.running", () -> total(Engine.Footprint::inquiries))
+        .description("Queries asked at this node")
+        .register(metrics);
+    Gauge.builder("peerlog.query.sites", () -> total(Engine.Footprint::sites))
+        .description("Queries with tables on this node")
+        .register(metrics);
+    Gauge.builder("peerlog.query.memory", () -> total(Engine.Footprint::bytes))
+        .baseUnit("bytes")
+        .register(metrics);
+    workers.forEach(Worker::start);
+  }
+
+  @Override
+  public Admission ask(Question question, AnswerListener listener) {
+    long query = ids.nextLong();
+    Worker worker = workerOf(query);
+    worker.submit(engine -> engine.ask(query, question, listener));
+    return new Admitted(query, () -> worker.submit(engine -> engine.cancel(query)));
+  }
+
+  @Override
+  public void received(int node, byte[] frame) {
+    workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame))
+        .submit(
+            engine -> {
+              try {
+                engine.receive(node, frame);
+              } catch (MalformedException e) {
+                malformed.increment();
+                log.debug("Dropped a frame from node {}: {}", node, e.getMessage());
+              }
+            });
+  }
+
+  @Override
+  public void lost(int node) {
+    workers.forEach(worker -> worker.submit(engine -> engine.lost(node)));
+  }
+
+  @Override
+  public void restored(int node) {
+    workers.forEach(worker -> worker.submit(engine -> engine.restored(node)));
+  }
+
+  @Override
+  public void close() {
+    try {
+      for (Worker worker : workers) {
+        worker.stop();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Worker workerOf(long query) {
+    return workers.get(Math.floorMod(query, workers.size()));
+  }
+
+  /**
+   * When all queries together hold too much, the largest goes, so that a runaway harms no other.
+   */
+  private void shedIfOverBudget(Worker worker) {
+    long largest = worker.footprint().largestSiteBytes();
+    if (total(Engine.Footprint::bytes) > memoryBytes
+        && workers.stream().allMatch(other -> other.footprint().largestSiteBytes() <= largest)) {
+      worker.submit(Engine::shedLargest);
+    }
+  }
+
+  private long total(ToLongFunction<Engine.Footprint> measure) {
+    return workers.stream().map(Worker::footprint).mapToLong(measure).sum();
+  }
+}
