@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import org.peerlog.copy.Backup;
 import org.peerlog.copy.Copy;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.Index;
@@ -12,6 +13,7 @@ import org.peerlog.language.Program;
 import org.peerlog.replication.Role;
 import org.peerlog.replication.State;
 import org.peerlog.replication.Status;
+import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -60,6 +62,11 @@ final class FakeCopy implements Copy, Snapshot {
     return pin instanceof Pin.AsOf(long version) && version > VERSION
         ? new Reading.VersionGone("in the future")
         : new Reading.Ready(this);
+  }
+
+  @Override
+  public Backup backUp() {
+    throw new UnavailableException("this copy has no disk");
   }
 
   @Override
