@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,20 +22,21 @@ import org.peerlog.keelworks.graph.SupplyGraph;
 class ShapeTest {
   private static final Keelworks WORLD = new Keelworks(1, new Scale(400, 20_000_000));
 
+  @Tag("long")
   @ParameterizedTest
   @CsvSource({"1, 400, 20000000", "2, 400, 8000000000", "3, 1000, 100000000"})
   void answerSizesAndLoopsHoldAtEveryScale(long seed, int peers, long facts) {
     var world = new Keelworks(seed, new Scale(peers, facts));
     record Reach(int rows, boolean loop) {}
     List<Reach> reaches =
-        audits(world, Audits.Subjects.ZIPF, 1500).parallelStream()
+        audits(world, Audits.Subjects.ZIPF, 5000).parallelStream()
             .map(ask -> upstream(world, ask.subject()))
             .map(set -> new Reach(set.size(), set.longStream().anyMatch(SupplyGraph::onLoop)))
             .toList();
     int[] rows = reaches.stream().mapToInt(Reach::rows).sorted().toArray();
-    assertThat(rows[750]).isBetween(700, 1400);
-    assertThat(rows[1485]).isBetween(35_000, 70_000);
-    assertThat(reaches.stream().filter(Reach::loop).count()).isGreaterThan(500);
+    assertThat(rows[2500]).isBetween(700, 1400);
+    assertThat(rows[4950]).isBetween(35_000, 70_000);
+    assertThat(reaches.stream().filter(Reach::loop).count()).isGreaterThan(5000 / 3);
   }
 
   @Test

@@ -64,8 +64,15 @@ public final class Demo {
     }
     add(rows, "polychem", Relation.WAIVER, "THERMAL-COATING", "20270930");
     var members = new ArrayList<Member>();
-    rows.forEach((name, own) -> members.add(new Member(name, practice(name).rules(), csv(own))));
+    rows.forEach((name, own) -> members.add(new Member(name, rules(name), csv(own))));
     return List.copyOf(members);
+  }
+
+  /** Most members open their certificates to proofs; two keep them, so proofs show that too. */
+  private static String rules(String member) {
+    boolean secretive = member.equals("turbina") || member.equals("voltaire");
+    return practice(member).rules()
+        + (secretive ? "" : "\n.export part, bom, certified, certificate, accepted.\n");
   }
 
   private static Practice practice(String member) {
