@@ -20,7 +20,7 @@ final class Copies {
   private final HttpClient http;
   private final List<URI> nodes;
   private final String prefix;
-  private final String authorization;
+  private final String token;
 
   Copies(HttpClient http, List<URI> nodes, String prefix, String token) {
     if (nodes.isEmpty()) {
@@ -38,11 +38,15 @@ final class Copies {
     this.http = http;
     this.nodes = List.copyOf(nodes);
     this.prefix = prefix;
-    this.authorization = "Bearer " + token;
+    this.token = token;
   }
 
   List<URI> nodes() {
     return nodes;
+  }
+
+  Copies only(URI node) {
+    return new Copies(http, List.of(node), prefix, token);
   }
 
   /** Tries each copy in turn, so it is only for calls that change nothing. */
@@ -104,7 +108,7 @@ final class Copies {
   private HttpRequest request(URI url, Call call) {
     return HttpRequest.newBuilder(url)
         .method(call.method(), call.body())
-        .header("Authorization", authorization)
+        .header("Authorization", "Bearer " + token)
         .header("Content-Type", call.contentType())
         .timeout(call.timeout())
         .build();

@@ -57,8 +57,18 @@ public final class PeerClient {
     this.copies = new Copies(http, nodes, "/v1/peers/" + URLEncoder.encode(peer, UTF_8), token);
   }
 
+  private PeerClient(String peer, Copies copies) {
+    this.peer = peer;
+    this.copies = copies;
+  }
+
   public String peer() {
     return peer;
+  }
+
+  /** A client for each copy alone, for what the two do not share, such as their disclosure logs. */
+  public List<PeerClient> eachCopy() {
+    return copies.nodes().stream().map(node -> new PeerClient(peer, copies.only(node))).toList();
   }
 
   public Answer ask(String query) throws IOException {
@@ -145,6 +155,24 @@ public final class PeerClient {
     String path = "/facts/" + URLEncoder.encode(relation, UTF_8);
     JsonNode reply = parse(copies.write(new Call("POST", path, "text/csv", csv, BULK_TIMEOUT)));
     return new Loaded(reply.path("version").asLong(), reply.path("rows").asLong());
+  }
+
+  /**
+   * Makes a named token that works at both copies. Its secret, {@code token}, is shown only here.
+   *
+   * @param role {@code auditor} or {@code owner}
+   */
+  public JsonNode createToken(String name, String role, Duration lifetime) throws IOException {
+    var body = json(Map.of("name", name, "role", role, "expires_in_s", lifetime.toSeconds()));
+    return parse(copies.write(new Call("POST", "/tokens", JSON, body, CALL_TIMEOUT)));
+  }
+
+  /** Harmless to repeat, so it tries each copy: two that can't reach each other both hear of it. */
+  @CanIgnoreReturnValue
+  public JsonNode revokeToken(String id) throws IOException {
+    String path = "/tokens/" + URLEncoder.encode(id, UTF_8);
+    return parse(
+        copies.read(new Call("DELETE", path, TEXT, BodyPublishers.noBody(), CALL_TIMEOUT)));
   }
 
   /** Any other JSON resource under the peer's prefix. */

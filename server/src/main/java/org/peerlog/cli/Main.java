@@ -1,6 +1,8 @@
 package org.peerlog.cli;
 
 import java.time.Duration;
+import org.peerlog.cli.access.DisclosuresCommand;
+import org.peerlog.cli.access.TokenCommand;
 import org.peerlog.cli.audit.DiffCommand;
 import org.peerlog.cli.audit.VerifyCommand;
 import org.peerlog.cli.cluster.ClusterCommand;
@@ -41,6 +43,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RulesCommand.class,
       LoadCommand.class,
       ImportCommand.class,
+      TokenCommand.class,
+      DisclosuresCommand.class,
       ClusterCommand.class,
       CompletionCommand.class,
     },

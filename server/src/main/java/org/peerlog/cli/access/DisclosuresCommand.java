@@ -1,0 +1,60 @@
+package org.peerlog.cli.access;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.peerlog.cli.input.Target;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Table;
+import org.peerlog.client.PeerClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "disclosures",
+    description = "Show who asked a peer for what, and how much left it.",
+    abbreviateSynopsis = true,
+    sortOptions = false)
+public final class DisclosuresCommand implements Callable<Integer> {
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "How many of the newest entries; 100 by default.")
+  int limit = 100;
+
+  @Mixin Target target = new Target();
+
+  @Override
+  public Integer call() throws IOException {
+    var lines = new ArrayList<JsonNode>();
+    // Each copy logs only what it answered itself, so one that is down fails the command.
+    for (PeerClient copy : target.connect().eachCopy()) {
+      copy.get("/disclosures?limit=" + limit).path("disclosures").forEach(lines::add);
+    }
+    lines.sort(
+        Comparator.comparing((JsonNode line) -> Instant.parse(line.path("time").asText()))
+            .reversed());
+    Table.print(
+        Screen.OUT,
+        List.of("Time", "Origin", "Asker", "Relation", "Bindings", "Tuples", "Query"),
+        lines.stream().limit(limit).map(DisclosuresCommand::row).toList());
+    return Exit.OK;
+  }
+
+  private static List<Object> row(JsonNode line) {
+    return List.of(
+        line.path("time").asText(),
+        line.path("origin").asText("(entries were lost here)"),
+        line.path("asker").asText(),
+        line.path("relation").asText(),
+        line.path("bindings").asLong(),
+        line.path("tuples").asLong(),
+        line.path("query").asText());
+  }
+}

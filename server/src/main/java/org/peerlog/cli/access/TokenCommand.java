@@ -1,0 +1,82 @@
+package org.peerlog.cli.access;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.access.Role;
+import org.peerlog.cli.input.Target;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Table;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "token",
+    description = "Make, list or revoke a peer's tokens.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class TokenCommand {
+  @Command(
+      description = "Make a token, and print its secret, which is never shown again.",
+      abbreviateSynopsis = true,
+      sortOptions = false)
+  void create(
+      @Parameters(
+              paramLabel = "NAME",
+              description = "Who will hold it, as the disclosure log will show.")
+          String name,
+      @Option(
+              names = "--role",
+              paramLabel = "ROLE",
+              defaultValue = "auditor",
+              description = "auditor (the default) or owner.")
+          Role role,
+      @Option(
+              names = "--expires",
+              paramLabel = "TIME",
+              defaultValue = "90d",
+              description = "How long it lasts; 90d by default.")
+          Duration lifetime,
+      @Mixin Target target)
+      throws IOException {
+    JsonNode token = target.connect().createToken(name, role.code(), lifetime);
+    Screen.say(token.path("token").asText());
+    Screen.note(
+        "That is the %s token of %s until %s. Its id, for revoking it, is %s."
+            .formatted(
+                role.code(), name, token.path("expires").asText(), token.path("id").asText()));
+  }
+
+  @Command(
+      description = "List the tokens, without their secrets.",
+      abbreviateSynopsis = true,
+      sortOptions = false)
+  void list(@Mixin Target target) throws IOException {
+    var rows = new ArrayList<List<String>>();
+    for (JsonNode token : target.connect().get("/tokens").path("tokens")) {
+      rows.add(
+          List.of(
+              token.path("id").asText(),
+              token.path("name").asText(),
+              token.path("role").asText(),
+              token.path("revoked").asBoolean()
+                  ? "revoked"
+                  : token.path("expires").asText("never")));
+    }
+    Table.print(Screen.OUT, List.of("Id", "Name", "Role", "Expires"), rows);
+  }
+
+  @Command(
+      description = "Revoke a token at both copies.",
+      abbreviateSynopsis = true,
+      sortOptions = false)
+  void revoke(
+      @Parameters(paramLabel = "ID", description = "As listed.") String id, @Mixin Target target)
+      throws IOException {
+    JsonNode token = target.connect().revokeToken(id);
+    Screen.say("Revoked the token of " + Screen.harmless(token.path("name").asText()) + ".");
+  }
+}
