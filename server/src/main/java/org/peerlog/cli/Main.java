@@ -7,6 +7,7 @@ import org.peerlog.cli.audit.DiffCommand;
 import org.peerlog.cli.audit.VerifyCommand;
 import org.peerlog.cli.cluster.ClusterCommand;
 import org.peerlog.cli.cluster.DemoCommand;
+import org.peerlog.cli.cluster.NodeCommand;
 import org.peerlog.cli.data.ImportCommand;
 import org.peerlog.cli.data.LoadCommand;
 import org.peerlog.cli.data.RulesCommand;
@@ -46,6 +47,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TokenCommand.class,
       DisclosuresCommand.class,
       ClusterCommand.class,
+      NodeCommand.class,
       CompletionCommand.class,
     },
     footer = "%nNew here? Try `peerlog demo`. Every command has its own --help.")

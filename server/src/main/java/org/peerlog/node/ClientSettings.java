@@ -1,0 +1,81 @@
+package org.peerlog.node;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.peerlog.access.IdentityProvider;
+import org.peerlog.config.ConfigException;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.config.ProviderSetting;
+import org.peerlog.config.Settings;
+import org.peerlog.config.TextFiles;
+import org.peerlog.directory.Peer;
+import org.peerlog.value.Value;
+
+/** What a node's folder says about its clients, checked at the start. */
+final class ClientSettings {
+  private static final String SAVED_QUERIES = "saved-queries.json";
+
+  private ClientSettings() {}
+
+  /** The node only passes them on: what they mean is between the operator and the console. */
+  static String savedQueries(NodeFolder folder) {
+    Path file = folder.root().resolve(SAVED_QUERIES);
+    if (Files.notExists(file)) {
+      return "{\"queries\": []}";
+    }
+    String text = TextFiles.read(file);
+    try {
+      JsonNode queries = new JsonMapper().readTree(text).path("queries");
+      if (!queries.isArray() || !queries.valueStream().allMatch(ClientSettings::isSavedQuery)) {
+        throw new ConfigException(
+            file + " must be {\"queries\": [...]}, each with an id, a title and a query.");
+      }
+      return text;
+    } catch (JsonProcessingException e) {
+      int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
+      throw new ConfigException(
+          "%s:%d is not JSON: %s".formatted(file, line, e.getOriginalMessage()), e);
+    }
+  }
+
+  static Map<String, IdentityProvider> identityProviders(NodeFolder folder) {
+    var providers = new HashMap<String, IdentityProvider>();
+    for (ProviderSetting setting : folder.get(Settings.IDENTITY_PROVIDERS)) {
+      String where =
+          "%s: the identity provider of %s"
+              .formatted(folder.root().resolve(NodeFolder.CONFIGURATION), setting.peer());
+      Peer peer = folder.get().peer(Value.of(setting.peer()));
+      if (peer == null || !peer.livesOn(folder.id()) || providers.containsKey(setting.peer())) {
+        throw new ConfigException(
+            where + " must be the only one for a peer with a copy on this node.");
+      }
+      try {
+        URI keys =
+            setting.keys().startsWith("https:")
+                ? URI.create(setting.keys())
+                : folder.root().resolve(setting.keys()).toUri();
+        providers.put(
+            setting.peer(),
+            new IdentityProvider(setting.issuer(), setting.audience(), keys, setting.nameClaim()));
+      } catch (IOException | IllegalArgumentException e) {
+        throw new ConfigException(
+            "%s has no usable keys (%s). Give the URL or file of its JWK set."
+                .formatted(where, e.getMessage()),
+            e);
+      }
+    }
+    return providers;
+  }
+
+  private static boolean isSavedQuery(JsonNode query) {
+    return Stream.of("id", "title", "query").allMatch(field -> query.path(field).isTextual());
+  }
+}

@@ -1,0 +1,203 @@
+package org.peerlog.node;
+
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.access.DisclosureLog;
+import org.peerlog.access.IdentityProvider;
+import org.peerlog.access.Keyrings;
+import org.peerlog.config.ConfigException;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.config.Settings;
+import org.peerlog.copy.Copies;
+import org.peerlog.directory.Directory;
+import org.peerlog.http.ApiServer;
+import org.peerlog.http.Services;
+import org.peerlog.node.query.Workers;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.Stores;
+import org.peerlog.store.rocks.RocksStores;
+import org.peerlog.transport.Lane;
+import org.peerlog.transport.netty.Mesh;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running node.
+ *
+ * <p>Invariant: whatever was opened is closed, also after a start that failed half-way: first what
+ * brings in work, then what does it, and last the hold on the data folder.
+ */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeFolder folder;
+  private final Budget budget;
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+  private Node(NodeFolder folder) {
+    this.folder = folder;
+    this.budget = new Budget(folder);
+  }
+
+  /**
+   * Returns once the node listens. Its copies serve later, when they have met their partners.
+   *
+   * @param data null for {@code data} in the node's folder
+   * @throws ConfigException with what an operator must put right
+   */
+  public static Node start(Path folder, @Nullable Path data) {
+    var node = new Node(NodeFolder.open(folder));
+    try {
+      node.open(data != null ? data : folder.resolve("data"));
+      return node;
+    } catch (IOException | StoreFailedException e) {
+      node.close();
+      throw new ConfigException(String.valueOf(e.getMessage()), e);
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  /** Starts a node as this process's whole job, and returns when a signal has stopped it. */
+  public static void run(Path folder, @Nullable Path data) {
+    Node node = start(folder, data);
+    Runnable stop =
+        () -> {
+          LOG.info("stopping");
+          node.close();
+          LOG.info("stopped");
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
+    var _ = node.stopped.join();
+  }
+
+  public String url() {
+    return folder.address().url();
+  }
+
+  private synchronized void open(Path data) throws IOException {
+    String savedQueries = ClientSettings.savedQueries(folder);
+    Map<String, IdentityProvider> providers = ClientSettings.identityProviders(folder);
+    Claim claim = own(Claim.take(data, folder.root().resolve("pid")));
+    InstantSource clock = InstantSource.system();
+    int id = folder.id();
+
+    Stores stores = own(new RocksStores(budget.stores()));
+    DisclosureLog disclosures =
+        own(
+            new DisclosureLog(
+                data.resolve("disclosures"), folder.get(Settings.DISCLOSURE_LOG), clock, metrics));
+    Mesh mesh = own(new Mesh(folder, metrics));
+    Copies copies = own(new Copies(id, data, stores, mesh.links(Lane.REPLICATION), metrics));
+    Keyrings keyrings = own(new Keyrings(id, folder, mesh.links(Lane.ACCESS), folder.root(), data));
+    Workers workers =
+        own(
+            new Workers(
+                id,
+                folder,
+                copies,
+                mesh.links(Lane.QUERY),
+                disclosures,
+                budget.workers(),
+                metrics));
+    // The links close before their users, so that others fail over at once, not after a flush.
+    parts.remove(mesh);
+    parts.push(mesh);
+    var access = new Services.Access(keyrings, providers, disclosures, clock);
+    var services =
+        new Services(
+            folder.address(), folder, copies::copy, workers, access, savedQueries, metrics);
+    ApiServer api = own(new ApiServer(services, budget.http()));
+
+    mesh.listen(Lane.REPLICATION, copies);
+    mesh.listen(Lane.ACCESS, keyrings);
+    mesh.listen(Lane.QUERY, workers);
+    folder.onDirectoryChange(directory -> follow(directory, keyrings, copies));
+    mesh.start();
+    keyrings.start();
+    copies.follow(folder.get());
+    claim.announce();
+    listen(api);
+    parts.push(() -> api.drain(folder.get(Settings.SHUTDOWN_GRACE)));
+    measureProcess();
+    LOG.info(
+        "{} is listening at {}, with {} copies",
+        folder.address().name(),
+        url(),
+        copies.all().size());
+  }
+
+  private static void follow(Directory directory, Keyrings keyrings, Copies copies) {
+    try {
+      keyrings.follow(directory);
+    } catch (IOException e) {
+      LOG.error(
+          "a new peer's clients are refused until its tokens can be read: {}", e.getMessage());
+    }
+    copies.follow(directory);
+  }
+
+  private void listen(ApiServer api) {
+    try {
+      api.listen(
+          folder.listenHost(), folder.httpPort(), folder.isHttps() ? folder.credentials() : null);
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot listen for clients on %s:%d (%s). Stop what is using that port, or set http.port in %s."
+              .formatted(
+                  folder.listenHost(),
+                  folder.httpPort(),
+                  e.getMessage(),
+                  folder.root().resolve(NodeFolder.CONFIGURATION)),
+          e);
+    }
+    if (folder.isHttps()) {
+      folder.onCredentialsChange(() -> api.renew(folder.credentials()));
+    }
+  }
+
+  private void measureProcess() {
+    new JvmMemoryMetrics().bindTo(metrics);
+    own(new JvmGcMetrics()).bindTo(metrics);
+    new JvmThreadMetrics().bindTo(metrics);
+    new ProcessorMetrics().bindTo(metrics);
+    new FileDescriptorMetrics().bindTo(metrics);
+    new UptimeMetrics().bindTo(metrics);
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /** Stops admitting, lets requests under way finish for a while, and closes everything. */
+  @Override
+  public synchronized void close() {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.error("a part did not close cleanly", e);
+      }
+    }
+    stopped.complete(true);
+  }
+}
