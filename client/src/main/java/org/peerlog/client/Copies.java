@@ -51,10 +51,33 @@ final class Copies {
 
   /** Tries each copy in turn, so it is only for calls that change nothing. */
   byte[] read(Call call) throws IOException {
+    return fromFirstAble(call, url -> bodyOf(send(url, call)));
+  }
+
+  /** As {@link #read}, for a reply too large to hold. */
+  InputStream download(Call call) throws IOException {
+    return fromFirstAble(
+        call,
+        url -> {
+          HttpResponse<InputStream> response = send(url, call, BodyHandlers.ofInputStream());
+          if (response.statusCode() == 200) {
+            return response.body();
+          }
+          try (InputStream body = response.body()) {
+            throw Http.refusal(response.statusCode(), response.headers(), body.readAllBytes());
+          }
+        });
+  }
+
+  private interface Attempt<T> {
+    T at(URI url) throws IOException;
+  }
+
+  private <T> T fromFirstAble(Call call, Attempt<T> attempt) throws IOException {
     var problems = new StringJoiner("; ");
     for (URI node : nodes) {
       try {
-        return bodyOf(send(node.resolve(prefix + call.path()), call));
+        return attempt.at(node.resolve(prefix + call.path()));
       } catch (RefusedException e) {
         if (e.status() != 503 || node.equals(nodes.getLast())) {
           throw e;
@@ -95,8 +118,12 @@ final class Copies {
   }
 
   private HttpResponse<byte[]> send(URI url, Call call) throws IOException {
+    return send(url, call, BodyHandlers.ofByteArray());
+  }
+
+  private <T> HttpResponse<T> send(URI url, Call call, HttpResponse.BodyHandler<T> body) throws IOException {
     try {
-      return http.send(request(url, call), BodyHandlers.ofByteArray());
+      return http.send(request(url, call), body);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted");

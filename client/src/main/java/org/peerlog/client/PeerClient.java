@@ -175,6 +175,11 @@ public final class PeerClient {
         copies.read(new Call("DELETE", path, TEXT, BodyPublishers.noBody(), CALL_TIMEOUT)));
   }
 
+  /** A zip file of the peer's rules, facts and past versions. Close it when done. */
+  public InputStream backup() throws IOException {
+    return copies.download(Call.get("/backup", BULK_TIMEOUT));
+  }
+
   /** Any other JSON resource under the peer's prefix. */
   public JsonNode get(String path) throws IOException {
     return parse(copies.read(Call.get(path, CALL_TIMEOUT)));

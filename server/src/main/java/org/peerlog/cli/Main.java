@@ -5,6 +5,8 @@ import org.peerlog.cli.access.DisclosuresCommand;
 import org.peerlog.cli.access.TokenCommand;
 import org.peerlog.cli.audit.DiffCommand;
 import org.peerlog.cli.audit.VerifyCommand;
+import org.peerlog.cli.backup.BackupCommand;
+import org.peerlog.cli.backup.RestoreCommand;
 import org.peerlog.cli.cluster.ClusterCommand;
 import org.peerlog.cli.cluster.DemoCommand;
 import org.peerlog.cli.cluster.NodeCommand;
@@ -46,6 +48,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ImportCommand.class,
       TokenCommand.class,
       DisclosuresCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       CompletionCommand.class,

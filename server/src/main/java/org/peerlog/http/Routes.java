@@ -58,6 +58,7 @@ final class Routes {
             new Route(POST, "/rules/check", OWNER, CURRENT_TOKENS, rules::check),
             new Route(GET, "/relations", OWNER, CURRENT_TOKENS, rules::relations),
             new Route(GET, "/copies", OWNER, NOTHING, status::copies),
+            new Route(GET, "/backup", OWNER, CURRENT_TOKENS, new BackupRoute()::backUp),
             new Route(GET, "/disclosures", OWNER, CURRENT_TOKENS, access::disclosures),
             new Route(GET, "/tokens", OWNER, CURRENT_TOKENS, access::listTokens),
             new Route(POST, "/tokens", OWNER, CURRENT_TOKENS, access::createToken),

@@ -1,0 +1,82 @@
+package org.peerlog.cli.backup;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.peerlog.cli.input.Target;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.client.PeerClient;
+import org.peerlog.copy.Backup;
+import org.peerlog.value.MalformedException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "backup",
+    description = {
+      "Save a running peer's rules, facts and past versions to one file.",
+      "Queries and writes go on meanwhile. It needs the owner's token."
+    },
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    footerHeading = "%nExample:%n",
+    footer = "  peerlog backup --cluster DIR --at acme acme.zip")
+public final class BackupCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "FILE",
+      description = "Where to save it. An earlier file is replaced only by a whole backup.")
+  Path file = Path.of("");
+
+  @Mixin Target target = new Target();
+
+  @Override
+  public Integer call() throws IOException {
+    Path folder = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
+    if (!Files.isDirectory(folder) || (Files.exists(file) && !Files.isRegularFile(file))) {
+      throw Failure.badInput(file + " is no place for a file; name one in a folder that exists");
+    }
+    PeerClient peer = target.connect();
+    Path draft = Files.createTempFile(folder, ".backup-", ".part"); // Only its owner can read it.
+    draft.toFile().deleteOnExit();
+    download(peer, draft);
+    Backup.Label label = inspect(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel names = FileChannel.open(folder)) {
+      names.force(true);
+    }
+    Screen.say(
+        "Saved %s at version %d to %s (%s)."
+            .formatted(label.peer(), label.version(), file, Screen.count(Files.size(file), "byte")));
+    return Exit.OK;
+  }
+
+  private static void download(PeerClient peer, Path draft) throws IOException {
+    try (InputStream in = peer.backup();
+        FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+      try {
+        in.transferTo(Channels.newOutputStream(out));
+        out.force(true);
+      } catch (IOException e) {
+        throw new Failure(Exit.FAILED, "the backup broke off, and nothing was saved: " + e.getMessage());
+      }
+    }
+  }
+
+  private static Backup.Label inspect(Path draft) throws IOException {
+    try {
+      return Backup.inspect(draft);
+    } catch (MalformedException e) {
+      throw new Failure(Exit.FAILED, "what the node sent was not saved: " + e.getMessage());
+    }
+  }
+}

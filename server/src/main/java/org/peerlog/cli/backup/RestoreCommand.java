@@ -1,0 +1,101 @@
+package org.peerlog.cli.backup;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.copy.Backup;
+import org.peerlog.copy.Copies;
+import org.peerlog.directory.Peer;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Stores;
+import org.peerlog.store.rocks.RocksStores;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Value;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = {
+      "Put a backup into a stopped node, for a peer that has lost both its copies.",
+      "One node is enough: the other copy catches up from it. If only one copy is lost, no backup"
+          + " is needed; start it with an empty disk."
+    },
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    footerHeading = "%nExample:%n",
+    footer = "  peerlog restore acme.zip DIR/nodes/n0")
+public final class RestoreCommand implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "FILE", description = "What `peerlog backup` saved.")
+  Path file = Path.of("");
+
+  @Parameters(index = "1", paramLabel = "NODE", description = "The folder of a node that hosts the peer.")
+  Path node = Path.of("");
+
+  @Option(
+      names = "--data",
+      paramLabel = "FOLDER",
+      description = "The node's data folder, if it is not NODE/data.")
+  @Nullable Path data;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw Failure.badInput(file + " is not a file that can be read");
+    }
+    try {
+      Backup.Label label = Backup.inspect(file);
+      checkHosted(label.peer());
+      restore(Copies.folderOf(dataFolder(), label.peer()));
+      Screen.say(
+          "Restored %s at version %d. Start both its nodes; it serves once they have met."
+              .formatted(label.peer(), label.version()));
+      return Exit.OK;
+    } catch (MalformedException e) {
+      throw Failure.badInput("nothing was restored from " + file + ": " + e.getMessage());
+    } catch (StoreFailedException e) {
+      throw new Failure(Exit.FAILED, "nothing was restored: " + e.getMessage());
+    }
+  }
+
+  private void checkHosted(String name) {
+    NodeFolder folder = NodeFolder.open(node);
+    Peer peer = folder.get().peer(Value.of(name));
+    if (peer == null || !peer.livesOn(folder.id())) {
+      throw Failure.badInput(
+          "%s is a backup of %s, which has no copy on %s; name a node that has"
+              .formatted(file, name, folder.address().name()));
+    }
+  }
+
+  private Path dataFolder() throws IOException {
+    Path folder = data == null ? node.resolve("data") : data;
+    if (!Files.isDirectory(folder)) {
+      Files.createDirectories(folder);
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    }
+    return folder;
+  }
+
+  private void restore(Path folder) throws IOException {
+    try (Stores stores = new RocksStores(StoreSettings.defaults());
+        Store store = stores.open(folder)) {
+      if (store.lastVersion() > 0) {
+        throw Failure.badInput(
+            "%s already holds version %d; to replace it, move that folder away first"
+                .formatted(folder, store.lastVersion()));
+      }
+      Backup.restore(file, store);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.peerlog.http;
+
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import org.peerlog.copy.Backup;
+
+/** Streams a copy's backup to its owner, no faster than the owner reads it. */
+final class BackupRoute {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  /** By peer id. A backup keeps old files on the disk, so a peer gets one at a time. */
+  private final Set<Integer> underWay = ConcurrentHashMap.newKeySet();
+
+  Future<?> backUp(Call call) {
+    Exchange exchange = call.exchange();
+    int peer = call.peer().id();
+    if (!underWay.add(peer)) {
+      throw Refusal.unavailable("this copy is already being backed up; try again when that is done");
+    }
+    return exchange
+        .inBackground(
+            () -> {
+              try (Backup backup = call.copy().backUp()) {
+                backup.writeTo(new BufferedOutputStream(new Download(exchange), CHUNK_BYTES));
+              } catch (IOException e) {
+                throw Refusal.unavailable("the backup broke off: " + e.getMessage());
+              } finally {
+                underWay.remove(peer);
+              }
+              return exchange;
+            })
+        .compose(_ -> exchange.sent(exchange.response().end()));
+  }
+
+  /** Blocks until each chunk has left. A client that stops reading is dropped, which ends it. */
+  private static final class Download extends OutputStream {
+    private final Exchange exchange;
+
+    Download(Exchange exchange) {
+      this.exchange = exchange;
+    }
+
+    @Override
+    public void write(int oneByte) throws IOException {
+      write(new byte[] {(byte) oneByte}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      Buffer chunk = Buffer.buffer(length).appendBytes(bytes, offset, length);
+      try {
+        CompletableFuture.supplyAsync(() -> send(chunk), task -> exchange.loop().runOnContext(_ -> task.run()))
+            .thenCompose(Future::toCompletionStage)
+            .get();
+      } catch (ExecutionException e) {
+        throw new IOException("the client has gone", e);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("the node is stopping");
+      }
+    }
+
+    private Future<Void> send(Buffer chunk) {
+      if (!exchange.response().headWritten()) {
+        exchange.response().setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "application/zip");
+      }
+      exchange.client().awaitProgress();
+      return exchange.response().write(chunk);
+    }
+  }
+}
