@@ -121,7 +121,8 @@ final class Copies {
     return send(url, call, BodyHandlers.ofByteArray());
   }
 
-  private <T> HttpResponse<T> send(URI url, Call call, HttpResponse.BodyHandler<T> body) throws IOException {
+  private <T> HttpResponse<T> send(URI url, Call call, HttpResponse.BodyHandler<T> body)
+      throws IOException {
     try {
       return http.send(request(url, call), body);
     } catch (InterruptedException _) {

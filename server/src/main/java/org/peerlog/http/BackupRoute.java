@@ -24,7 +24,8 @@ final class BackupRoute {
     Exchange exchange = call.exchange();
     int peer = call.peer().id();
     if (!underWay.add(peer)) {
-      throw Refusal.unavailable("this copy is already being backed up; try again when that is done");
+      throw Refusal.unavailable(
+          "this copy is already being backed up; try again when that is done");
     }
     return exchange
         .inBackground(
@@ -58,7 +59,8 @@ final class BackupRoute {
     public void write(byte[] bytes, int offset, int length) throws IOException {
       Buffer chunk = Buffer.buffer(length).appendBytes(bytes, offset, length);
       try {
-        CompletableFuture.supplyAsync(() -> send(chunk), task -> exchange.loop().runOnContext(_ -> task.run()))
+        CompletableFuture.supplyAsync(
+                () -> send(chunk), task -> exchange.loop().runOnContext(_ -> task.run()))
             .thenCompose(Future::toCompletionStage)
             .get();
       } catch (ExecutionException e) {

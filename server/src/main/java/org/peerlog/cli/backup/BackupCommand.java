@@ -56,7 +56,8 @@ public final class BackupCommand implements Callable<Integer> {
     }
     Screen.say(
         "Saved %s at version %d to %s (%s)."
-            .formatted(label.peer(), label.version(), file, Screen.count(Files.size(file), "byte")));
+            .formatted(
+                label.peer(), label.version(), file, Screen.count(Files.size(file), "byte")));
     return Exit.OK;
   }
 
@@ -67,7 +68,8 @@ public final class BackupCommand implements Callable<Integer> {
         in.transferTo(Channels.newOutputStream(out));
         out.force(true);
       } catch (IOException e) {
-        throw new Failure(Exit.FAILED, "the backup broke off, and nothing was saved: " + e.getMessage());
+        throw new Failure(
+            Exit.FAILED, "the backup broke off, and nothing was saved: " + e.getMessage());
       }
     }
   }

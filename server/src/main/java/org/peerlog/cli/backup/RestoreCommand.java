@@ -39,7 +39,10 @@ public final class RestoreCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "FILE", description = "What `peerlog backup` saved.")
   Path file = Path.of("");
 
-  @Parameters(index = "1", paramLabel = "NODE", description = "The folder of a node that hosts the peer.")
+  @Parameters(
+      index = "1",
+      paramLabel = "NODE",
+      description = "The folder of a node that hosts the peer.")
   Path node = Path.of("");
 
   @Option(

@@ -1,0 +1,46 @@
+package org.peerlog.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.acceptance.harness.Launcher;
+import org.peerlog.acceptance.harness.LocalCluster;
+import org.peerlog.acceptance.harness.LocalNode;
+import org.peerlog.client.Changes;
+import org.peerlog.client.PeerClient;
+
+class BackupIT {
+  @Test
+  void aPeerThatLostBothDisksComesBackFromItsBackup(@TempDir Path scratch) throws Exception {
+    try (var cluster = LocalCluster.start(scratch, List.of("acme"), 2)) {
+      PeerClient acme = cluster.owner("acme");
+      acme.installRules(".decl part(id: text).");
+      acme.write(new Changes().add("part", "K-7731"));
+      Path file = scratch.resolve("acme.zip");
+
+      Launcher.run("backup", "--cluster", cluster.folder(), "--at", "acme", "--auditor", file)
+          .expect(1);
+      assertThat(file).doesNotExist();
+      var saved = Launcher.run("backup", "--cluster", cluster.folder(), "--at", "acme", file);
+      assertThat(saved.expect(0).out()).startsWith("Saved acme at version 2");
+
+      LocalNode replica = cluster.replicaOf("acme");
+      assertThat(Launcher.run("restore", file, replica.folder()).expect(1).err())
+          .contains("in use");
+      cluster.primaryOf("acme").wipe();
+      replica.wipe();
+      Path junk = Files.writeString(scratch.resolve("junk.zip"), "no backup");
+      Launcher.run("restore", junk, replica.folder()).expect(2);
+      Launcher.run("restore", file, replica.folder()).expect(0);
+      cluster.up();
+
+      assertThat(acme.write(new Changes().add("part", "K-7740"))).isEqualTo(3);
+      assertThat(acme.ask("?- part(P).").rows())
+          .containsExactlyInAnyOrder(List.of("K-7731"), List.of("K-7740"));
+    }
+  }
+}
