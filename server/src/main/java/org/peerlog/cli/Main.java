@@ -14,6 +14,8 @@ import org.peerlog.cli.data.ImportCommand;
 import org.peerlog.cli.data.LoadCommand;
 import org.peerlog.cli.data.RulesCommand;
 import org.peerlog.cli.input.Durations;
+import org.peerlog.cli.membership.AuthorityCommand;
+import org.peerlog.cli.membership.MemberCommand;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
@@ -52,6 +54,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       RestoreCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      MemberCommand.class,
+      AuthorityCommand.class,
       CompletionCommand.class,
     },
     footer = "%nNew here? Try `peerlog demo`. Every command has its own --help.")

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,7 +20,6 @@ import org.peerlog.config.Configuration;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.directory.Peer;
-import org.peerlog.trust.Authority;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
@@ -133,14 +131,9 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
       String key = Keys.fingerprint(request.key());
       register = register.withNode(request.claims().node(), request.endpoint(), key);
     }
-    Instant now = Instant.now();
-    Authority authority = Authority.create(now);
-    SignedDirectory directory = authority.publish(register);
-    String authorityPem = Pem.of(authority.certificate());
-    var admin = new Layout(folder.resolve("authority"));
-    TextFiles.createSecret(admin.key(), Pem.of(authority.keys()));
-    TextFiles.create(admin.certificate(), authorityPem);
-    TextFiles.create(admin.directory(), directory.text());
+    var admin = AuthorityFolder.create(folder.resolve("authority"), register);
+    SignedDirectory directory = admin.directory();
+    String authorityPem = Pem.of(admin.certificate());
     TextFiles.create(folder.resolve("ca.pem"), authorityPem);
 
     String settings = Configuration.template();
@@ -149,9 +142,9 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
             member -> {
               String node = member.request().claims().node();
               String certificate =
-                  Pem.of(authority.issue(member.request(), now, Layout.CERTIFICATE_LIFETIME));
+                  admin.issue(member.request(), AuthorityFolder.CERTIFICATE_LIFETIME);
               Path home = home(node);
-              TextFiles.create(admin.issued(node), certificate);
+              TextFiles.create(admin.issuedFile(node), certificate);
               TextFiles.createSecret(home.resolve(NodeFolder.KEY), Pem.of(member.keys()));
               TextFiles.create(home.resolve(NodeFolder.CERTIFICATE), certificate);
               TextFiles.create(home.resolve(NodeFolder.AUTHORITY), authorityPem);

@@ -43,6 +43,16 @@ public record Endpoint(String host, int httpPort, int linkPort) {
     return (isLoopback() ? "http://" : "https://") + bracketed(host) + ":" + httpPort;
   }
 
+  /** Whether the node uses one of these ports on this host. */
+  public boolean overlaps(NodeAddress node) {
+    Endpoint other = of(node);
+    return host.equalsIgnoreCase(other.host) && (uses(other.httpPort) || uses(other.linkPort));
+  }
+
+  private boolean uses(int port) {
+    return port == httpPort || port == linkPort;
+  }
+
   boolean isIpAddress() {
     try {
       return InetAddress.ofLiteral(host) != null && (host.contains(".") || host.contains(":"));

@@ -1,0 +1,159 @@
+package org.peerlog.cli.membership;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Table;
+import org.peerlog.config.TextFiles;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.membership.AuthorityFolder;
+import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Register;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "authority",
+    description = "For the consortium's administrator: admit, place and remove members.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class AuthorityCommand {
+  private static final String FOLDER = "The authority's folder.";
+  private static final int LONGEST_DAYS = 825;
+
+  @Command(
+      description = "Found a consortium: make its key, its certificate and an empty directory.")
+  void init(@Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder) {
+    var admin = AuthorityFolder.create(folder);
+    Screen.say("Founded a consortium in " + folder + ". Back the folder up, and keep it offline.");
+    Screen.say("Its key, for members to compare: " + fingerprint(admin));
+  }
+
+  @Command(
+      description = "Sign nodes' requests: to join, to move, to renew, or to hold more peers.",
+      sortOptions = false)
+  void admit(
+      @Parameters(index = "0", paramLabel = "FOLDER", description = FOLDER) Path folder,
+      @Parameters(
+              index = "1..*",
+              arity = "1..*",
+              paramLabel = "REQUEST",
+              description = "A file from `peerlog member request`.")
+          List<Path> files,
+      @Option(names = "--replace", description = "Let a listed node have a new key.")
+          boolean replace,
+      @Option(
+              names = "--days",
+              defaultValue = "730",
+              paramLabel = "N",
+              description = "How long the certificates last (default: ${DEFAULT-VALUE}).")
+          int days) {
+    if (days < 1 || days > LONGEST_DAYS) {
+      throw Failure.badInput(
+          "--days must be from 1 to " + LONGEST_DAYS + ", which browsers accept");
+    }
+    var admin = AuthorityFolder.open(folder);
+    long before = admin.directory().serial();
+    List<JoinRequest> requests =
+        files.stream().map(file -> TextFiles.parse(file, JoinRequest::read)).toList();
+    admin.admit(requests, replace, Duration.ofDays(days));
+    for (JoinRequest request : requests) {
+      String node = request.claims().node();
+      Screen.say(
+          "Node %s at %s may speak for %s.%n  key          %s%n  certificate  %s"
+              .formatted(
+                  node,
+                  request.endpoint().url(),
+                  request.claims().peers(),
+                  Keys.fingerprint(request.key()),
+                  admin.issuedFile(node)));
+    }
+    published(admin, before);
+  }
+
+  @Command(description = "Add a peer, or move one of its copies.", sortOptions = false)
+  void place(
+      @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+      @Parameters(paramLabel = "PEER", description = "The peer's name.") String peer,
+      @Option(
+              names = "--primary",
+              required = true,
+              paramLabel = "NODE",
+              description = "Its primary.")
+          String primary,
+      @Option(
+              names = "--replica",
+              required = true,
+              paramLabel = "NODE",
+              description = "Its replica.")
+          String replica) {
+    var admin = AuthorityFolder.open(folder);
+    long before = admin.directory().serial();
+    admin.place(peer, primary, replica);
+    published(admin, before);
+  }
+
+  @Command(description = "Remove a peer with the nodes that hold no other, or an empty node.")
+  void remove(
+      @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+      @Option(names = "--peer", paramLabel = "PEER", description = "The peer to remove.")
+          @Nullable String peer,
+      @Option(names = "--node", paramLabel = "NODE", description = "The node to remove.")
+          @Nullable String node) {
+    var admin = AuthorityFolder.open(folder);
+    Register before = admin.directory().register();
+    if (peer != null && node == null) {
+      admin.removePeer(peer);
+    } else if (node != null && peer == null) {
+      admin.removeNode(node);
+    } else {
+      throw Failure.badInput("say what to remove: either --peer or --node");
+    }
+    Register after = admin.directory().register();
+    before.nodes().stream()
+        .filter(old -> !after.nodes().contains(old))
+        .forEach(gone -> Screen.say("Node " + gone.address().name() + " is removed."));
+    published(admin, before.serial());
+  }
+
+  @Command(description = "List the nodes, their peers, and when their certificates expire.")
+  void show(@Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder) {
+    var admin = AuthorityFolder.open(folder);
+    Register register = admin.directory().register();
+    Screen.say("Directory " + register.serial() + ", signed by the key " + fingerprint(admin));
+    Table.print(
+        Screen.OUT,
+        List.of("node", "url", "link port", "expires", "peers"),
+        register.nodes().stream().map(node -> row(admin, register, node.address())).toList());
+  }
+
+  private static List<Object> row(AuthorityFolder admin, Register register, NodeAddress node) {
+    var expiry = admin.issued(node.name()).getNotAfter().toInstant().atOffset(ZoneOffset.UTC);
+    List<String> peers =
+        register.peers().stream()
+            .filter(peer -> peer.livesOn(node.id()))
+            .map(peer -> peer.name() + (peer.primary() == node.id() ? "" : " (replica)"))
+            .toList();
+    return List.of(
+        node.name(), node.url(), node.linkPort(), expiry.toLocalDate(), String.join(", ", peers));
+  }
+
+  private static void published(AuthorityFolder admin, long before) {
+    long serial = admin.directory().serial();
+    Screen.say(
+        serial == before
+            ? "The directory is unchanged."
+            : ("Signed directory %d: %s%nInstall it at any one running member (`peerlog member"
+                    + " install`), which passes it on.")
+                .formatted(serial, admin.directoryFile()));
+  }
+
+  private static String fingerprint(AuthorityFolder admin) {
+    return Keys.fingerprint(admin.certificate().getPublicKey());
+  }
+}

@@ -1,0 +1,103 @@
+package org.peerlog.cli.membership;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.config.TextFiles;
+import org.peerlog.membership.MemberFolder;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Keys;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "member",
+    description = "For a member: ask to join, and install the administrator's reply.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class MemberCommand {
+  private static final String FOLDER = "The node's folder.";
+  private static final int USUAL_PORT = 7400;
+
+  @Command(
+      description =
+          "Write a request for the administrator, making the node's folder and key if they are"
+              + " new. Options left out keep their values, so with none it asks for a renewal.",
+      sortOptions = false)
+  void request(
+      @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+      @Option(names = "--name", paramLabel = "NODE", description = "The node's name.")
+          @Nullable String name,
+      @Option(names = "--host", paramLabel = "HOST", description = "Where others reach it.")
+          @Nullable String host,
+      @Option(
+              names = "--port",
+              paramLabel = "PORT",
+              description = "For clients; links use the next one (default: 7400).")
+          @Nullable Integer port,
+      @Option(
+              names = "--peers",
+              split = ",",
+              paramLabel = "PEER",
+              description = "All the peers that it may hold a copy of.")
+          @Nullable List<String> peers,
+      @Option(names = "--new-key", description = "Change its key once the reply is installed.")
+          boolean newKey) {
+    var member = new MemberFolder(folder);
+    Optional<JoinRequest> now = member.standing();
+    Claims claims =
+        Claims.of(
+            or(name, now.map(was -> was.claims().node()), "--name"),
+            or(peers, now.map(was -> List.copyOf(was.claims().peers())), "--peers"));
+    int first = port != null ? port : now.map(was -> was.endpoint().httpPort()).orElse(USUAL_PORT);
+    var endpoint =
+        new Endpoint(or(host, now.map(was -> was.endpoint().host()), "--host"), first, first + 1);
+    Path request = member.request(claims, endpoint, newKey);
+    Screen.say("Send " + request + " to the administrator. It holds no secret.");
+    Screen.say(
+        "Its key, for the administrator to compare: "
+            + Keys.fingerprint(TextFiles.parse(request, JoinRequest::read).key()));
+  }
+
+  @Command(description = "Check and install what the administrator sent. The node may be running.")
+  void install(
+      @Parameters(index = "0", paramLabel = "FOLDER", description = FOLDER) Path folder,
+      @Parameters(
+              index = "1..*",
+              arity = "1..*",
+              paramLabel = "FILE",
+              description = "Any of ca.pem, directory.txt and this node's certificate.")
+          List<Path> files) {
+    MemberFolder.Installed installed = new MemberFolder(folder).install(files);
+    Screen.say(
+        "Node %s has directory %d, and a certificate until %s."
+            .formatted(
+                Claims.of(installed.certificate()).node(),
+                installed.directory().serial(),
+                installed.certificate().getNotAfter().toInstant()));
+    Screen.say(
+        "The authority's key, to compare with the administrator: "
+            + Keys.fingerprint(installed.authority().getPublicKey()));
+  }
+
+  @Command(
+      description =
+          "Print a new owner token for a peer on this node: its first, or one to replace a lost"
+              + " one. It works once the node has been started or restarted.")
+  void token(
+      @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+      @Parameters(paramLabel = "PEER", description = "The peer's name.") String peer) {
+    Screen.say(new MemberFolder(folder).mintOwnerToken(peer));
+  }
+
+  private static <T> T or(@Nullable T given, Optional<T> before, String option) {
+    return given != null
+        ? given
+        : before.orElseThrow(() -> Failure.badInput("a node's first request needs " + option));
+  }
+}

@@ -1,0 +1,187 @@
+package org.peerlog.membership;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.peerlog.access.Role;
+import org.peerlog.access.Token;
+import org.peerlog.access.TokenFile;
+import org.peerlog.config.ConfigException;
+import org.peerlog.config.Configuration;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.config.TextFiles;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Credentials;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Pem;
+import org.peerlog.trust.SignedDirectory;
+
+/**
+ * A member's side: one node's folder, before and after it has joined. The node may be running.
+ *
+ * <p>Invariant: the private key is made here and never leaves, and nothing is installed unless the
+ * node could start with it.
+ */
+public record MemberFolder(Path root) {
+  private static final String REQUEST = "request.pem";
+
+  /** A new key waits here, while the old one serves, until its certificate comes. */
+  private static final String NEXT_KEY = "next.key";
+
+  /** What the folder holds after an installation. */
+  public record Installed(
+      X509Certificate authority, X509Certificate certificate, SignedDirectory directory) {}
+
+  /** Writes a request for the administrator, and first the folder and its key if need be. */
+  public Path request(Claims claims, Endpoint endpoint, boolean newKey) {
+    Path key = root.resolve(NodeFolder.KEY);
+    if (newKey && Files.exists(key)) {
+      key = root.resolve(NEXT_KEY);
+    }
+    if (!Files.exists(key)) {
+      TextFiles.createSecret(key, Pem.of(Keys.generate()));
+    }
+    if (!Files.exists(root.resolve(NodeFolder.CONFIGURATION))) {
+      TextFiles.create(root.resolve(NodeFolder.CONFIGURATION), Configuration.template());
+    }
+    KeyPair keys = TextFiles.parse(key, Pem::keys);
+    TextFiles.replace(root.resolve(REQUEST), JoinRequest.write(claims, endpoint, keys));
+    return root.resolve(REQUEST);
+  }
+
+  /** What the node is now, or else last asked to be: the defaults of its next request. */
+  public Optional<JoinRequest> standing() {
+    return present(NodeFolder.CERTIFICATE, Pem::certificate)
+        .flatMap(this::asListed)
+        .or(() -> present(REQUEST, JoinRequest::read));
+  }
+
+  /** Takes any of the authority's certificate, the node's certificate and a directory. */
+  public Installed install(List<Path> files) {
+    if (!Files.exists(root.resolve(NodeFolder.KEY))) {
+      throw new ConfigException(root + " has no key; start with `peerlog member request`");
+    }
+    var authorities = new ArrayList<Path>();
+    var certificates = new ArrayList<Path>();
+    var directories = new ArrayList<Path>();
+    for (Path file : files) {
+      if (!TextFiles.read(file).contains("-----BEGIN")) {
+        directories.add(file);
+      } else if (TextFiles.parse(file, Pem::certificate).getBasicConstraints() >= 0) {
+        authorities.add(file);
+      } else {
+        certificates.add(file);
+      }
+    }
+    X509Certificate authority = authority(pick(authorities, NodeFolder.AUTHORITY));
+    SignedDirectory directory = directory(pick(directories, NodeFolder.DIRECTORY), authority);
+    Path certificateFile = pick(certificates, NodeFolder.CERTIFICATE);
+    X509Certificate certificate = TextFiles.parse(certificateFile, Pem::certificate);
+    boolean takesNextKey =
+        present(NEXT_KEY, Pem::keys)
+            .filter(next -> Keys.match(next.getPrivate(), certificate.getPublicKey()))
+            .isPresent();
+    Path key = root.resolve(takesNextKey ? NEXT_KEY : NodeFolder.KEY);
+    var credentials =
+        new Credentials(TextFiles.parse(key, Pem::keys).getPrivate(), certificate, authority);
+    directory.identify(credentials.certificate(), Instant.now());
+
+    // The key before its certificate, whose change is what a running node watches for.
+    TextFiles.rename(key, root.resolve(NodeFolder.KEY));
+    save(NodeFolder.AUTHORITY, Pem.of(authority));
+    save(NodeFolder.CERTIFICATE, Pem.of(certificate));
+    save(NodeFolder.DIRECTORY, directory.text());
+    return new Installed(authority, certificate, directory);
+  }
+
+  /** Returns the secret, of which only a hash is kept. The node reads it when it next starts. */
+  public String mintOwnerToken(String peer) {
+    NodeFolder node = NodeFolder.open(root);
+    if (!node.signedDirectory().register().peersOn(node.id()).contains(peer)) {
+      throw new ConfigException(
+          "directory %d puts no copy of %s on this node; install one that does"
+              .formatted(node.get().serial(), peer));
+    }
+    Token.Minted minted = Token.mint("owner", Role.OWNER, null);
+    try {
+      TokenFile.of(root, peer).add(minted.token());
+    } catch (IOException e) {
+      throw new ConfigException("cannot write tokens in " + root + ": " + e.getMessage(), e);
+    }
+    return minted.secret();
+  }
+
+  private Optional<JoinRequest> asListed(X509Certificate certificate) {
+    Claims claims = Claims.of(certificate);
+    X509Certificate authority = authority(root.resolve(NodeFolder.AUTHORITY));
+    return present(NodeFolder.DIRECTORY, text -> SignedDirectory.verify(text, authority))
+        .flatMap(directory -> directory.register().node(claims.node()))
+        .map(n -> new JoinRequest(claims, Endpoint.of(n.address()), certificate.getPublicKey()));
+  }
+
+  private X509Certificate authority(Path file) {
+    X509Certificate given = TextFiles.parse(file, Pem::certificate);
+    if (!present(NodeFolder.AUTHORITY, Pem::certificate).orElse(given).equals(given)) {
+      throw new ConfigException(
+          file
+              + " is another authority than this node's; to join that consortium, make a new node");
+    }
+    return given;
+  }
+
+  private SignedDirectory directory(Path file, X509Certificate authority) {
+    SignedDirectory given = TextFiles.parse(file, text -> SignedDirectory.verify(text, authority));
+    long held = heldSerial(authority);
+    if (given.serial() < held) {
+      throw new ConfigException(
+          "%s is directory %d, older than this node's %d; leave it out, or get the latest"
+              .formatted(file, given.serial(), held));
+    }
+    return given;
+  }
+
+  private long heldSerial(X509Certificate authority) {
+    try {
+      return present(NodeFolder.DIRECTORY, text -> SignedDirectory.verify(text, authority))
+          .map(SignedDirectory::serial)
+          .orElse(0L);
+    } catch (ConfigException damaged) {
+      return 0; // Installing a good one is the repair.
+    }
+  }
+
+  /** The one given, or else the one in the folder. */
+  private Path pick(List<Path> given, String name) {
+    if (given.size() > 1) {
+      throw new ConfigException(
+          given.get(0) + " and " + given.get(1) + " are of one kind; give only this node's latest");
+    }
+    if (given.isEmpty() && !Files.exists(root.resolve(name))) {
+      throw new ConfigException(
+          "a first installation needs three files from the administrator: ca.pem, directory.txt"
+              + " and this node's certificate");
+    }
+    return given.isEmpty() ? root.resolve(name) : given.getFirst();
+  }
+
+  private void save(String name, String text) {
+    Path file = root.resolve(name);
+    if (!Files.exists(file) || !TextFiles.read(file).equals(text)) {
+      TextFiles.replace(file, text);
+    }
+  }
+
+  private <T> Optional<T> present(String name, Function<String, T> parser) {
+    Path file = root.resolve(name);
+    return Files.exists(file) ? Optional.of(TextFiles.parse(file, parser)) : Optional.empty();
+  }
+}

@@ -1,0 +1,143 @@
+package org.peerlog.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.config.TextFiles;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Register;
+
+/** The administrator's and the member's steps, and the mistakes that they refuse. */
+class JoiningTest {
+  @TempDir Path folder;
+  private AuthorityFolder admin;
+
+  @BeforeEach
+  void acmeJoins() {
+    admin = AuthorityFolder.create(folder.resolve("admin"));
+    admit(false, request("a1", "a1", "acme"), request("a2", "a2", "acme"));
+    admin.place("acme", "a1", "a2");
+    member("a1")
+        .install(List.of(admin.issuedFile("a1"), admin.directoryFile(), admin.certificateFile()));
+  }
+
+  @Test
+  void theNodeCanStartAndItsKeyNeverLeftItsFolder() throws IOException {
+    assertThat(NodeFolder.open(folder.resolve("a1")).address().url())
+        .isEqualTo("https://a1.example:7400");
+    String secondLineOfKey = Files.readAllLines(folder.resolve("a1/node.key")).get(1);
+    assertThat(contents().entrySet())
+        .filteredOn(file -> file.getValue().contains(secondLineOfKey))
+        .extracting(Map.Entry::getKey)
+        .containsExactly(folder.resolve("a1/node.key"));
+  }
+
+  @Test
+  void numbersAreNeverReused() {
+    admin.removePeer("acme");
+    assertThat(admin.directory().register().nodes()).isEmpty();
+    admit(false, request("a1", "a1", "acme"), request("a2", "a2", "acme"));
+    admin.place("acme", "a1", "a2");
+    Register register = admin.directory().register();
+    assertThat(register.nodes()).extracting(node -> node.address().id()).containsExactly(2, 3);
+    assertThat(register.peer("acme").orElseThrow().id()).isOne();
+  }
+
+  @Test
+  void theAdministratorsMistakesChangeNothing() throws IOException {
+    admit(false, request("b1", "b1", "acme"), request("b2", "b2", "acme", "bolt"));
+    JoinRequest usurper = request("x1", "a1", "acme");
+    JoinRequest secondUsurper = request("x2", "a2", "acme");
+    JoinRequest forgetful = request("a2", "a2", "bolt");
+    JoinRequest sameKey = request("b1", "b3", "acme");
+
+    assertRefused(() -> admit(false, usurper), "--replace");
+    assertRefused(() -> admit(true, usurper, secondUsurper), "both nodes of acme");
+    assertRefused(() -> admit(false, forgetful), "holds acme, which its request leaves out");
+    assertRefused(() -> admit(false, sameKey), "the key or a port of node b1");
+    assertRefused(() -> admin.place("acme", "b1", "b2"), "moving both copies");
+    assertRefused(() -> admin.place("bolt", "b2", "b1"), "node b1 does not name bolt");
+    assertRefused(() -> admin.place("bolt", "b2", "b2"), "different nodes");
+    assertRefused(() -> admin.removeNode("a1"), "still holds acme");
+    assertRefused(() -> admin.removePeer("bolt"), "no peer bolt");
+  }
+
+  @Test
+  void aMembersMistakesChangeNothing() throws IOException {
+    Path older = Files.copy(admin.directoryFile(), folder.resolve("older.txt"));
+    admit(false, request("b1", "b1", "bolt"));
+    member("a1").install(List.of(admin.directoryFile()));
+    Path tampered =
+        Files.writeString(
+            folder.resolve("tampered.txt"), admin.directory().text().replace("b1.", "evil."));
+    var foreign = AuthorityFolder.create(folder.resolve("foreign"));
+
+    assertRefused(() -> install(older), "older than this node's");
+    assertRefused(() -> install(tampered), "changed after signing");
+    assertRefused(() -> install(foreign.directoryFile()), "not signed by this consortium");
+    assertRefused(() -> install(foreign.certificateFile()), "another authority");
+    assertRefused(() -> install(admin.issuedFile("a2")), "another key");
+    assertRefused(() -> member("b1").install(List.of(admin.issuedFile("b1"))), "three files");
+    assertRefused(() -> member("a1").mintOwnerToken("bolt"), "no copy of bolt");
+  }
+
+  @Test
+  void aRequestThatWasAlteredIsRefused() throws IOException {
+    List<String> lines = Files.readAllLines(folder.resolve("a2/request.pem"));
+    byte[] der = Base64.getDecoder().decode(String.join("", lines.subList(1, lines.size() - 1)));
+    byte[] altered =
+        new String(der, StandardCharsets.ISO_8859_1)
+            .replace("acme", "evil")
+            .getBytes(StandardCharsets.ISO_8859_1);
+    String text = lines.getFirst() + Base64.getEncoder().encodeToString(altered) + lines.getLast();
+    assertThatThrownBy(() -> JoinRequest.read(text)).hasMessageContaining("changed after signing");
+  }
+
+  private void install(Path file) {
+    member("a1").install(List.of(file));
+  }
+
+  private MemberFolder member(String home) {
+    return new MemberFolder(folder.resolve(home));
+  }
+
+  private JoinRequest request(String home, String node, String... peers) {
+    var endpoint = new Endpoint(node + ".example", 7400, 7401);
+    Path file = member(home).request(Claims.of(node, List.of(peers)), endpoint, false);
+    return TextFiles.parse(file, JoinRequest::read);
+  }
+
+  private void admit(boolean replace, JoinRequest... requests) {
+    admin.admit(List.of(requests), replace, AuthorityFolder.CERTIFICATE_LIFETIME);
+  }
+
+  private void assertRefused(Runnable step, String words) throws IOException {
+    Map<Path, String> before = contents();
+    assertThatThrownBy(step::run).hasMessageContaining(words);
+    assertThat(contents()).isEqualTo(before);
+  }
+
+  private Map<Path, String> contents() throws IOException {
+    var contents = new HashMap<Path, String>();
+    try (var files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        contents.put(file, Files.readString(file));
+      }
+    }
+    return contents;
+  }
+}

@@ -1,0 +1,116 @@
+package org.peerlog.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.config.TextFiles;
+import org.peerlog.membership.AuthorityFolder;
+import org.peerlog.membership.MemberFolder;
+import org.peerlog.transport.netty.TestMesh.Lost;
+import org.peerlog.transport.netty.TestMesh.Restored;
+import org.peerlog.transport.netty.TestMesh.Running;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.JoinRequest;
+
+/** Nodes join, move, renew and leave while the others keep running. */
+class ChangingMembersTest {
+  @TempDir Path folder;
+  private TestMesh cluster;
+  private AuthorityFolder admin;
+  private List<Running> nodes;
+
+  @BeforeEach
+  void start() throws InterruptedException {
+    cluster = new TestMesh(folder, 3);
+    admin = AuthorityFolder.open(cluster.authority());
+    nodes = List.of(cluster.start(0), cluster.start(1), cluster.start(2));
+    nodes.get(0).send(1, (byte) 1);
+    assertThat(nodes.get(1).nextFrame()).containsExactly(1);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aNewcomerIntroducesItselfAndOnceRemovedIsShutOut() throws Exception {
+    Path home = folder.resolve("newcomer");
+    enrol(home, Claims.of("newcomer", List.of()), freeEndpoint(), false);
+    Running newcomer = cluster.start(home);
+    newcomer.send(0, (byte) 2);
+    assertThat(nodes.get(0).nextFrame()).containsExactly(2);
+    awaitDirectory(2);
+
+    admin.removeNode("newcomer");
+    nodes.get(2).folder.offer(admin.directory().text());
+    assertThat(nodes.get(0).next()).isEqualTo(new Lost(3));
+    awaitDirectory(3);
+    TestMesh.await("its redial to be refused", () -> nodes.get(0).count("refusals") > 0);
+    assertThat(nodes.get(0).events).isEmpty();
+    assertThat(newcomer.folder.get().serial()).as("an outsider is told nothing").isEqualTo(2);
+    assertThat(NodeFolder.open(cluster.home(1)).get().serial()).as("saved").isEqualTo(3);
+  }
+
+  @Test
+  void aNodeMovesToAnotherMachineWithAnotherKey() throws Exception {
+    Path home = folder.resolve("elsewhere");
+    enrol(home, Claims.of("n1", List.of("p0", "p1")), freeEndpoint(), false);
+    Running moved = cluster.start(home);
+    assertThat(nodes.get(0).next()).as("the old machine").isEqualTo(new Lost(1));
+    assertThat(nodes.get(0).next()).isEqualTo(new Restored(1));
+    nodes.get(0).send(1, (byte) 2);
+    assertThat(moved.nextFrame()).containsExactly(2);
+  }
+
+  @Test
+  void aCertificateIsRenewedWithoutLosingALink() throws Exception {
+    JoinRequest same = new MemberFolder(cluster.home(1)).standing().orElseThrow();
+    enrol(cluster.home(1), same.claims(), same.endpoint(), false);
+    TestMesh.await(
+        "the running node to pick it up",
+        () -> nodes.get(1).folder.credentials().certificate().equals(admin.issued("n1")));
+    nodes.get(1).send(0, (byte) 2);
+    assertThat(nodes.get(0).nextFrame()).containsExactly(2);
+    assertThat(admin.directory().serial()).isOne();
+  }
+
+  @Test
+  void aRunningNodeChangesItsKey() throws Exception {
+    JoinRequest same = new MemberFolder(cluster.home(1)).standing().orElseThrow();
+    enrol(cluster.home(1), same.claims(), same.endpoint(), true);
+    assertThat(nodes.get(0).next()).isEqualTo(new Lost(1));
+    assertThat(nodes.get(0).next()).isEqualTo(new Restored(1));
+    awaitDirectory(2);
+    assertThat(nodes.get(1).folder.credentials().certificate().getPublicKey())
+        .isNotEqualTo(same.key());
+  }
+
+  private void enrol(Path home, Claims claims, Endpoint endpoint, boolean newKey) {
+    var member = new MemberFolder(home);
+    JoinRequest request =
+        TextFiles.parse(member.request(claims, endpoint, newKey), JoinRequest::read);
+    admin.admit(List.of(request), /* replace= */ true, Duration.ofDays(1));
+    member.install(
+        List.of(admin.certificateFile(), admin.directoryFile(), admin.issuedFile(claims.node())));
+  }
+
+  private void awaitDirectory(long serial) {
+    for (Running node : nodes) {
+      TestMesh.await("directory " + serial, () -> node.folder.get().serial() == serial);
+    }
+  }
+
+  private static Endpoint freeEndpoint() {
+    int port = TestMesh.freePorts(2);
+    return new Endpoint("127.0.0.1", port, port + 1);
+  }
+}
