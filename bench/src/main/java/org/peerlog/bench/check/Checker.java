@@ -1,0 +1,154 @@
+package org.peerlog.bench.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.longs.Long2BooleanOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import org.peerlog.keelworks.Ask;
+import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Writes;
+import org.peerlog.keelworks.graph.Parts;
+
+/** Answers any of the benchmark's questions from the generator alone. Safe to share. */
+public final class Checker {
+  private static final byte[] CERTIFIED = "certified".getBytes(UTF_8);
+  private static final byte[] UNCERTIFIED = "uncertified".getBytes(UTF_8);
+
+  private final Keelworks world;
+  private final Writes writes;
+  private final byte[][] peerNames;
+
+  public Checker(Keelworks world, Writes writes) {
+    this.world = world;
+    this.writes = writes;
+    peerNames = world.peers().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
+  }
+
+  /**
+   * @param taken how many writes each peer had taken; negative, for a peer that the verdict left
+   *     out, counts as none
+   */
+  public Expected expect(Ask ask, int[] taken) {
+    return new Search(new Consortium(world, writes, taken)).answer(ask);
+  }
+
+  /** The answer before any write. */
+  public Expected expect(Ask ask) {
+    return expect(ask, new int[world.scale().peers()]);
+  }
+
+  private final class Search {
+    private final Consortium consortium;
+    private final Digest.Builder digest = new Digest.Builder();
+    private final BitSet witnesses = new BitSet();
+    private final byte[] name = new byte[Parts.NAME_LENGTH];
+
+    Search(Consortium consortium) {
+      this.consortium = consortium;
+    }
+
+    Expected answer(Ask ask) {
+      Reach reach =
+          switch (ask.form()) {
+            case AUDIT, LEFT_RECURSIVE -> audit(ask.subject());
+            case WHERE_USED -> whereUsed(ask.subject());
+            case TAINTED -> products(true);
+            case CLEAN -> products(false);
+            case COMMON -> compare(ask, true);
+            case ONLY_IN_ONE -> compare(ask, false);
+            case COUNTS -> counts(ask.subject());
+          };
+      boolean local = ask.subject() == Parts.NONE || Parts.maker(ask.subject()) == ask.origin();
+      return new Expected(digest.build(), reach.facts(), reach.hops() + (local ? 0 : 1), witnesses);
+    }
+
+    private Reach audit(long subject) {
+      Reach reach = upstream(LongSet.of(subject));
+      reach
+          .parts()
+          .forEach(
+              part -> {
+                partAndMaker(part).text(consortium.certified(part) ? CERTIFIED : UNCERTIFIED);
+                digest.endRow();
+                witnesses.set(Parts.maker(part));
+              });
+      return reach;
+    }
+
+    private Reach whereUsed(long subject) {
+      Reach reach = Reach.from(LongSet.of(subject), consortium.downstream(), consortium);
+      reach
+          .parts()
+          .forEach(
+              part -> {
+                partAndMaker(part).endRow();
+                witnesses.set(Parts.maker(part));
+              });
+      return reach;
+    }
+
+    private Reach products(boolean wantTainted) {
+      var products = new LongOpenHashSet();
+      world.graph().products(products::add);
+      var known = new Long2BooleanOpenHashMap();
+      products.forEach(
+          product -> {
+            boolean tainted = false;
+            for (long part : components(product).toLongArray()) {
+              tainted |=
+                  known.computeIfAbsent(
+                      part, (long p) -> !consortium.certified(p) || uncertifiedSources(p) > 0);
+            }
+            if (tainted == wantTainted) {
+              part(product).endRow();
+            }
+          });
+      Reach reach = upstream(products);
+      return new Reach(reach.parts(), reach.facts() + products.size(), reach.hops());
+    }
+
+    private Reach compare(Ask ask, boolean wantCommon) {
+      LongSet others = upstream(LongSet.of(ask.other())).parts();
+      for (long part : upstream(LongSet.of(ask.subject())).parts().toLongArray()) {
+        if (others.contains(part) == wantCommon) {
+          partAndMaker(part).endRow();
+        }
+      }
+      return upstream(LongSet.of(ask.subject(), ask.other()));
+    }
+
+    private Reach counts(long subject) {
+      for (long part : components(subject).toLongArray()) {
+        partAndMaker(part).integer(uncertifiedSources(part)).endRow();
+      }
+      return upstream(LongSet.of(subject));
+    }
+
+    private long uncertifiedSources(long part) {
+      LongSet sources = upstream(LongSet.of(part)).parts();
+      return sources.longStream().filter(source -> !consortium.certified(source)).count();
+    }
+
+    private LongSet components(long part) {
+      var components = new LongArrayList();
+      consortium.upstream().from(part, components);
+      return new LongOpenHashSet(components);
+    }
+
+    private Reach upstream(LongSet seeds) {
+      return Reach.from(seeds, consortium.upstream(), consortium);
+    }
+
+    private Digest.Builder part(long part) {
+      Parts.writeName(part, name, 0);
+      return digest.text(name);
+    }
+
+    private Digest.Builder partAndMaker(long part) {
+      return part(part).text(peerNames[Parts.maker(part)]);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package org.peerlog.bench.check;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.BitSet;
+import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Paperwork;
+import org.peerlog.keelworks.Practice;
+import org.peerlog.keelworks.Writes;
+import org.peerlog.keelworks.graph.Parts;
+import org.peerlog.keelworks.graph.SupplyGraph;
+
+/** What the members' rules say about one part, after each has taken so many writes. */
+final class Consortium {
+  private final Keelworks world;
+  private final SupplyGraph graph;
+  private final Writes writes;
+  private final int[] taken;
+
+  Consortium(Keelworks world, Writes writes, int[] taken) {
+    this.world = world;
+    this.graph = world.graph();
+    this.writes = writes;
+    this.taken = taken;
+  }
+
+  /** One step of a search. */
+  interface Step {
+    /** Fills the list with a part's neighbours; returns how many facts not yet counted say so. */
+    int from(long part, LongList into);
+  }
+
+  /** To a part's components and their accepted substitutes. */
+  Step upstream() {
+    var substitutions = new LongOpenHashSet();
+    return (part, into) -> {
+      graph.components(part, into);
+      Writes.Amendment amendment = writes.of(part);
+      if (amendment != null && amendment.component() != Parts.NONE && inForce(amendment)) {
+        into.add(amendment.component());
+      }
+      int maker = Parts.maker(part);
+      int bill = into.size();
+      int facts = bill;
+      for (int i = 0; i < bill; i++) {
+        long substitute = graph.substitute(maker, into.getLong(i));
+        if (substitute != Parts.NONE) {
+          into.add(substitute);
+          facts += substitutions.add(substitute * world.scale().peers() + maker) ? 1 : 0;
+        }
+      }
+      return facts;
+    };
+  }
+
+  /** To the assemblies that use a part, or accept it as a substitute. */
+  Step downstream() {
+    return (part, into) -> {
+      into.clear();
+      into.addAll(graph.users(part));
+      for (Writes.Amendment amendment : writes.adding(part)) {
+        if (inForce(amendment)) {
+          into.add(amendment.part());
+        }
+      }
+      var substituting = new BitSet();
+      long original = graph.standsInFor(part);
+      for (long user : original == Parts.NONE ? new LongArrayList() : graph.users(original)) {
+        if (graph.substitute(Parts.maker(user), original) == part) {
+          into.add(user);
+          substituting.set(Parts.maker(user));
+        }
+      }
+      var buyers = new BitSet();
+      into.forEach(user -> buyers.set(Parts.maker(user)));
+      buyers.clear(Parts.maker(part));
+      return into.size() + substituting.cardinality() + buyers.cardinality();
+    };
+  }
+
+  boolean certified(long part) {
+    Practice practice = world.practice(Parts.maker(part));
+    Paperwork paperwork = world.paperwork();
+    String standard = paperwork.standard(part);
+    if (standard != null
+        && (practice.certifier() != null || practice.standards().contains(standard))) {
+      Writes.Amendment amendment = writes.of(part);
+      boolean amended =
+          amendment != null && amendment.component() == Parts.NONE && inForce(amendment);
+      if ((amended ? paperwork.amendedExpiry(part) : paperwork.expires(part)) >= Practice.TODAY) {
+        return true;
+      }
+    }
+    return practice.waivers() && paperwork.waiverExpires(part) >= Practice.TODAY;
+  }
+
+  /** How many facts list and certify a part. */
+  int records(long part) {
+    boolean waived =
+        world.practice(Parts.maker(part)).waivers()
+            && world.paperwork().waiverExpires(part) != Paperwork.ABSENT;
+    return 1 + (world.paperwork().standard(part) == null ? 0 : 1) + (waived ? 1 : 0);
+  }
+
+  boolean asksCertifier(long part) {
+    return world.practice(Parts.maker(part)).certifier() != null;
+  }
+
+  private boolean inForce(Writes.Amendment amendment) {
+    return writes.inForce(amendment, taken[amendment.peer()]);
+  }
+}

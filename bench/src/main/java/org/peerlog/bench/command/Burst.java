@@ -1,0 +1,20 @@
+package org.peerlog.bench.command;
+
+import java.io.IOException;
+import org.peerlog.bench.drive.Schedule;
+import org.peerlog.bench.report.Figures;
+import org.peerlog.keelworks.Audits;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Every auditor asks at the same moment. */
+@Command(name = "burst", description = "Many audits at once.")
+public final class Burst extends Shared {
+  @Option(names = "--audits", description = "Over all shards. Default: 2000.")
+  int audits = 2000;
+
+  @Override
+  void measure(Session session, Figures figures) throws IOException, InterruptedException {
+    figures.run(run(session, Schedule.burst(session.audits(Audits.Subjects.ZIPF), audits)));
+  }
+}

@@ -1,0 +1,42 @@
+package org.peerlog.bench.command;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.peerlog.bench.report.Figures;
+import org.peerlog.bench.report.Sample;
+import org.peerlog.keelworks.Guard;
+import org.peerlog.keelworks.graph.Parts;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The other questions that must stay fast, each asked alone. */
+@Command(name = "guards", description = "Each guard's wait, and its data moved.")
+public final class Guards extends Scenario {
+  @Option(names = "--only", split = ",", description = "Any of: ${COMPLETION-CANDIDATES}.")
+  List<Guard> guards = List.of(Guard.values());
+
+  @Option(names = "--repeats", description = "Questions of each kind. Default: 5.")
+  int repeats = 5;
+
+  @Option(names = "--tier", description = "The airframes' size, from 6 to 12. Default: 8.")
+  int tier = Guard.AIRFRAME_TIER;
+
+  @Override
+  void measure(Session session, Figures figures) throws IOException, InterruptedException {
+    if (tier < 1 || tier > Parts.TOP_TIER) {
+      throw new IllegalArgumentException("--tier is from 1 to " + Parts.TOP_TIER);
+    }
+    var rows = new ArrayList<Figures>();
+    for (Guard guard : guards) {
+      List<Sample> samples =
+          session.oneByOne(
+              IntStream.range(0, repeats)
+                  .mapToObj(n -> guard.ask(session.world(), tier, n))
+                  .toList());
+      rows.add(new Figures().put("name", guard.id()).waits(samples).work(samples));
+    }
+    figures.put("guards", rows);
+  }
+}

@@ -1,0 +1,37 @@
+package org.peerlog.bench.command;
+
+import java.io.IOException;
+import org.peerlog.bench.report.Figures;
+import org.peerlog.bench.report.Result;
+import org.peerlog.keelworks.Audits;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The main job. With a timeline it is also the soak, and the record of a kill or a pause. */
+@Command(name = "run", description = "Audits at a fixed rate, with writes running.")
+public final class Run extends Shared {
+  @Option(names = "--rate", description = "Audits a second, over all shards. Default: 200.")
+  double rate = 200;
+
+  @Option(names = "--seconds", description = "Default: 30.")
+  double seconds = 30;
+
+  @Option(names = "--fresh", description = "Asks no subject twice, least popular first.")
+  boolean fresh;
+
+  @Mixin TimelineOptions timeline = new TimelineOptions();
+
+  @Override
+  void measure(Session session, Figures figures) throws IOException, InterruptedException {
+    if (rate < 0) {
+      throw new IllegalArgumentException("--rate can't be negative");
+    }
+    var subjects = fresh ? Audits.Subjects.FRESH : Audits.Subjects.ZIPF;
+    var schedule = session.steady(subjects, rate, seconds(seconds));
+    Result result = run(session, schedule);
+    long distinct =
+        schedule.questions().stream().map(due -> due.ask().subject()).distinct().count();
+    timeline.addTo(figures.put("rate", rate).put("subjects", distinct).run(result), result);
+  }
+}

@@ -1,0 +1,67 @@
+package org.peerlog.bench.command;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.bench.drive.Setup;
+import org.peerlog.bench.drive.Shell;
+import picocli.CommandLine.Option;
+
+/** The options that describe a new system and its data. */
+final class SetupOptions {
+  private static final int PORTS_PER_NODE = 4;
+
+  @Option(names = "--system", description = "peerlog (the default) or postgres.")
+  Setup.Kind system = Setup.Kind.PEERLOG;
+
+  @Option(names = "--seed", description = "Chooses the graph. Default: 1.")
+  long seed = 1;
+
+  @Option(names = "--peers", description = "Default: 400.")
+  int peers = 400;
+
+  @Option(names = "--facts", description = "About how many, such as 2e6 or 8e9. Default: 2e7.")
+  double facts = 2e7;
+
+  @Option(names = "--unrelated", description = "Adds N times as many facts that no audit reaches.")
+  int unrelated;
+
+  @Option(names = "--nodes", description = "Node processes on this machine. Default: 12.")
+  int nodes = 12;
+
+  @Option(names = "--hosts", split = ",", description = "One node on each, instead of --nodes.")
+  List<String> hosts = List.of();
+
+  @Option(names = "--port", description = "The first port. Default: free ones, or 7400 on --hosts.")
+  @Nullable Integer port;
+
+  @Option(names = "--cpus", description = "Holds the system to these cores (0-7), the driver off.")
+  @Nullable String cpus;
+
+  Setup toSetup() {
+    if (cpus != null) {
+      Shell.cores(cpus);
+    }
+    int count = system == Setup.Kind.POSTGRES ? 1 : hosts.isEmpty() ? nodes : hosts.size();
+    int first = port != null ? port : hosts.isEmpty() ? freePorts(count * PORTS_PER_NODE) : 7400;
+    return new Setup(system, seed, peers, (long) facts, unrelated, count, hosts, first, cpus);
+  }
+
+  private static int freePorts(int count) {
+    for (int attempt = 0; attempt < 100; attempt++) {
+      int first = ThreadLocalRandom.current().nextInt(10_000, 32_000 - count);
+      try {
+        for (int port = first; port < first + count; port++) {
+          new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+        }
+        return first;
+      } catch (IOException _) {
+        // One is in use; try elsewhere.
+      }
+    }
+    throw new IllegalArgumentException("found no " + count + " free ports in a row; give --port");
+  }
+}

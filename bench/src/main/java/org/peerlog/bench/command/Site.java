@@ -1,0 +1,76 @@
+package org.peerlog.bench.command;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.bench.drive.Deployment;
+import org.peerlog.bench.drive.Setup;
+import org.peerlog.bench.drive.Shell;
+import org.peerlog.bench.peerlog.PeerlogDeployment;
+import org.peerlog.bench.postgres.PostgresDeployment;
+import org.peerlog.bench.report.Figures;
+import org.peerlog.keelworks.Keelworks;
+
+/** A folder with a system in it, and the world that it holds. */
+record Site(Path folder, Setup setup, Keelworks world, Deployment deployment) {
+  static Site open(Path folder) throws IOException {
+    return of(folder, Setup.read(folder));
+  }
+
+  static Site create(Path folder, Setup setup) throws IOException {
+    if (Setup.existsIn(folder)) {
+      throw new IOException(folder + " already holds a system; name a new folder");
+    }
+    Site site = of(folder, setup);
+    site.deployment.init();
+    setup.save(folder);
+    return site;
+  }
+
+  private static Site of(Path folder, Setup setup) {
+    Keelworks world = setup.world();
+    Path launcher = Path.of(System.getenv().getOrDefault("PEERLOG", "./peerlog"));
+    Deployment deployment =
+        switch (setup.system()) {
+          case PEERLOG -> new PeerlogDeployment(launcher, folder, setup, world);
+          case POSTGRES -> new PostgresDeployment(folder, setup, world);
+        };
+    return new Site(folder, setup, world, deployment);
+  }
+
+  /** The labels that every honest figure needs. */
+  static Figures describe(String scenario, Setup setup) {
+    var figures = new Figures().put("scenario", scenario);
+    figures.put("system", setup.system().name().toLowerCase(Locale.ROOT));
+    figures.put("seed", setup.seed()).put("peers", setup.peers());
+    figures.put("facts", setup.facts()).put("unrelated", setup.unrelated());
+    figures.put("nodes", setup.nodes());
+    figures.put("machines", Math.max(1, setup.hosts().stream().distinct().count()));
+    String cpus = setup.cpus();
+    return cpus == null ? figures : figures.put("system_cores", Shell.cores(cpus).cardinality());
+  }
+
+  Figures load(@Nullable String node) throws IOException {
+    long start = System.nanoTime();
+    long facts = deployment.load(node);
+    double seconds = (System.nanoTime() - start) / 1e9;
+    return describe("load", setup)
+        .put("facts_loaded", facts)
+        .put("seconds", seconds)
+        .put("facts_per_s", facts / seconds);
+  }
+
+  /** Stops the system and deletes its folder. */
+  void discard() throws IOException {
+    deployment.stop();
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package org.peerlog.bench.drive;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.bench.check.Checker;
+import org.peerlog.bench.check.Expected;
+import org.peerlog.bench.report.Outcome;
+import org.peerlog.bench.report.Result;
+import org.peerlog.bench.report.Sample;
+import org.peerlog.bench.report.Usage;
+import org.peerlog.bench.report.Work;
+import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Writes;
+
+/**
+ * Sends each question when it is due, whatever became of the earlier ones, and measures its wait
+ * from that moment. Answers are digested as they arrive and checked after the last has ended, so
+ * that checking takes no CPU from the run.
+ */
+public final class Driver {
+  /**
+   * @param writesPerSecond over all peers and all shards
+   * @param startAt the moment, on this machine's clock, at which all shards begin; null for now
+   */
+  public record Conditions(
+      double writesPerSecond, Duration deadline, Schedule.Shard shard, @Nullable Instant startAt) {
+    /** One driver, starting now. */
+    public Conditions(double writesPerSecond, Duration deadline) {
+      this(writesPerSecond, deadline, Schedule.Shard.WHOLE, null);
+    }
+  }
+
+  private record Exchange(Schedule.Due due, long sentNanos, long endNanos, Reply reply) {}
+
+  private final Keelworks world;
+  private final Writes writes;
+  private final Checker checker;
+  private final Target target;
+  private final Supplier<Map<String, List<Long>>> processes;
+
+  public Driver(Keelworks world, Target target, Supplier<Map<String, List<Long>>> processes) {
+    this.world = world;
+    this.target = target;
+    this.processes = processes;
+    writes = new Writes(world);
+    checker = new Checker(world, writes);
+  }
+
+  public Checker checker() {
+    return checker;
+  }
+
+  public Result run(Schedule whole, Conditions conditions)
+      throws IOException, InterruptedException {
+    List<Schedule.Due> questions = whole.only(conditions.shard).questions();
+    var exchanges = new Exchange[questions.size()];
+    var writers = new Writers(target, writes);
+    var meter = new Meter(processes);
+    awaitStart(conditions.startAt);
+    meter.start();
+    long start = System.nanoTime();
+    writers.start(world.scale().peers(), conditions.shard, conditions.writesPerSecond, start);
+    try (var auditors = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < exchanges.length; i++) {
+        int slot = i;
+        sleepUntil(start + questions.get(i).nanos());
+        auditors.execute(() -> exchanges[slot] = ask(questions.get(slot), conditions.deadline));
+      }
+      sleepUntil(start + whole.length().toNanos());
+    }
+    double elapsed = (System.nanoTime() - start) / 1e9;
+    Usage usage = meter.stop();
+    Result.Writing writing = writers.stop();
+    List<Sample> samples =
+        Arrays.stream(exchanges).parallel().map(each -> judge(each, start, writers)).toList();
+    return new Result(
+        whole.length().toNanos() / 1e9,
+        elapsed,
+        conditions.deadline.toMillis(),
+        samples,
+        writing,
+        usage);
+  }
+
+  private Exchange ask(Schedule.Due due, Duration deadline) {
+    long sent = System.nanoTime();
+    Reply reply;
+    try {
+      reply = target.ask(due.ask(), deadline);
+    } catch (RuntimeException e) {
+      reply = new Reply.Miss(Outcome.FAILED, e.toString());
+    }
+    return new Exchange(due, sent, System.nanoTime(), reply);
+  }
+
+  private Sample judge(Exchange exchange, long start, Writers writers) {
+    long due = start + exchange.due.nanos();
+    var timing =
+        new Sample.Timing(
+            exchange.due.nanos() / 1000,
+            (exchange.sentNanos - due) / 1000,
+            (exchange.endNanos - due) / 1000);
+    String node = target.nodeOf(exchange.due.ask().origin());
+    return switch (exchange.reply) {
+      case Reply.Miss(Outcome outcome, String why) ->
+          new Sample(timing, node, outcome, why, 0, 0, 0, Work.NONE);
+      case Reply.Complete answer -> {
+        Expected expected = checker.expect(exchange.due.ask(), answer.taken());
+        String fault =
+            fault(answer, expected, writers.stalePeer(answer.taken(), exchange.sentNanos));
+        yield new Sample(
+            timing,
+            node,
+            fault.isEmpty() ? Outcome.COMPLETE : Outcome.WRONG,
+            fault.isEmpty() ? "" : fault + ": " + exchange.due.ask().text(world),
+            answer.digest().rows(),
+            expected.factsNeeded(),
+            expected.hops(),
+            answer.work());
+      }
+    };
+  }
+
+  private String fault(Reply.Complete answer, Expected expected, int stalePeer) {
+    if (!answer.digest().equals(expected.digest())) {
+      return "%s rows that are not the %s expected"
+          .formatted(answer.digest().rows(), expected.digest().rows());
+    }
+    if (stalePeer >= 0) {
+      return "an acknowledged write at " + world.peers().get(stalePeer) + " was not seen";
+    }
+    return expected.witnesses().stream()
+        .filter(peer -> answer.taken()[peer] == Reply.Complete.UNLISTED)
+        .mapToObj(peer -> "no version for " + world.peers().get(peer))
+        .findFirst()
+        .orElse("");
+  }
+
+  private static void awaitStart(@Nullable Instant startAt) throws IOException {
+    if (startAt != null) {
+      Duration left = Duration.between(Instant.now(), startAt);
+      if (left.isNegative()) {
+        throw new IOException(
+            "this driver was ready %s ms after the start time; allow it longer"
+                .formatted(-left.toMillis()));
+      }
+      sleepUntil(System.nanoTime() + left.toNanos());
+    }
+  }
+
+  private static void sleepUntil(long nanos) {
+    for (long left = nanos - System.nanoTime(); left > 0; left = nanos - System.nanoTime()) {
+      LockSupport.parkNanos(left);
+    }
+  }
+}

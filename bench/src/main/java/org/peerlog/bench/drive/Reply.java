@@ -1,0 +1,18 @@
+package org.peerlog.bench.drive;
+
+import org.peerlog.bench.check.Digest;
+import org.peerlog.bench.report.Outcome;
+import org.peerlog.bench.report.Work;
+
+/** What a system said to one question. */
+public sealed interface Reply {
+  /**
+   * @param taken for each peer, the writes that the answer rests on, or {@link #UNLISTED}
+   */
+  record Complete(Digest digest, int[] taken, Work work) implements Reply {
+    public static final int UNLISTED = -1;
+  }
+
+  /** Busy, incomplete or failed; {@code why} is the same for misses of the same kind. */
+  record Miss(Outcome outcome, String why) implements Reply {}
+}

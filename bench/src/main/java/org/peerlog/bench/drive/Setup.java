@@ -1,0 +1,64 @@
+package org.peerlog.bench.drive;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.bench.report.Json;
+import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.graph.Scale;
+
+/**
+ * What is measured, and on what data. Saved in the system's folder, so that later commands and
+ * other machines agree on it.
+ *
+ * @param hosts one for each node, or empty if all are on this machine
+ * @param cpus the cores that the system is held to, as taskset writes them
+ */
+public record Setup(
+    Kind system,
+    long seed,
+    int peers,
+    long facts,
+    int unrelated,
+    int nodes,
+    List<String> hosts,
+    int port,
+    @Nullable String cpus) {
+  private static final String FILE = "bench.json";
+
+  /** The systems that can be measured. */
+  public enum Kind {
+    PEERLOG,
+    POSTGRES
+  }
+
+  public static boolean existsIn(Path folder) {
+    return Files.exists(folder.resolve(FILE));
+  }
+
+  public static Setup read(Path folder) throws IOException {
+    if (!existsIn(folder)) {
+      throw new IOException(
+          "there is no %s in %s; make it with `bench up` or `bench init`".formatted(FILE, folder));
+    }
+    return Json.MAPPER.readValue(folder.resolve(FILE).toFile(), Setup.class);
+  }
+
+  public void save(Path folder) throws IOException {
+    Json.MAPPER.writeValue(folder.resolve(FILE).toFile(), this);
+  }
+
+  public Keelworks world() {
+    return new Keelworks(seed, new Scale(peers, facts, unrelated));
+  }
+
+  /** The command, held to the system's cores if there are any. */
+  public List<String> pinned(List<String> command) {
+    var pinned = new ArrayList<>(cpus == null ? List.<String>of() : List.of("taskset", "-c", cpus));
+    pinned.addAll(command);
+    return pinned;
+  }
+}

@@ -1,0 +1,59 @@
+package org.peerlog.bench.drive;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+
+/** Other programs, and the cores that they run on. */
+public final class Shell {
+  private Shell() {}
+
+  /** Runs a command to its end. Its output is shown only if it fails. */
+  public static void run(List<String> command) throws IOException {
+    // A file, because a pipe would be held open by any server that the command leaves running.
+    Path output = Files.createTempFile("peerlog-bench", ".log");
+    try {
+      Process process =
+          new ProcessBuilder(command)
+              .redirectInput(new File("/dev/null"))
+              .redirectErrorStream(true)
+              .redirectOutput(output.toFile())
+              .start();
+      if (process.onExit().join().exitValue() != 0) {
+        throw new IOException(String.join(" ", command) + " failed:\n" + Files.readString(output));
+      }
+    } finally {
+      Files.delete(output);
+    }
+  }
+
+  /** The cores in a list such as {@code 0-3,8}. */
+  public static BitSet cores(String list) {
+    if (!list.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
+      throw new IllegalArgumentException("'" + list + "' is not a list of cores, such as 0-3,8");
+    }
+    var cores = new BitSet();
+    for (String range : list.split(",", -1)) {
+      String[] ends = range.split("-", -1);
+      cores.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]) + 1);
+    }
+    return cores;
+  }
+
+  /** Moves this process off the given cores, if it has any others. */
+  public static void keepOff(String cpus) throws IOException {
+    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+      if (line.startsWith("Cpus_allowed_list:")) {
+        BitSet rest = cores(line.substring(line.indexOf(':') + 1).strip());
+        rest.andNot(cores(cpus));
+        if (!rest.isEmpty()) {
+          String list = rest.toString().replaceAll("[{} ]", "");
+          run(List.of("taskset", "-a", "-p", "-c", list, "" + ProcessHandle.current().pid()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package org.peerlog.bench.drive;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.peerlog.keelworks.Ask;
+import org.peerlog.keelworks.Writes;
+
+/** A loaded system under measurement. Calls block, and come from thousands of virtual threads. */
+public interface Target extends AutoCloseable {
+  /** Returns not much later than the deadline, whatever happens. */
+  Reply ask(Ask ask, Duration deadline);
+
+  /** How many writes a peer has taken since it was loaded. */
+  int writesTaken(int peer) throws IOException;
+
+  /** Applies a write durably, but only if the peer has taken exactly {@code k}. */
+  void write(int peer, int k, Writes.Write write) throws IOException;
+
+  /** The name of the process that a peer's audits are sent to. */
+  String nodeOf(int peer);
+
+  @Override
+  void close();
+}

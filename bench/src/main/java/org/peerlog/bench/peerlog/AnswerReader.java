@@ -1,0 +1,119 @@
+package org.peerlog.bench.peerlog;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.bench.check.Digest;
+import org.peerlog.bench.report.Json;
+
+/**
+ * Digests an answer as it streams in. Batches of plain text values, which are nearly all of the
+ * bytes, are hashed where they lie; any other line goes through a JSON parser.
+ */
+final class AnswerReader implements Connections.Body {
+  private static final byte[] BATCH = "{\"rows\":[".getBytes(US_ASCII);
+
+  private final Digest.Builder digest = new Digest.Builder();
+  private byte[] line = new byte[4096];
+  private int length;
+  private @Nullable JsonNode verdict;
+
+  @Override
+  public void accept(ByteBuf bytes) throws IOException {
+    while (bytes.isReadable()) {
+      int toNewline = bytes.bytesBefore((byte) '\n');
+      int count = toNewline < 0 ? bytes.readableBytes() : toNewline + 1;
+      if (length + count > line.length) {
+        line = Arrays.copyOf(line, Math.max(length + count, 2 * line.length));
+      }
+      bytes.readBytes(line, length, count);
+      length += count;
+      if (toNewline >= 0) {
+        endLine();
+      }
+    }
+  }
+
+  Digest digest() {
+    return digest.build();
+  }
+
+  /** Call when the stream has ended. */
+  JsonNode verdict() throws IOException {
+    endLine();
+    if (verdict == null) {
+      throw new IOException("the stream ended without a verdict");
+    }
+    return verdict;
+  }
+
+  private void endLine() throws IOException {
+    while (length > 0 && (line[length - 1] == '\n' || line[length - 1] == '\r')) {
+      length--;
+    }
+    if (length > 0 && !readPlainBatch()) {
+      JsonNode json = Json.MAPPER.readTree(line, 0, length);
+      if (json.has("status")) {
+        verdict = json;
+      } else {
+        json.path("rows").forEach(this::readRow);
+      }
+    }
+    length = 0;
+  }
+
+  private void readRow(JsonNode row) {
+    for (JsonNode value : row) {
+      if (value.isIntegralNumber()) {
+        digest.integer(value.asLong());
+      } else {
+        digest.text(value.isTextual() ? value.asText() : "not a value: " + value);
+      }
+    }
+    digest.endRow();
+  }
+
+  /** False, having digested nothing, unless the line is compact rows of unescaped text. */
+  private boolean readPlainBatch() {
+    int end = length - 2;
+    if (end <= BATCH.length
+        || !Arrays.equals(line, 0, BATCH.length, BATCH, 0, BATCH.length)
+        || line[end] != ']'
+        || line[end + 1] != '}') {
+      return false;
+    }
+    var batch = new Digest.Builder();
+    int at = BATCH.length;
+    while (line[at++] == '[') {
+      do {
+        if (line[at++] != '"') {
+          return false;
+        }
+        int from = at;
+        while (at < end && line[at] != '"' && line[at] != '\\') {
+          at++;
+        }
+        if (line[at] != '"') {
+          return false;
+        }
+        batch.text(line, from, at++);
+      } while (line[at++] == ',');
+      if (line[at - 1] != ']') {
+        return false;
+      }
+      batch.endRow();
+      if (at == end) {
+        digest.addAll(batch.build());
+        return true;
+      }
+      if (line[at++] != ',') {
+        return false;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,72 @@
+package org.peerlog.bench.peerlog;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Changes;
+import org.peerlog.client.PeerClient;
+import org.peerlog.keelworks.Facts;
+import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Relation;
+
+/**
+ * Streams one peer's rules and facts from the generator. The last write records its own version in
+ * {@code loaded}, from which a driver on any machine can tell how many writes a version holds.
+ */
+public final class Loader {
+  private Loader() {}
+
+  /** Returns the number of facts sent, which is 0 if the peer was loaded already. */
+  public static long load(Keelworks world, int peer, PeerClient owner) throws IOException {
+    if (owner.status().version() > 0 && loadedVersion(owner).isPresent()) {
+      return 0;
+    }
+    long version = owner.installRules(world.practice(peer).rules());
+    long rows = 0;
+    for (Relation relation : Facts.relations(world, peer)) {
+      var generated = new AtomicLong(-1);
+      PeerClient.Loaded saved =
+          owner.load(relation.id(), () -> csv(world, peer, relation, generated));
+      if (saved.rows() != generated.get()) {
+        throw new IOException(
+            "%s saved %s rows of %s, not %s"
+                .formatted(owner.peer(), saved.rows(), relation.id(), generated));
+      }
+      rows += saved.rows();
+      version = Math.max(version, saved.version());
+    }
+    owner.write(new Changes().add("loaded", version + 1).ifVersion(version));
+    return rows;
+  }
+
+  static OptionalLong loadedVersion(PeerClient owner) throws IOException {
+    Answer answer = owner.ask("?- loaded(Version).");
+    answer.requireComplete();
+    return answer.rows().stream().map(List::getFirst).mapToLong(value -> (Long) value).max();
+  }
+
+  private static InputStream csv(Keelworks world, int peer, Relation relation, AtomicLong rows) {
+    try {
+      Pipe pipe = Pipe.open();
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              () -> {
+                try (var out = Channels.newOutputStream(pipe.sink())) {
+                  rows.set(Facts.write(world, peer, relation, out));
+                } catch (IOException _) {
+                  // The upload was given up, and reports why.
+                }
+              });
+      return Channels.newInputStream(pipe.source());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package org.peerlog.bench.peerlog;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.bench.drive.Parallel;
+import org.peerlog.bench.drive.Reply;
+import org.peerlog.bench.drive.Target;
+import org.peerlog.bench.report.Json;
+import org.peerlog.bench.report.Outcome;
+import org.peerlog.bench.report.Work;
+import org.peerlog.client.Cluster;
+import org.peerlog.keelworks.Ask;
+import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Writes;
+
+/**
+ * A loaded cluster. A question goes to its origin's primary; if that gives no verdict, to the
+ * replica, with the time that is left. A refusal is a miss, and is never tried again.
+ */
+public final class PeerlogTarget implements Target {
+  /** The interface allows a verdict one second after the deadline; this adds room for the wire. */
+  private static final Duration GRACE = Duration.ofSeconds(2);
+
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Keelworks world;
+  private final Cluster cluster;
+  private final Connections connections;
+  private final List<Cluster.Peer> peers;
+  private final Map<String, Integer> numbers = new HashMap<>();
+  private final long[] loadedVersions;
+
+  public PeerlogTarget(Keelworks world, Path folder) throws IOException {
+    this.world = world;
+    cluster = Cluster.read(folder);
+    connections = new Connections(tls(cluster, folder));
+    peers = world.peers().stream().map(cluster::peer).toList();
+    world.peers().forEach(name -> numbers.put(name, numbers.size()));
+    loadedVersions = new long[peers.size()];
+    Parallel.sum(
+        IntStream.range(0, peers.size()).boxed().toList(),
+        16,
+        peer -> {
+          String name = peers.get(peer).name();
+          loadedVersions[peer] =
+              Loader.loadedVersion(cluster.owner(name))
+                  .orElseThrow(() -> new IOException(name + " is not loaded; run `bench load`"));
+          return 1;
+        });
+  }
+
+  @Override
+  public Reply ask(Ask ask, Duration deadline) {
+    Cluster.Peer origin = peers.get(ask.origin());
+    long end = System.nanoTime() + deadline.toNanos();
+    Reply reply = askAt(origin.primary(), ask, deadline);
+    Duration left = Duration.ofNanos(end - System.nanoTime());
+    return reply instanceof Reply.Miss miss
+            && miss.outcome() == Outcome.FAILED
+            && left.toMillis() > 0
+        ? askAt(origin.replica(), ask, left)
+        : reply;
+  }
+
+  @Override
+  public int writesTaken(int peer) throws IOException {
+    Cluster.Peer at = peers.get(peer);
+    var primary = cluster.client(at.name(), at.ownerToken(), List.of(at.primary()));
+    int taken = (int) (primary.status().version() - loadedVersions[peer]);
+    if (taken < 0) {
+      throw new IOException(at.name() + " is still catching up");
+    }
+    return taken;
+  }
+
+  @Override
+  public void write(int peer, int k, Writes.Write write) throws IOException {
+    Cluster.Peer at = peers.get(peer);
+    var body =
+        Map.of(
+            "remove", byRelation(write.remove()),
+            "add", byRelation(write.add()),
+            "if_version", loadedVersions[peer] + k);
+    var post = post(at.primary(), at, "/facts", at.ownerToken(), body);
+    int status = connections.send(post, WRITE_TIMEOUT, _ -> {});
+    if (status != 200) {
+      throw new IOException("HTTP " + status);
+    }
+  }
+
+  @Override
+  public String nodeOf(int peer) {
+    return peers.get(peer).primary().name();
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+    cluster.close();
+  }
+
+  private Reply askAt(Cluster.Node node, Ask ask, Duration deadline) {
+    Cluster.Peer origin = peers.get(ask.origin());
+    String token = ask.form().needsOwner() ? origin.ownerToken() : origin.auditorToken();
+    var body = Map.of("query", ask.text(world), "deadline_ms", deadline.toMillis());
+    var answer = new AnswerReader();
+    try {
+      int status =
+          connections.send(post(node, origin, "/query", token, body), deadline.plus(GRACE), answer);
+      return switch (status) {
+        case 200 -> reply(answer);
+        case 429 -> new Reply.Miss(Outcome.BUSY, "busy");
+        default -> new Reply.Miss(Outcome.FAILED, "HTTP " + status);
+      };
+    } catch (IOException e) {
+      return new Reply.Miss(Outcome.FAILED, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Reply reply(AnswerReader answer) throws IOException {
+    JsonNode verdict = answer.verdict();
+    if (!verdict.path("status").asText().equals("complete")) {
+      List<String> reasons = verdict.path("missing").findValuesAsText("reason");
+      String why = String.join(", ", reasons.stream().distinct().sorted().toList());
+      if (reasons.contains("unreachable")) {
+        why += " " + verdict.path("missing").findValuesAsText("peer");
+      }
+      return new Reply.Miss(Outcome.INCOMPLETE, why);
+    }
+    int[] taken = new int[peers.size()];
+    Arrays.fill(taken, Reply.Complete.UNLISTED);
+    for (var version : verdict.path("versions").properties()) {
+      Integer peer = numbers.get(version.getKey());
+      if (peer == null || version.getValue().asLong() < loadedVersions[peer]) {
+        return new Reply.Miss(Outcome.WRONG, "a version from before the load: " + version);
+      }
+      taken[peer] = (int) (version.getValue().asLong() - loadedVersions[peer]);
+    }
+    JsonNode stats = verdict.path("stats");
+    var work =
+        new Work(
+            stats.path("messages").asLong(),
+            stats.path("bytes").asLong(),
+            stats.path("facts_read").asLong(),
+            stats.path("tuples_shipped").asLong());
+    return new Reply.Complete(answer.digest(), taken, work);
+  }
+
+  private static Connections.Post post(
+      Cluster.Node node, Cluster.Peer peer, String path, String token, Map<String, ?> body)
+      throws IOException {
+    return new Connections.Post(
+        node.url(), "/v1/peers/" + peer.name() + path, token, Json.MAPPER.writeValueAsBytes(body));
+  }
+
+  private static Map<String, List<List<Object>>> byRelation(List<Writes.Fact> facts) {
+    return facts.stream()
+        .collect(groupingBy(fact -> fact.relation().id(), mapping(Writes.Fact::values, toList())));
+  }
+
+  private static @Nullable SslContext tls(Cluster cluster, Path folder) throws IOException {
+    if (cluster.nodes().stream().noneMatch(node -> "https".equals(node.url().getScheme()))) {
+      return null;
+    }
+    String authority =
+        Json.MAPPER.readTree(folder.resolve("cluster.json").toFile()).path("ca").asText();
+    return SslContextBuilder.forClient().trustManager(folder.resolve(authority).toFile()).build();
+  }
+}
