@@ -2,6 +2,7 @@ package org.peerlog.cli.input;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -104,6 +105,7 @@ public final class Target {
             .orElseThrow(
                 () -> Failure.badInput("say where the peer is, with --cluster DIR or --url URL"));
     Cluster cluster = readCluster(Path.of(where));
+    atExit(cluster::close);
     Cluster.Peer found = cluster.peer(name.orElseThrow(Target::noPeer));
     String own = asAuditor ? found.auditorToken() : found.ownerToken();
     return cluster.client(found.name(), token == null ? own : token, found.copies());
@@ -117,12 +119,19 @@ public final class Target {
             .filter(path -> path.startsWith(PEER_PREFIX))
             .map(path -> path.substring(PEER_PREFIX.length()).replace("/", ""));
     Optional<String> ca = setting(authority, "PEERLOG_CA");
+    HttpClient http = ca.isPresent() ? Http.trusting(Path.of(ca.get())) : Http.standard();
+    atExit(http::shutdownNow);
     return new PeerClient(
-        ca.isPresent() ? Http.trusting(Path.of(ca.get())) : Http.standard(),
+        http,
         nodes,
         (peer == null ? named.or(() -> name) : name).orElseThrow(Target::noPeer),
         setting(token, "PEERLOG_TOKEN")
             .orElseThrow(() -> Failure.badInput("give your token, with --token or PEERLOG_TOKEN")));
+  }
+
+  /** An exiting JVM waits 300 ms for threads in native code, as an open HTTP client's is. */
+  private static void atExit(Runnable closeClient) {
+    Runtime.getRuntime().addShutdownHook(new Thread(closeClient));
   }
 
   private static Failure noPeer() {

@@ -39,7 +39,7 @@ public final class Verdicts {
     if (verdict.missing().isEmpty()) {
       return "Complete: " + size + ".";
     }
-    var text = new StringBuilder("INCOMPLETE: " + size + ". All are true, but there may be more:");
+    var text = new StringBuilder("INCOMPLETE: " + size + ". Rows may be missing, because of:");
     for (Verdict.Missing missing : verdict.missing()) {
       String line = missing.peer() + ": " + missing.reason();
       text.append("\n  ")
