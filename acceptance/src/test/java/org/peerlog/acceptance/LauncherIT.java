@@ -1,0 +1,54 @@
+package org.peerlog.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.acceptance.harness.Launcher;
+
+class LauncherIT {
+  @Test
+  void aCopiedTreeIsBuiltOnlyIfItsSourcesDiffer(@TempDir Path tree) throws Exception {
+    String copy =
+        """
+        set -e
+        (cd "$1" && tar c peerlog pom.xml {client,keelworks,server}/{pom.xml,src/main}) | tar xm
+        mkdir bin server/target
+        ln -s "$1"/server/target/{peerlog.jar,lib} server/target
+        printf '#!/bin/sh\\necho "Maven was called"; exit 1\\n' > bin/mvn
+        chmod +x bin/mvn
+        """;
+    Launcher.run(
+            new ProcessBuilder("bash", "-c", copy, "copy", Launcher.ROOT.toString())
+                .directory(tree.toFile()))
+        .expect(0);
+    ProcessBuilder version =
+        Launcher.command().command(tree.resolve("peerlog").toString(), "--version");
+    version.environment().remove("PEERLOG_NO_BUILD");
+    version.environment().merge("PATH", tree.resolve("bin") + ":", (old, bin) -> bin + old);
+    version.environment().put("PEERLOG_JAVA_OPTS", "-XX:+UseParallelGC");
+
+    Launcher.Result current = Launcher.run(version).expect(0);
+    assertThat(current.out()).matches("peerlog \\d\\S+\n");
+    assertThat(current.err()).isEmpty();
+
+    Files.writeString(tree.resolve("client/src/main/New.java"), "class New {}");
+    Files.delete(tree.resolve("server/target/lib"));
+    Files.createDirectory(tree.resolve("server/target/lib"));
+    assertThat(Launcher.run(version).expect(1).err())
+        .contains("Maven was called", "PEERLOG_NO_BUILD");
+  }
+
+  @Test
+  void anArgumentKeepsItsAccentsInTheCLocale(@TempDir Path scratch) throws Exception {
+    String script = "LC_ALL=C \"$1\"/peerlog rules check \"$(printf 'pi\\303\\250ce')\"";
+    ProcessBuilder check =
+        Launcher.command()
+            .command("bash", "-c", script, "check", Launcher.ROOT.toString())
+            .directory(scratch.toFile());
+
+    assertThat(Launcher.run(check).expect(2).err()).contains("pièce");
+  }
+}
