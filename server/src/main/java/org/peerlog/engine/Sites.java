@@ -124,6 +124,9 @@ final class Sites {
     if (residence == null || !(residence.site instanceof Site site)) {
       return;
     }
+    if (!site.hasWork()) {
+      return; // Only a duplicate came, and a report of nothing could outlive the query.
+    }
     long spent = site.fuelSpent();
     try {
       site.work(post, Math.max(0, residence.expiresAt - GRACE_MILLIS - host.nowMillis()));
