@@ -45,6 +45,14 @@ record StepTree(Branch[] roots, int frameSize, int callSites, boolean forwards) 
             var later = new BitSet();
             Branch[] next = merge(sharing, depth + 1, later);
             BitSet live = later.get(0, placed.slotsBefore());
+            if (step instanceof Step.Call call) {
+              // An answer is matched against the frame after it has been parked.
+              call.match()
+                  .operands()
+                  .flatMapToInt(Operand::slots)
+                  .filter(slot -> slot < placed.slotsBefore())
+                  .forEach(live::set);
+            }
             boolean once = later.get(placed.slotsBefore(), placed.slotsAfter()).isEmpty();
             branches.add(new Branch(step, next, live.stream().toArray(), once, callSite));
             read.or(live);
