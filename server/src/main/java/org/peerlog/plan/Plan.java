@@ -15,8 +15,18 @@ public final class Plan {
    *
    * @param relation the ordinal of the rules' head, which names it opaquely in a chain of negations
    * @param isQueryText whether a client wrote them, rather than the peer's owner
+   * @param inBraces whether they are an aggregate's body. A negation there lies under the aggregate
+   *     of the same rule, which is no cycle, so it needs a name of its own.
    */
-  public record Source(int relation, boolean isQueryText) {}
+  public record Source(int relation, boolean isQueryText, boolean inBraces) {
+    Source(int relation, boolean isQueryText) {
+      this(relation, isQueryText, false);
+    }
+
+    Source braces() {
+      return new Source(relation, isQueryText, true);
+    }
+  }
 
   Plan(Goal goal, Source source, boolean selfContained, StepTree tree) {
     this.goal = goal;

@@ -150,6 +150,7 @@ final class RuleCompiler {
     List<Operand> groups = aggregate.groups().stream().map(slots::operand).toList();
     Plan body =
         inline(
+            context.source().braces(),
             aggregate.groups(),
             groups.stream().map(this::given).toList(),
             aggregate.terms(),
@@ -190,7 +191,12 @@ final class RuleCompiler {
       found.keySet().retainAll(neededLater().toList());
       List<Term> kept = List.copyOf(found.values());
       Plan plan =
-          inline(columns, Collections.nCopies(columns.size(), Adornment.BOUND), kept, refinement);
+          inline(
+              context.source(),
+              columns,
+              Collections.nCopies(columns.size(), Adornment.BOUND),
+              kept,
+              refinement);
       add(new Step.Call(target, slots.match(kept), 0, plan));
     }
   }
@@ -275,9 +281,13 @@ final class RuleCompiler {
   }
 
   private Plan inline(
-      List<? extends Term> inputs, List<Byte> given, List<Term> outputs, List<Literal> body) {
+      Plan.Source source,
+      List<? extends Term> inputs,
+      List<Byte> given,
+      List<Term> outputs,
+      List<Literal> body) {
     return Planner.anonymous(
-        new Context(context.scope(), context.relation(), context.source(), true),
+        new Context(context.scope(), context.relation(), source, true),
         inputs,
         given,
         outputs,

@@ -46,7 +46,8 @@ final class AwaitTable extends CallTable {
     Plan.Source source = caller.plan.source();
     long name =
         (long) caller.visit.peer.id() << Integer.SIZE
-            | source.relation() * 2L
+            | source.relation() * 4L
+            | (source.inBraces() ? 2 : 0)
             | (source.isQueryText() ? 1 : 0);
     var negated = new LongArrayList(caller.negated);
     negated.add(name);
