@@ -1,0 +1,98 @@
+package org.peerlog.simulation;
+
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.value.Value;
+
+/** The record of one query, as its client sees it. */
+final class Audit implements AnswerListener {
+  final long id;
+  final String text;
+  final Question question;
+  final SimulatedNode node;
+  final long askedAt;
+
+  /** Each peer's newest version when the query was asked. */
+  final Map<String, Long> acknowledged;
+
+  final Set<List<Value>> rows = new LinkedHashSet<>();
+  @Nullable Verdict verdict;
+
+  /** It was cancelled, or its node crashed, so no verdict is owed. */
+  boolean abandoned;
+
+  private final Consumer<Audit> onVerdict;
+
+  Audit(
+      long id,
+      String text,
+      Question question,
+      SimulatedNode node,
+      long askedAt,
+      Map<String, Long> acknowledged,
+      Consumer<Audit> onVerdict) {
+    this.id = id;
+    this.text = text;
+    this.question = question;
+    this.node = node;
+    this.askedAt = askedAt;
+    this.acknowledged = acknowledged;
+    this.onVerdict = onVerdict;
+  }
+
+  long deadline() {
+    return askedAt + question.timeLeft().toNanos();
+  }
+
+  boolean isOver() {
+    return verdict != null || abandoned;
+  }
+
+  @Override
+  public void rows(Value[] cells, int count) {
+    require(verdict == null, "rows came after the verdict");
+    int width = question.query().columns().size();
+    for (int i = 0; i < count; i++) {
+      List<Value> row = List.of(Arrays.copyOfRange(cells, i * width, (i + 1) * width));
+      require(rows.add(row), "a row came twice", row);
+    }
+  }
+
+  @Override
+  public void verdict(Verdict given) {
+    require(verdict == null, "a second verdict came");
+    verdict = given;
+    onVerdict.accept(this);
+  }
+
+  /** Throws an {@link Error}, which the engine's guard against its own bugs does not catch. */
+  void require(boolean holds, String otherwise, Object... evidence) {
+    if (!holds) {
+      throw new AssertionError(otherwise + ": " + Arrays.toString(evidence) + "\n" + this);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "query %x at %s on n%d, %s, as of %s, within %s: %s\n%s"
+        .formatted(
+            id,
+            question.origin().name(),
+            node.id,
+            question.asker().name(),
+            question.asOf(),
+            question.timeLeft(),
+            text,
+            verdict == null
+                ? "no verdict"
+                : verdict.missing() + " " + verdict.versions() + " " + verdict.stats());
+  }
+}

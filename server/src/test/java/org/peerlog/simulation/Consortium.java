@@ -1,0 +1,131 @@
+package org.peerlog.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
+import org.peerlog.language.Program;
+import org.peerlog.simulation.workload.Dice;
+import org.peerlog.simulation.workload.Workload;
+import org.peerlog.simulation.workload.Workload.Fact;
+import org.peerlog.simulation.workload.Workload.Flaws;
+import org.peerlog.value.Value;
+
+/** The peers of one simulation: where they live, and what they have written. */
+final class Consortium {
+  final Flaws flaws;
+  final Workload workload;
+  final Directory directory;
+
+  private final Dice dice;
+  private final Map<Peer, History> histories = new LinkedHashMap<>();
+
+  /** Fixed before any query is asked, since a query may obey either side of a concurrent change. */
+  private final Map<Peer, String> exports = new HashMap<>();
+
+  Consortium(Dice dice) {
+    this.dice = dice;
+    flaws = new Flaws(dice.chance(0.12), dice.chance(0.1), dice.chance(0.12));
+    workload = Workload.draw(dice.split(), flaws);
+    directory = place(workload.peers());
+    double secrecy =
+        dice.chance(0.15) ? 1.0 / dice.magnitude(4, 10L * directory.peers().size()) : 0;
+    for (Peer peer : directory.peers()) {
+      var history = new History();
+      histories.put(peer, history);
+      boolean blank = flaws.strangers() && peer.id() > 0 && dice.chance(0.05);
+      if (!blank) {
+        String rules = workload.rules(name(peer));
+        List<Fact> facts = workload.facts(name(peer));
+        if (secrecy > 0 && dice.chance(0.5)) {
+          history.write(Program.parse(rules + drawExports(secrecy)), facts);
+        }
+        exports.put(peer, drawExports(secrecy));
+        history.write(Program.parse(rules + exports.get(peer)), facts);
+        while (dice.chance(0.2)) {
+          write(peer);
+        }
+      }
+    }
+  }
+
+  private Directory place(List<String> names) {
+    int count = names.size();
+    int nodes =
+        Math.max(
+            2, dice.pick(count, count, count + 1, 2 * count, (int) dice.magnitude(2, count + 2L)));
+    int stride = nodes == 2 * count ? 2 : 1;
+    boolean scattered = dice.chance(0.3);
+    List<Peer> peers = new ArrayList<>();
+    for (String name : names) {
+      int primary = peers.size() * stride % nodes;
+      int replica = (primary + (scattered ? dice.between(1, nodes - 1) : 1)) % nodes;
+      peers.add(new Peer(peers.size(), Value.of(name), primary, replica));
+    }
+    return new Directory(
+        1,
+        IntStream.range(0, nodes).mapToObj(id -> new NodeAddress(id, "n" + id, "", 0, "")).toList(),
+        peers);
+  }
+
+  private String drawExports(double secrecy) {
+    var text = new StringBuilder("\n");
+    for (String relation : workload.relations()) {
+      if (!dice.chance(secrecy)) {
+        text.append(".export ").append(relation).append(". ");
+      } else if (dice.chance(0.6)) {
+        List<String> all = dice.shuffled(workload.peers());
+        String some = String.join(", ", all.subList(0, dice.between(1, all.size())));
+        text.append(".export ").append(relation).append(" to ").append(some).append(". ");
+      }
+    }
+    return text.toString();
+  }
+
+  /** Removes some facts and adds others, and now and then changes the rules. */
+  void write(Peer peer) {
+    History history = history(peer);
+    if (history.latest() == 0) {
+      return;
+    }
+    List<Fact> facts = new ArrayList<>(history.facts());
+    facts.removeIf(_ -> dice.chance(0.15));
+    workload.facts(name(peer)).stream().filter(_ -> dice.chance(0.25)).forEach(facts::add);
+    history.write(
+        dice.chance(0.25)
+            ? Program.parse(workload.rules(name(peer)) + exports.get(peer))
+            : history.program(),
+        facts);
+  }
+
+  History history(Peer peer) {
+    return requireNonNull(histories.get(peer));
+  }
+
+  static String name(Peer peer) {
+    return peer.name().toString();
+  }
+
+  /** For whoever reads a trace. */
+  String describe(Peer peer, long version) {
+    var state = history(peer).at(version);
+    return "%s on n%d and n%d, version %d\n%s\n%s"
+        .formatted(
+            peer.name(),
+            peer.primary(),
+            peer.replica(),
+            version,
+            state.program().source(),
+            state.facts().entrySet().stream()
+                .map(Object::toString)
+                .collect(Collectors.joining("\n")));
+  }
+}

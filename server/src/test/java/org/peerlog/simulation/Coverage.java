@@ -1,0 +1,65 @@
+package org.peerlog.simulation;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Verdict;
+
+/** What some runs met with. A simulation that passes proves little unless these counts are high. */
+record Coverage(SortedMap<String, Long> counts, long fingerprint) {
+  static final Coverage NONE = new Coverage(new TreeMap<>(), 0);
+
+  static Coverage of(int peers, Nemesis.Weather weather, List<Audit> audits, Wiretap wiretap) {
+    var run = new Coverage(new TreeMap<>(), wiretap.fingerprint());
+    run.count("seeds", 1);
+    run.count("seeds with 100 peers or more", peers >= 100 ? 1 : 0);
+    run.count("seeds in " + weather.name().toLowerCase(Locale.ROOT) + " weather", 1);
+    run.count("frames", wiretap.frames());
+    audits.forEach(run::add);
+    return run;
+  }
+
+  private void add(Audit audit) {
+    count("queries", 1);
+    count("rows", audit.rows.size());
+    Verdict verdict = audit.verdict;
+    if (verdict == null) {
+      count("queries cancelled, or lost with their origin", 1);
+    } else if (verdict.isComplete()) {
+      count("complete", 1);
+      count("complete with rows", audit.rows.isEmpty() ? 0 : 1);
+      count("complete after a failover", verdict.stats().attempts() > 1 ? 1 : 0);
+      count("complete over 30 peers or more", verdict.stats().peers() >= 30 ? 1 : 0);
+    } else {
+      count("incomplete with rows", audit.rows.isEmpty() ? 0 : 1);
+      verdict.missing().stream()
+          .map(Missing::reason)
+          .distinct()
+          .forEach(reason -> count("incomplete: " + reason.code(), 1));
+    }
+  }
+
+  private void count(String what, long more) {
+    counts.merge(what, more, Long::sum);
+  }
+
+  Coverage plus(Coverage other) {
+    var sum = new Coverage(new TreeMap<>(counts), fingerprint + other.fingerprint);
+    other.counts.forEach(sum::count);
+    return sum;
+  }
+
+  @Override
+  public String toString() {
+    return counts.entrySet().stream().map(Coverage::line).collect(joining("\n"));
+  }
+
+  private static String line(Map.Entry<String, Long> count) {
+    return "%,14d  %s".formatted(count.getValue(), count.getKey());
+  }
+}

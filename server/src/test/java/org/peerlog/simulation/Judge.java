@@ -1,0 +1,160 @@
+package org.peerlog.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.peerlog.simulation.Scheduler.MILLISECOND;
+import static org.peerlog.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.language.Export;
+import org.peerlog.language.Program;
+import org.peerlog.simulation.oracle.Dependencies;
+import org.peerlog.simulation.oracle.NaiveFixpoint;
+import org.peerlog.simulation.oracle.PeerState;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/** Holds each verdict, at the moment that it is given, against the promises. */
+record Judge(
+    Scheduler scheduler,
+    Consortium consortium,
+    Network network,
+    Wiretap wiretap,
+    Nemesis nemesis,
+    Tuning tuning) {
+  /** Far more than any query needs, even if it has to wait out every fault that heals. */
+  static final long TIME_ENOUGH = 60 * SECOND;
+
+  void judge(Audit audit) {
+    Verdict verdict = requireNonNull(audit.verdict);
+    scheduler.trace(() -> "VERDICT " + audit + "\n" + audit.rows);
+    audit.require(
+        scheduler.now() <= Math.max(audit.deadline(), audit.node.resumedAt()) + SECOND,
+        "the verdict came over a second late");
+    audit.require(
+        verdict.stats().rows() == audit.rows.size(), "rows are miscounted", audit.rows.size());
+    if (verdict.isComplete()) {
+      var inFlight = wiretap.inFlight(audit.id, verdict.stats().attempts() - 1);
+      audit.require(inFlight.isEmpty(), "done while messages were in flight", inFlight);
+    }
+    checkRows(audit, verdict, statesAt(audit, verdict));
+    for (Missing missing : verdict.missing()) {
+      audit.require(isJust(audit, missing), "the blame is unjust", missing);
+    }
+  }
+
+  private Map<Text, PeerState> statesAt(Audit audit, Verdict verdict) {
+    Map<Text, PeerState> states = new LinkedHashMap<>();
+    for (Peer peer : consortium.directory.peers()) {
+      String name = Consortium.name(peer);
+      Long version = verdict.versions().get(name);
+      if (version != null) {
+        Long asked = audit.question.asOf().get(name);
+        audit.require(
+            asked == null
+                ? version >= audit.acknowledged.getOrDefault(name, 0L)
+                : version.equals(asked),
+            "a version is not the one asked for, or lacks an acknowledged write",
+            name);
+        states.put(peer.name(), consortium.history(peer).at(version));
+        scheduler.trace(() -> consortium.describe(peer, version));
+      }
+    }
+    return states;
+  }
+
+  /** A peer that the verdict does not list is unknown to the oracle, so no row may rest on it. */
+  private static void checkRows(Audit audit, Verdict verdict, Map<Text, PeerState> states) {
+    Question question = audit.question;
+    for (Set<List<Value>> truth :
+        NaiveFixpoint.solve(
+            states, question.origin().name(), question.asker().isOwner(), question.query())) {
+      audit.require(truth.containsAll(audit.rows), "rows are not true", less(audit.rows, truth));
+      audit.require(
+          !verdict.isComplete() || audit.rows.containsAll(truth),
+          "a complete answer lacks rows",
+          less(truth, audit.rows));
+    }
+  }
+
+  /** Since every reason needs a cause, a query that meets none must be complete. */
+  private boolean isJust(Audit audit, Missing missing) {
+    Peer peer = consortium.directory.peer(Value.of(missing.peer()));
+    if (peer == null) {
+      return missing.reason() == Missing.Reason.UNKNOWN_PEER && consortium.flaws.strangers();
+    }
+    History history = consortium.history(peer);
+    PeerState latest = history.at(history.latest());
+    // A query that outgrows its memory ends there and then, and names whoever was missing so far.
+    boolean cutShort =
+        requireNonNull(audit.verdict).missing().stream()
+            .anyMatch(each -> each.reason() == Missing.Reason.LIMIT);
+    // The engine's clock counts whole milliseconds.
+    boolean overdue = scheduler.now() > audit.deadline() - MILLISECOND;
+    boolean hurried = audit.question.timeLeft().toNanos() < TIME_ENOUGH;
+    return switch (missing.reason()) {
+      case UNREACHABLE ->
+          // If the copy that was asked stops serving, the client is sent to the other at once.
+          peer.equals(audit.question.origin())
+              ? audit.node.copies.hasEverStopped(peer)
+              : cutShort
+                  ? looksDown(peer)
+                  : overdue && (hurried ? looksDown(peer) : nemesis.isDoomed(peer));
+      case DEADLINE -> overdue && hurried;
+      case UNKNOWN_PEER -> false;
+      case UNKNOWN_RELATION ->
+          dependencies(audit).calls().stream()
+              .filter(Dependencies.Call::remote)
+              .anyMatch(
+                  call ->
+                      versions(peer).stream()
+                          .anyMatch(state -> !state.has(call.relation(), call.arity())));
+      case DENIED ->
+          dependencies(audit).calls().stream()
+              .filter(call -> latest.program().relation(call.relation()) != null || call.remote())
+              .anyMatch(call -> !(latest.export(call.relation()) instanceof Export.Public));
+      case NOT_STRATIFIED -> !dependencies(audit).isStratified();
+      case EVALUATION_ERROR -> consortium.flaws.hazards();
+      case LIMIT -> tuning.isShortOfMemory();
+      case VERSION_GONE ->
+          audit.question.asOf().getOrDefault(missing.peer(), 0L)
+              > audit.acknowledged.getOrDefault(missing.peer(), 0L);
+    };
+  }
+
+  private boolean looksDown(Peer peer) {
+    return Stream.of(peer.primary(), peer.replica())
+        .map(network.nodes::get)
+        .allMatch(node -> node.suspect || node.copies.hasEverStopped(peer));
+  }
+
+  private Dependencies dependencies(Audit audit) {
+    List<Program> programs = new ArrayList<>();
+    consortium
+        .directory
+        .peers()
+        .forEach(peer -> versions(peer).forEach(state -> programs.add(state.program())));
+    return new Dependencies(audit.question.query(), programs);
+  }
+
+  /** No query asks for version 0 of a peer that has a later one. */
+  private List<PeerState> versions(Peer peer) {
+    History history = consortium.history(peer);
+    return LongStream.rangeClosed(Math.min(1, history.latest()), history.latest())
+        .mapToObj(history::at)
+        .toList();
+  }
+
+  private static List<List<Value>> less(Set<List<Value>> rows, Set<List<Value>> others) {
+    return rows.stream().filter(row -> !others.contains(row)).limit(10).toList();
+  }
+}

@@ -1,0 +1,218 @@
+package org.peerlog.simulation;
+
+import static org.peerlog.simulation.Scheduler.MILLISECOND;
+import static org.peerlog.simulation.Scheduler.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.simulation.workload.Dice;
+
+/** Plans the faults of one run, and knows whom a verdict may blame for them. */
+final class Nemesis {
+  /** Of a fault that heals. */
+  static final long LONGEST_FAULT = 4 * SECOND;
+
+  enum Weather {
+    /** Delay, duplication and reordering, and no fault. */
+    FAIR,
+    /** Any faults at all, which heal. */
+    PASSING,
+    /** As well, some that never heal, but leave a copy of each peer in reach. */
+    LASTING,
+    /** As well, some peers lose both copies for good. */
+    RUINOUS
+  }
+
+  private record Fault(String name, Runnable begin, Runnable end) {}
+
+  final Weather weather;
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Directory directory;
+  private final Dice dice;
+  private final Set<Integer> doomedNodes = new HashSet<>();
+  private final Set<List<Integer>> doomedCopies = new HashSet<>();
+  private final List<Fault> lasting = new ArrayList<>();
+  private long calmAt;
+
+  Nemesis(Scheduler scheduler, Network network, Directory directory, Dice dice) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.directory = directory;
+    this.dice = dice;
+    weather = Weather.values()[dice.pick(0, 0, 0, 1, 1, 1, 1, 2, 2, 3)];
+  }
+
+  /** Faults begin within the given time from now. */
+  void plan(long window) {
+    if (weather == Weather.FAIR) {
+      return;
+    }
+    calmAt = scheduler.now() + window + LONGEST_FAULT;
+    for (long left = dice.magnitude(1, 12) - (weather == Weather.PASSING ? 0 : 1);
+        left > 0;
+        left--) {
+      Fault fault = passingFault();
+      long start = begin(fault, window);
+      scheduler.after(
+          start + dice.magnitude(MILLISECOND / 10, LONGEST_FAULT),
+          () -> {
+            scheduler.trace(() -> "HEALED " + fault.name());
+            fault.end().run();
+          });
+    }
+    if (weather == Weather.LASTING && dice.chance(0.35)) {
+      beginForGood(cut(), window);
+    } else if (weather != Weather.PASSING) {
+      doomCopies(window);
+    }
+  }
+
+  /** Whether some fault puts both of its copies out of reach for good. */
+  boolean isDoomed(Peer peer) {
+    return isDoomed(peer, peer.primary()) && isDoomed(peer, peer.replica());
+  }
+
+  boolean isDoomed(Peer peer, int node) {
+    return doomedNodes.contains(node) || doomedCopies.contains(List.of(peer.id(), node));
+  }
+
+  private void doomCopies(long window) {
+    for (int left = dice.between(1, 3); left > 0; left--) {
+      Peer peer = somePeer();
+      int node = dice.chance(0.5) ? peer.primary() : peer.replica();
+      doom(peer, node, window);
+      if (weather == Weather.RUINOUS) {
+        doom(peer, peer.partnerOf(node), window);
+      }
+    }
+  }
+
+  private void doom(Peer peer, int id, long window) {
+    SimulatedNode node = network.nodes.get(id);
+    boolean wholeNode = dice.chance(0.75);
+    boolean ruins =
+        directory.peers().stream()
+            .filter(each -> wholeNode ? each.livesOn(id) : each.equals(peer))
+            .anyMatch(each -> isDoomed(each, each.partnerOf(id)));
+    if (ruins && weather != Weather.RUINOUS) {
+      return;
+    }
+    if (wholeNode) {
+      doomedNodes.add(id);
+      beginForGood(dice.pick(List.of(crash(node), pause(node), isolate(node))), window);
+    } else {
+      doomedCopies.add(List.of(peer.id(), id));
+      beginForGood(stopCopy(peer, node), window);
+    }
+  }
+
+  /** Waits until every fault has begun, and ends them all. */
+  void healAll() {
+    scheduler.runUntil(calmAt, () -> false);
+    lasting.forEach(fault -> fault.end().run());
+  }
+
+  private void beginForGood(Fault fault, long window) {
+    begin(fault, window);
+    lasting.add(fault);
+  }
+
+  private long begin(Fault fault, long window) {
+    long start = dice.chance(0.15) ? 0 : dice.below(window);
+    scheduler.after(
+        start,
+        () -> {
+          scheduler.trace(() -> "FAULT " + fault.name());
+          fault.begin().run();
+        });
+    return start;
+  }
+
+  private Fault passingFault() {
+    Peer peer = somePeer();
+    SimulatedNode node = network.nodes.get(dice.chance(0.5) ? peer.primary() : peer.replica());
+    return switch (dice.below(9)) {
+      case 0, 1 -> crash(node);
+      case 2 -> pause(node);
+      case 3 -> isolate(node);
+      case 4 -> cut();
+      case 5, 6 -> stopCopy(peer, node);
+      case 7 -> lossy();
+      default -> congest(node);
+    };
+  }
+
+  /** The first few peers are the likeliest to be asked, however many there are. */
+  private Peer somePeer() {
+    int count = directory.peers().size();
+    return directory
+        .peers()
+        .get(dice.chance(0.5) ? dice.below(count) : (int) dice.magnitude(1, count) - 1);
+  }
+
+  private Fault crash(SimulatedNode node) {
+    boolean silently = dice.chance(0.5);
+    return new Fault("crash of n" + node.id, () -> node.crash(silently), node::restart);
+  }
+
+  private static Fault pause(SimulatedNode node) {
+    return new Fault("pause of n" + node.id, node::pause, node::resume);
+  }
+
+  private static Fault stopCopy(Peer peer, SimulatedNode node) {
+    return new Fault(
+        "copy of " + peer.name() + " on n" + node.id + " not serving",
+        () -> node.copies.stop(peer),
+        () -> node.copies.resume(peer));
+  }
+
+  private Fault isolate(SimulatedNode node) {
+    int ways = dice.between(1, 3);
+    List<Network.Link> links = new ArrayList<>();
+    for (SimulatedNode other : network.nodes) {
+      if (other.id != node.id) {
+        links.addAll(between(node.id, other.id, ways));
+      }
+    }
+    return sever("isolation (" + ways + ") of n" + node.id, links);
+  }
+
+  private Fault cut() {
+    int count = network.nodes.size();
+    int one = somePeer().primary();
+    int other = (one + dice.between(1, count - 1)) % count;
+    int ways = dice.between(1, 3);
+    return sever("cut (" + ways + ") of n" + one + " from n" + other, between(one, other, ways));
+  }
+
+  /** The two bits of {@code ways} choose outward and inward. */
+  private List<Network.Link> between(int node, int other, int ways) {
+    var both = List.of(network.link(node, other), network.link(other, node));
+    return ways == 3 ? both : List.of(both.get(ways - 1));
+  }
+
+  private static Fault sever(String name, List<Network.Link> links) {
+    return new Fault(
+        name, () -> links.forEach(link -> link.cuts++), () -> links.forEach(link -> link.cuts--));
+  }
+
+  private Fault congest(SimulatedNode node) {
+    List<Network.Link> links =
+        network.nodes.stream().map(other -> network.link(other.id, node.id)).toList();
+    return new Fault(
+        "congestion toward n" + node.id,
+        () -> links.forEach(link -> link.congestions++),
+        () -> links.forEach(link -> link.congestions--));
+  }
+
+  private Fault lossy() {
+    double rate = 1.0 / dice.magnitude(3, 300);
+    return new Fault("loss of frames", () -> network.lossRate = rate, () -> network.lossRate = 0);
+  }
+}

@@ -1,0 +1,198 @@
+package org.peerlog.simulation;
+
+import static org.peerlog.simulation.Scheduler.MICROSECOND;
+import static org.peerlog.simulation.Scheduler.MILLISECOND;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.peerlog.simulation.workload.Dice;
+import org.peerlog.transport.Links;
+
+/**
+ * Carries frames between nodes, and is as unkind as {@link Links} allows: the sender of a lost
+ * frame hears of it, but perhaps only when it probes. It is unkinder too, in that it duplicates and
+ * reorders frames, which must never change an answer.
+ */
+final class Network {
+  private record Ends(int from, int to) {}
+
+  /** One direction between two nodes. */
+  final class Link {
+    private final SimulatedNode from;
+    private final SimulatedNode to;
+
+    /** How many faults now cut or congest it. */
+    int cuts;
+
+    int congestions;
+
+    /** Frames may have been lost, and the sender has not been told. */
+    private boolean broken;
+
+    /** The sender last heard that it is lost. */
+    private boolean down;
+
+    private boolean used;
+    private boolean probing;
+    private long lastArrival;
+
+    private Link(SimulatedNode from, SimulatedNode to) {
+      this.from = from;
+      this.to = to;
+    }
+
+    void send(byte[] frame) {
+      used = true;
+      Wiretap.Passage passage = wiretap.sent(from.id, to.id, frame);
+      if (dice.chance(lossRate) || (down && dice.chance(0.5))) {
+        drop();
+        return;
+      }
+      long arrival = scheduler.now() + delay();
+      lastArrival = reorders ? arrival : Math.max(arrival, lastArrival);
+      carry(frame, passage, lastArrival - scheduler.now());
+      if (dice.chance(duplicateRate)) {
+        carry(frame, passage, lastArrival - scheduler.now() + dice.magnitude(1, 200 * MILLISECOND));
+      }
+    }
+
+    private void carry(byte[] frame, Wiretap.Passage passage, long delay) {
+      int sender = from.incarnation();
+      int receiver = to.incarnation();
+      scheduler.after(
+          delay,
+          () -> {
+            if (cuts == 0 && to.isUp() && to.incarnation() == receiver) {
+              // A connection has two ends, so the receiver can find out if the sender is gone.
+              Link back = link(to.id, from.id);
+              back.used = true;
+              back.broken |= from.incarnation() != sender;
+              to.receive(from.id, frame.clone(), passage::arrived);
+            } else if (from.incarnation() == sender) {
+              drop();
+            }
+          });
+    }
+
+    void probe() {
+      used = true;
+      if (!probing) {
+        probing = true;
+        from.later(
+            patience,
+            () -> {
+              probing = false;
+              if (broken || down || !answers()) {
+                lose();
+              }
+            });
+      }
+    }
+
+    private void drop() {
+      broken = true;
+      if (down || dice.chance(promptness)) {
+        from.later(dice.magnitude(latency, patience), this::loseIfBroken);
+      }
+    }
+
+    private void loseIfBroken() {
+      if (broken) {
+        lose();
+      }
+    }
+
+    private void lose() {
+      scheduler.trace(() -> "n" + from.id + " hears that n" + to.id + " is lost");
+      broken = false;
+      from.suspect = true;
+      to.suspect = true;
+      from.lost(to.id);
+      if (!down) {
+        down = true;
+        redial();
+        // The connection is gone for the other end too, which may find out now or later.
+        Link back = link(to.id, from.id);
+        if (to.isUp() && !back.down && dice.chance(0.5)) {
+          back.drop();
+        }
+      }
+    }
+
+    private void redial() {
+      from.later(
+          dice.magnitude(5 * MILLISECOND, 500 * MILLISECOND),
+          () -> {
+            if (!answers()) {
+              redial();
+              return;
+            }
+            loseIfBroken();
+            down = false;
+            scheduler.trace(() -> "n" + from.id + " hears that n" + to.id + " is restored");
+            from.restored(to.id);
+          });
+    }
+
+    private boolean answers() {
+      return to.isRunning() && cuts == 0 && link(to.id, from.id).cuts == 0;
+    }
+  }
+
+  final List<SimulatedNode> nodes = new ArrayList<>();
+  final long latency;
+  double lossRate;
+
+  private final Scheduler scheduler;
+  private final Wiretap wiretap;
+  private final Dice dice;
+  private final Map<Ends, Link> links = new LinkedHashMap<>();
+  private final boolean reorders;
+  private final double duplicateRate;
+  private final double stragglerRate;
+  private final double promptness;
+  private final long patience;
+
+  Network(Scheduler scheduler, Wiretap wiretap, Dice dice) {
+    this.scheduler = scheduler;
+    this.wiretap = wiretap;
+    this.dice = dice;
+    latency = dice.magnitude(10 * MICROSECOND, 2 * MILLISECOND);
+    reorders = dice.chance(0.7);
+    duplicateRate = dice.pick(0, 0, 2, 10, 40) / 100.0;
+    stragglerRate = dice.pick(0, 0, 1, 5) / 100.0;
+    promptness = dice.pick(0, 30, 100) / 100.0;
+    patience = dice.magnitude(20 * MILLISECOND, 800 * MILLISECOND);
+  }
+
+  Link link(int from, int to) {
+    return links.computeIfAbsent(new Ends(from, to), _ -> new Link(nodes.get(from), nodes.get(to)));
+  }
+
+  /**
+   * Its connections are gone. A killed process closes them; a machine that loses power does not.
+   */
+  void crashed(SimulatedNode node, boolean silently) {
+    for (Link link : List.copyOf(links.values())) {
+      if (link.from.id == node.id) {
+        link.used = false;
+        link.broken = false;
+        link.down = false;
+        link.probing = false;
+      } else if (link.to.id == node.id && link.used) {
+        link.broken = true;
+        if (!silently) {
+          link.from.later(delay(), link::loseIfBroken);
+        }
+      }
+    }
+  }
+
+  private long delay() {
+    return dice.chance(stragglerRate)
+        ? dice.magnitude(latency, 30 * latency)
+        : latency / 2 + dice.below(latency);
+  }
+}

@@ -1,0 +1,104 @@
+package org.peerlog.simulation;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "tools/simulate",
+    description = "Runs the engine's simulation on a range of seeds.",
+    showDefaultValues = true)
+final class Simulate implements Callable<Integer> {
+  private static final int PROGRESS_SEEDS = 10_000;
+
+  /** A seed that takes longer is worth a look: the engine may have gone quadratic. */
+  private static final int SLOW_SECONDS = 5;
+
+  @Parameters(index = "0", arity = "0..1", description = "The first seed.")
+  long first;
+
+  @Parameters(index = "1", arity = "0..1", description = "How many seeds.")
+  long count = 1000;
+
+  @Option(names = "--minutes", description = "Run for this long instead, on as many seeds as fit.")
+  double minutes;
+
+  @Option(names = "--threads", description = "Seeds at a time.")
+  int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--failures", description = "Stop after this many.")
+  int mostFailures = 5;
+
+  @Option(names = "--trace", description = "Replay the first seed alone, and print every event.")
+  boolean trace;
+
+  @Option(names = "--help", usageHelp = true, description = "Show this.")
+  boolean help;
+
+  private final long startedAt = System.nanoTime();
+  private final AtomicLong taken = new AtomicLong();
+  private final AtomicInteger failures = new AtomicInteger();
+  private final AtomicReference<Coverage> coverage = new AtomicReference<>(Coverage.NONE);
+
+  static void main(String[] arguments) {
+    System.exit(new CommandLine(new Simulate()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() {
+    try (var pool = Executors.newFixedThreadPool(threads)) {
+      for (int i = 0; i < threads; i++) {
+        pool.execute(this::work);
+      }
+    }
+    System.out.printf(
+        "%s%n%,14d  failed seeds, in %.0f s%n", coverage.get(), failures.get(), seconds());
+    return failures.get() == 0 ? 0 : 1;
+  }
+
+  private void work() {
+    for (long n = taken.getAndIncrement(); isWanted(n); n = taken.getAndIncrement()) {
+      if (n > 0 && n % PROGRESS_SEEDS == 0) {
+        System.out.printf("%,d seeds in %.0f s%n", n, seconds());
+      }
+      try {
+        double before = seconds();
+        Coverage run = Simulation.run(first + n, trace);
+        coverage.accumulateAndGet(run, Coverage::plus);
+        if (seconds() - before > SLOW_SECONDS) {
+          System.out.printf(
+              "Seed %d took %.0f s and %,d frames%n",
+              first + n, seconds() - before, run.counts().get("frames"));
+        }
+      } catch (RuntimeException | Error failure) {
+        failures.incrementAndGet();
+        report(first + n, failure);
+      }
+    }
+  }
+
+  private boolean isWanted(long n) {
+    if (trace) {
+      return n == 0;
+    }
+    return failures.get() < mostFailures && (minutes > 0 ? seconds() < 60 * minutes : n < count);
+  }
+
+  private synchronized void report(long seed, Throwable failure) {
+    System.out.printf(
+        "Seed %d FAILED: %s%nReplay it with: tools/simulate %1$d --trace%n", seed, failure);
+    if (trace || failure.getCause() != null || !(failure instanceof AssertionError)) {
+      failure.printStackTrace(System.out);
+    }
+  }
+
+  private double seconds() {
+    return (System.nanoTime() - startedAt) / 1e9;
+  }
+}

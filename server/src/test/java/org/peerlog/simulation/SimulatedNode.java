@@ -1,0 +1,240 @@
+package org.peerlog.simulation;
+
+import static org.peerlog.simulation.Scheduler.MILLISECOND;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.peerlog.engine.Engine;
+import org.peerlog.engine.Host;
+import org.peerlog.engine.site.Surroundings;
+import org.peerlog.language.Program;
+import org.peerlog.plan.Planner;
+import org.peerlog.simulation.workload.Dice;
+import org.peerlog.transport.Links;
+
+/** One process: an engine, the worker that turns it, and a clock that agrees with no other. */
+final class SimulatedNode implements Host, Links {
+  private static final long TICK = 25 * MILLISECOND;
+  private static final Engine.Footprint NOTHING = new Engine.Footprint(0, 0, 0, 0);
+
+  final int id;
+  final Copies copies;
+
+  /** A link to or from it has been lost at some time, so it may be taken for down. */
+  boolean suspect;
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Dice dice;
+  private final Surroundings surroundings;
+  private final long turnNanos;
+  private final long clockOffset;
+  private final List<Audit> audits = new ArrayList<>();
+
+  /** What fell due while it was paused. */
+  private final List<Runnable> deferred = new ArrayList<>();
+
+  private Engine engine;
+  private int incarnation;
+  private int crashes;
+  private int pauses;
+  private long resumedAt;
+  private boolean turnPlanned;
+  private boolean tickPlanned;
+
+  SimulatedNode(
+      int id,
+      Scheduler scheduler,
+      Network network,
+      Consortium consortium,
+      Tuning tuning,
+      Dice dice) {
+    this.id = id;
+    this.scheduler = scheduler;
+    this.network = network;
+    this.dice = dice;
+    copies = new Copies(id, consortium, tuning.pageRows());
+    turnNanos = tuning.turnNanos() * dice.pick(1, 1, 1, 1, 5);
+    clockOffset = dice.below(1L << 40) - (1L << 39);
+    Map<Program, Planner> planners = new HashMap<>();
+    surroundings =
+        new Surroundings(
+            id,
+            () -> consortium.directory,
+            copies,
+            program -> planners.computeIfAbsent(program, Planner::new),
+            _ -> {},
+            tuning.limits());
+    engine = new Engine(surroundings, this);
+  }
+
+  void ask(Audit audit) {
+    audits.add(audit);
+    handle(running -> running.ask(audit.id, audit.question, audit));
+  }
+
+  void cancel(Audit audit) {
+    audit.abandoned = true;
+    handle(running -> running.cancel(audit.id));
+  }
+
+  void receive(int from, byte[] frame, Runnable onArrival) {
+    handle(
+        running -> {
+          onArrival.run();
+          running.receive(from, frame);
+        });
+  }
+
+  void lost(int node) {
+    handle(running -> running.lost(node));
+  }
+
+  void restored(int node) {
+    handle(running -> running.restored(node));
+  }
+
+  void crash(boolean silently) {
+    if (crashes++ == 0) {
+      incarnation++;
+      engine = new Engine(surroundings, this);
+      turnPlanned = false;
+      tickPlanned = false;
+      audits.forEach(audit -> audit.abandoned = true);
+      network.crashed(this, silently);
+    }
+  }
+
+  void restart() {
+    if (--crashes == 0) {
+      // Nothing that was sent to it while it was down can reach it now.
+      incarnation++;
+    }
+  }
+
+  void pause() {
+    pauses++;
+  }
+
+  /** Timers and frames that fell due meanwhile race, as its threads wake. */
+  void resume() {
+    if (--pauses == 0) {
+      resumedAt = scheduler.now();
+      List<Runnable> due = List.copyOf(deferred);
+      deferred.clear();
+      due.forEach(Runnable::run);
+    }
+  }
+
+  /** Runs it now, or when the node resumes; and never, if the node crashes first. */
+  void whenRunning(Runnable action) {
+    if (isRunning()) {
+      action.run();
+    } else if (isUp()) {
+      deferred.add(unlessCrashed(action));
+    }
+  }
+
+  void later(long delay, Runnable action) {
+    scheduler.after(delay, unlessCrashed(() -> whenRunning(action)));
+  }
+
+  private Runnable unlessCrashed(Runnable action) {
+    int planner = incarnation;
+    return () -> {
+      if (incarnation == planner) {
+        action.run();
+      }
+    };
+  }
+
+  private void handle(Consumer<Engine> event) {
+    whenRunning(
+        () -> {
+          event.accept(engine);
+          if (!turnPlanned && engine.hasWork()) {
+            turnPlanned = true;
+            later(turnNanos, this::turn);
+          }
+          if (!tickPlanned && !isEmpty()) {
+            tickPlanned = true;
+            later(TICK, this::tick);
+          }
+        });
+  }
+
+  private void turn() {
+    turnPlanned = false;
+    handle(Engine::work);
+  }
+
+  private void tick() {
+    tickPlanned = false;
+    handle(Engine::tick);
+  }
+
+  boolean isEmpty() {
+    return footprint().equals(NOTHING);
+  }
+
+  Engine.Footprint footprint() {
+    return engine.footprint();
+  }
+
+  boolean isUp() {
+    return crashes == 0;
+  }
+
+  boolean isRunning() {
+    return isUp() && pauses == 0;
+  }
+
+  int incarnation() {
+    return incarnation;
+  }
+
+  long resumedAt() {
+    return resumedAt;
+  }
+
+  @Override
+  public Links links() {
+    return this;
+  }
+
+  @Override
+  public long nowMillis() {
+    return clockOffset + scheduler.now() / MILLISECOND;
+  }
+
+  @Override
+  public long randomLong() {
+    return dice.bits();
+  }
+
+  @Override
+  public void crashed(long query, RuntimeException error) {
+    throw new AssertionError("the engine met a bug in query " + Long.toHexString(query), error);
+  }
+
+  @Override
+  public void send(int node, byte[] frame) {
+    network.link(id, node).send(frame);
+  }
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public void probe(int node) {
+    network.link(id, node).probe();
+  }
+
+  @Override
+  public boolean isCongested(int node) {
+    return network.link(id, node).congestions > 0;
+  }
+}

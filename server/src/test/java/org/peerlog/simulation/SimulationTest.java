@@ -1,0 +1,48 @@
+package org.peerlog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.peerlog.engine.api.Missing;
+
+class SimulationTest {
+  @Test
+  void everyPromiseHoldsWhateverTheProgramsAndTheFaults() {
+    Coverage coverage = run(0, 300);
+    assertThat(coverage.counts().get("complete with rows")).isGreaterThan(300);
+    assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(50);
+  }
+
+  @Test
+  @Tag("long")
+  void andOnManyMoreSeedsWhichMeetEveryReasonForAnIncompleteAnswer() {
+    Coverage coverage = run(300, 3000);
+    for (Missing.Reason reason : Missing.Reason.values()) {
+      assertThat(coverage.counts()).containsKey("incomplete: " + reason.code());
+    }
+  }
+
+  @Test
+  void aSeedReplaysToTheLastByteAndNanosecond() {
+    Coverage once = run(0, 30);
+    assertThat(run(0, 30)).isEqualTo(once);
+    assertThat(run(1, 31).fingerprint()).isNotEqualTo(once.fingerprint());
+  }
+
+  private static Coverage run(long from, long to) {
+    return LongStream.range(from, to)
+        .parallel()
+        .mapToObj(SimulationTest::run)
+        .reduce(Coverage.NONE, Coverage::plus);
+  }
+
+  private static Coverage run(long seed) {
+    try {
+      return Simulation.run(seed, false);
+    } catch (RuntimeException | AssertionError failure) {
+      throw new AssertionError("replay it with: tools/simulate " + seed + " --trace", failure);
+    }
+  }
+}

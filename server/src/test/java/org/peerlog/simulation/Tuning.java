@@ -1,0 +1,36 @@
+package org.peerlog.simulation;
+
+import static org.peerlog.simulation.Scheduler.MICROSECOND;
+
+import org.peerlog.engine.api.Limits;
+import org.peerlog.simulation.workload.Dice;
+
+/**
+ * The sizes that no answer may depend on. They go down to 1, so that a few facts cross the borders
+ * between slices, batches and pages which in production take thousands.
+ *
+ * @param turnNanos how long a turn of work takes on an ordinary node
+ */
+record Tuning(Limits limits, int pageRows, long turnNanos) {
+  private static final long AMPLE_BYTES = 1L << 30;
+
+  static Tuning draw(Dice dice) {
+    long memory = dice.chance(0.03) ? dice.magnitude(2_000, 200_000) : AMPLE_BYTES;
+    Limits usual = Limits.withMemory(memory);
+    Limits limits =
+        dice.chance(0.15)
+            ? usual
+            : new Limits(
+                (int) dice.magnitude(1, usual.sliceFuel()),
+                (int) dice.magnitude(1, usual.flushFuel()),
+                (int) dice.magnitude(1, 1 << 14),
+                (int) dice.magnitude(1, usual.spotFuel()),
+                memory);
+    return new Tuning(
+        limits, dice.pick(1, 2, 3, 8, 1024), dice.magnitude(MICROSECOND, 30 * MICROSECOND));
+  }
+
+  boolean isShortOfMemory() {
+    return limits.queryBytes() < AMPLE_BYTES;
+  }
+}

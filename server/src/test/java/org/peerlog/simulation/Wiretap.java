@@ -1,0 +1,103 @@
+package org.peerlog.simulation;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.Message;
+
+/** Sees every frame, and so knows what no node can: whether any is still on its way. */
+final class Wiretap {
+  private record Attempt(long query, int number) {}
+
+  /** One frame, from when it is sent until the first of its duplicates reaches an engine. */
+  final class Passage {
+    private final int from;
+    private final int to;
+    private final Message message;
+
+    private Passage(int from, int to, Message message) {
+      this.from = from;
+      this.to = to;
+      this.message = message;
+    }
+
+    void arrived() {
+      boolean first = underway(message.query(), message.attempt()).remove(this);
+      scheduler.trace(() -> "  arrives" + (first ? " " : " (perhaps again) ") + this);
+    }
+
+    @Override
+    public String toString() {
+      String detail =
+          switch (message) {
+            case Message.Ledgered ledgered -> Long.toHexString(ledgered.id());
+            case Message.Report report ->
+                "%d consumed %s produced %s waiting %s %s"
+                    .formatted(
+                        report.sequence(),
+                        Arrays.stream(report.consumed()).mapToObj(Long::toHexString).toList(),
+                        report.produced().stream()
+                            .map(sent -> Long.toHexString(sent.id()))
+                            .toList(),
+                        Arrays.toString(report.waiting()),
+                        report.failures());
+            default -> message.toString();
+          };
+      return "n%d>n%d %x/%d %s %s"
+          .formatted(
+              from,
+              to,
+              message.query(),
+              message.attempt(),
+              message.getClass().getSimpleName(),
+              detail);
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Map<Attempt, Set<Passage>> underway = new HashMap<>();
+  private long frames;
+  private long fingerprint;
+
+  Wiretap(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  Passage sent(int from, int to, byte[] frame) {
+    frames++;
+    fingerprint =
+        31 * fingerprint
+            + Arrays.hashCode(new long[] {scheduler.now(), from, to, Arrays.hashCode(frame)});
+    Message message = Codec.decode(frame);
+    var passage = new Passage(from, to, message);
+    scheduler.trace(() -> "sent " + passage);
+    if (message instanceof Message.Ledgered || message instanceof Message.Report) {
+      underway(message.query(), message.attempt()).add(passage);
+    }
+    return passage;
+  }
+
+  /**
+   * Subqueries, answers, releases and reports that were sent and have not arrived, or never will.
+   */
+  List<Passage> inFlight(long query, int attempt) {
+    return List.copyOf(underway(query, attempt));
+  }
+
+  long frames() {
+    return frames;
+  }
+
+  /** Of every frame's bytes, ends and time. */
+  long fingerprint() {
+    return fingerprint;
+  }
+
+  private Set<Passage> underway(long query, int attempt) {
+    return underway.computeIfAbsent(new Attempt(query, attempt), _ -> new LinkedHashSet<>());
+  }
+}

@@ -1,0 +1,240 @@
+package org.peerlog.simulation.oracle;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Expression;
+import org.peerlog.language.Literal;
+import org.peerlog.language.Literal.Aggregate;
+import org.peerlog.language.Literal.Atom;
+import org.peerlog.language.Literal.Comparison;
+import org.peerlog.language.Literal.Negation;
+import org.peerlog.language.Term;
+import org.peerlog.language.Term.Variable;
+import org.peerlog.value.Int;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/** Finds all the ways to satisfy one body, one literal inside another. */
+final class NestedLoops {
+  private static final Value ANY = Value.of(1);
+
+  /** Where the rows are. */
+  interface Tables {
+    /** Null if the relation can't be read. */
+    @Nullable Table read(Atom atom, Value peer, boolean negated);
+
+    /** Whether to take for true something that can't be known. */
+    boolean guess();
+  }
+
+  private final Text self;
+  private final Tables tables;
+  private final Map<String, Value> values = new HashMap<>();
+
+  NestedLoops(Text self, Tables tables) {
+    this.self = self;
+    this.tables = tables;
+  }
+
+  List<List<Value>> solve(List<? extends Term> head, List<Literal> body) {
+    List<List<Value>> rows = new ArrayList<>();
+    loop(
+        safeOrder(body),
+        0,
+        () -> rows.add(head.stream().map(term -> requireNonNull(value(term))).toList()));
+    return rows;
+  }
+
+  /** As written, except that a literal waits for the variables that it needs. */
+  private List<Literal> safeOrder(List<Literal> body) {
+    Set<String> bound = new HashSet<>(values.keySet());
+    List<Literal> left = new ArrayList<>(body);
+    List<Literal> order = new ArrayList<>();
+    while (!left.isEmpty()) {
+      Literal next = left.stream().filter(each -> isReady(each, bound)).findFirst().orElseThrow();
+      left.remove(next);
+      order.add(next);
+      Stream<? extends Expression> given =
+          switch (next) {
+            case Atom atom -> atom.arguments().stream();
+            case Comparison test -> Stream.of(test.left(), test.right());
+            case Aggregate aggregate -> Stream.of(aggregate.result());
+            case Negation _ -> Stream.of();
+          };
+      given.flatMap(Expression::variables).forEach(variable -> bound.add(variable.name()));
+    }
+    return order;
+  }
+
+  private static boolean isReady(Literal literal, Set<String> bound) {
+    return switch (literal) {
+      case Atom atom -> atom.peer() == null || isBound(atom.peer(), bound);
+      case Negation(var atom) ->
+          isReady(atom, bound)
+              && atom.arguments().stream()
+                  .allMatch(t -> isBound(t, bound) || (t instanceof Variable v && v.isAnonymous()));
+      case Aggregate aggregate -> aggregate.groups().stream().allMatch(v -> isBound(v, bound));
+      case Comparison(var operator, var left, var right, var _) -> {
+        boolean binds = operator == Comparison.Operator.EQUAL;
+        yield isBound(left, bound)
+            ? isBound(right, bound) || (binds && right instanceof Variable)
+            : isBound(right, bound) && binds && left instanceof Variable;
+      }
+    };
+  }
+
+  private static boolean isBound(Expression expression, Set<String> bound) {
+    return expression.variables().allMatch(variable -> bound.contains(variable.name()));
+  }
+
+  private void loop(List<Literal> body, int at, Runnable found) {
+    if (at == body.size()) {
+      found.run();
+      return;
+    }
+    Runnable rest = () -> loop(body, at + 1, found);
+    switch (body.get(at)) {
+      case Atom atom -> match(atom, false, rest);
+      case Negation(var atom) -> {
+        boolean[] matched = {false};
+        match(atom, true, () -> matched[0] = true);
+        if (!matched[0]) {
+          rest.run();
+        }
+      }
+      case Comparison comparison -> compare(comparison, rest);
+      case Aggregate aggregate -> {
+        Value result = fold(aggregate, new HashSet<>(solve(aggregate.terms(), aggregate.body())));
+        if (result != null) {
+          unify(List.of(aggregate.result()), List.of(result), 0, rest);
+        }
+      }
+    }
+  }
+
+  private void match(Atom atom, boolean negated, Runnable then) {
+    Value peer = atom.peer() == null ? self : requireNonNull(value(atom.peer()));
+    Table table = tables.read(atom, peer, negated);
+    List<Term> terms = atom.arguments();
+    if (table != null) {
+      candidates(table, terms).forEach(row -> unify(terms, row, 0, then));
+    } else if (tables.guess()) {
+      unify(
+          terms,
+          terms.stream().map(t -> isFree(t) ? ANY : requireNonNull(value(t))).toList(),
+          0,
+          then);
+    }
+  }
+
+  private Collection<List<Value>> candidates(Table table, List<Term> terms) {
+    for (int column = 0; column < terms.size(); column++) {
+      Value known = value(terms.get(column));
+      if (known != null) {
+        return table.where(column, known);
+      }
+    }
+    return table.rows;
+  }
+
+  private void unify(List<Term> terms, List<Value> row, int column, Runnable then) {
+    if (column == terms.size()) {
+      then.run();
+    } else if (terms.get(column) instanceof Variable variable && isFree(variable)) {
+      values.put(variable.name(), row.get(column));
+      unify(terms, row, column + 1, then);
+      values.remove(variable.name());
+    } else if (row.get(column).equals(value(terms.get(column)))) {
+      unify(terms, row, column + 1, then);
+    }
+  }
+
+  private void compare(Comparison comparison, Runnable then) {
+    Value left = value(comparison.left());
+    Value right = value(comparison.right());
+    if (comparison.left() instanceof Variable free && left == null && right != null) {
+      unify(List.of(free), List.of(right), 0, then);
+    } else if (comparison.right() instanceof Variable free && right == null && left != null) {
+      unify(List.of(free), List.of(left), 0, then);
+    } else if (left != null
+        && right != null
+        && holds(comparison.operator(), left.compareTo(right))) {
+      then.run();
+    }
+  }
+
+  private static boolean holds(Comparison.Operator operator, int order) {
+    return switch (operator) {
+      case EQUAL -> order == 0;
+      case NOT_EQUAL -> order != 0;
+      case LESS -> order < 0;
+      case AT_MOST -> order <= 0;
+      case GREATER -> order > 0;
+      case AT_LEAST -> order >= 0;
+    };
+  }
+
+  private @Nullable Value fold(Aggregate aggregate, Set<List<Value>> tuples) {
+    List<Value> firsts = tuples.stream().map(List::getFirst).sorted().toList();
+    return switch (aggregate.fold()) {
+      case COUNT -> Value.of(firsts.size());
+      case MIN -> firsts.isEmpty() ? null : firsts.getFirst();
+      case MAX -> firsts.isEmpty() ? null : firsts.getLast();
+      case SUM -> {
+        Value sum = Value.of(0);
+        for (Value each : firsts) {
+          sum = calculate(Expression.Operator.ADD, sum, each);
+        }
+        yield sum;
+      }
+    };
+  }
+
+  private boolean isFree(Term term) {
+    return value(term) == null;
+  }
+
+  /** Null for a free variable, and for arithmetic that fails. */
+  private @Nullable Value value(Expression expression) {
+    return switch (expression) {
+      case Variable variable -> values.get(variable.name());
+      case Term.Constant(var value) -> value;
+      case Term.Self _ -> self;
+      case Expression.Minus(var operand) ->
+          calculate(Expression.Operator.SUBTRACT, Value.of(0), value(operand));
+      case Expression.Arithmetic(var operator, var left, var right) ->
+          calculate(operator, value(left), value(right));
+    };
+  }
+
+  private @Nullable Value calculate(
+      Expression.Operator operator, @Nullable Value left, @Nullable Value right) {
+    if (!(left instanceof Int(long a) && right instanceof Int(long b))) {
+      return failure();
+    }
+    try {
+      return Value.of(
+          switch (operator) {
+            case ADD -> Math.addExact(a, b);
+            case SUBTRACT -> Math.subtractExact(a, b);
+            case MULTIPLY -> Math.multiplyExact(a, b);
+            case DIVIDE -> Math.divideExact(a, b);
+          });
+    } catch (ArithmeticException _) {
+      return failure();
+    }
+  }
+
+  private @Nullable Value failure() {
+    return tables.guess() ? ANY : null;
+  }
+}

@@ -1,0 +1,49 @@
+package org.peerlog.simulation.workload;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.peerlog.value.Value;
+
+/**
+ * A family of programs, with facts and queries to suit. Each call draws anew, so peers differ from
+ * each other, and a peer's versions differ too.
+ */
+public interface Workload {
+  /** A name that facts may hold, and the directory does not. */
+  String GHOST = "ghost";
+
+  record Fact(String relation, List<Value> row) {}
+
+  /**
+   * The ways in which it may fail to have a complete answer.
+   *
+   * @param strangers calls to peers and relations that don't exist
+   * @param hazards division by what may be zero
+   * @param paradoxes cycles through negation
+   */
+  record Flaws(boolean strangers, boolean hazards, boolean paradoxes) {}
+
+  static Workload draw(Dice dice, Flaws flaws) {
+    if (dice.chance(0.5)) {
+      return new RandomPrograms(dice, names(dice.pick(2, 2, 3, 3, 4, 5)), flaws);
+    }
+    long peers = dice.chance(0.9) ? dice.magnitude(2, 40) : Math.min(400, dice.magnitude(40, 600));
+    return new SupplyChains(dice, names((int) peers), flaws);
+  }
+
+  private static List<String> names(int count) {
+    return IntStream.range(0, count).mapToObj(i -> "m" + i).toList();
+  }
+
+  List<String> peers();
+
+  /** Those that every peer has, for others to call. */
+  List<String> relations();
+
+  /** A whole program, but for the exports of {@link #relations}. */
+  String rules(String peer);
+
+  List<Fact> facts(String peer);
+
+  String query();
+}
