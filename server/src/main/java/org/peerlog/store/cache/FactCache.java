@@ -1,12 +1,8 @@
 package org.peerlog.store.cache;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FactCache {
   private static final int SHARD_BITS = 4;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final Shard[] shards = new Shard[1 << SHARD_BITS];
   private final AtomicInteger regions = new AtomicInteger();
@@ -34,9 +28,15 @@ public final class FactCache {
     return new Region(regions.incrementAndGet());
   }
 
+  /** How much more it can take before anything has to go. */
+  public long freeBytes() {
+    return Arrays.stream(shards).mapToLong(Shard::freeBytes).sum();
+  }
+
   /** One database's keys. */
   public final class Region {
     private final int id;
+    private final AtomicLong invalidations = new AtomicLong();
 
     private Region(int id) {
       this.id = id;
@@ -47,22 +47,22 @@ public final class FactCache {
       return shard(hash).find(hash, id, key);
     }
 
-    /** Reads a value, and keeps it unless it is null or a write may have overtaken the read. */
-    public byte @Nullable [] fill(byte[] key, Supplier<byte @Nullable []> read) {
+    /** To be taken before reading the disk, and shown when keeping what was read. */
+    public long ticket() {
+      return invalidations.get();
+    }
+
+    /** Keeps a value, unless a write may have overtaken the reading of it. */
+    public void put(byte[] key, byte[] value, long ticket) {
       long hash = hash(key, key.length);
-      Shard shard = shard(hash);
-      long invalidations = shard.invalidations();
-      byte[] value = read.get();
-      if (value != null) {
-        shard.put(hash, id, key, value, invalidations);
-      }
-      return value;
+      shard(hash).put(hash, id, key, value, () -> invalidations.get() == ticket);
     }
 
     /** Forgets the key that is the first {@code length} bytes of an array. */
     public void invalidate(byte[] key, int length) {
       long hash = hash(key, length);
-      shard(hash).invalidate(hash);
+      invalidations.incrementAndGet();
+      shard(hash).remove(hash);
     }
 
     private Shard shard(long hash) {
@@ -70,19 +70,7 @@ public final class FactCache {
     }
 
     private long hash(byte[] key, int length) {
-      long hash = HashCommon.mix((long) id << 32 | length);
-      if (length < Long.BYTES) {
-        for (int i = 0; i < length; i++) {
-          hash = HashCommon.mix(hash ^ key[i]);
-        }
-      } else {
-        int last = length - Long.BYTES;
-        for (int i = 0; i < last; i += Long.BYTES) {
-          hash = HashCommon.mix(hash ^ (long) LONGS.get(key, i));
-        }
-        hash ^= (long) LONGS.get(key, last);
-      }
-      return HashCommon.murmurHash3(hash);
+      return Hashes.of(id, key, length);
     }
   }
 }

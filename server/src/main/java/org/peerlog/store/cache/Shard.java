@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,10 +45,11 @@ final class Shard {
   private final long mostPointers;
 
   private volatile AtomicLongArray table = new AtomicLongArray(16 * WAYS);
-  private volatile long invalidations;
+
   private Slab newest = new Slab(0, new byte[0]);
   private int used;
   private int pointers;
+  private long slabsStarted;
 
   Shard(long budgetBytes) {
     long slabBudget = budgetBytes - budgetBytes / 8;
@@ -77,20 +79,17 @@ final class Shard {
     return null;
   }
 
-  long invalidations() {
-    return invalidations;
+  /** How much more it can take before it first drops a slab. */
+  synchronized long freeBytes() {
+    return Math.max(0, mostSlabs - slabsStarted) * slabBytes;
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Written only under the lock.
-  synchronized void invalidate(long hash) {
-    invalidations++;
-    remove(hash);
-  }
-
-  /** Does nothing if there has been an invalidation since the value began to be read. */
-  synchronized void put(long hash, int region, byte[] key, byte[] value, long invalidationsBefore) {
+  /**
+   * @param current asked under the lock; if not, nothing is kept
+   */
+  synchronized void put(long hash, int region, byte[] key, byte[] value, BooleanSupplier current) {
     int length = HEADER_BYTES + key.length + value.length;
-    if (invalidations != invalidationsBefore || length > slabBytes / 2) {
+    if (length > slabBytes / 2 || !current.getAsBoolean()) {
       return;
     }
     if (used + length > newest.bytes().length) {
@@ -115,6 +114,7 @@ final class Shard {
     newest = new Slab(number, new byte[slabBytes]);
     ring[number & (ring.length - 1)] = newest;
     used = 0;
+    slabsStarted++;
     if (number % ring.length == 0) {
       // Numbers wrap around, so pointers to dropped slabs must not stay for ever.
       rebuild(table.length());
@@ -151,7 +151,7 @@ final class Shard {
     into.setRelease(oldest, pointer);
   }
 
-  private void remove(long hash) {
+  synchronized void remove(long hash) {
     int set = set(table, hash);
     for (int way = set; way < set + WAYS; way++) {
       long pointer = table.getPlain(way);

@@ -14,24 +14,24 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Value;
 
 /**
- * A bucket as the cache keeps it: the newest facts only, ready to read. It is a directory with an
- * offset for each slot, then the slots' <b>groups</b>. A group is the version of its slot's last
- * event, a count, and that many rests.
+ * A bucket as the cache keeps it: the newest facts only, ready to read. It is a bit for each slot
+ * that has events, an offset for each of those, and then their <b>groups</b>. A group is the
+ * version of its slot's last event, a count, and that many rests.
  *
  * <p>Invariant: a group is exact for every version from its own on, until a write invalidates it.
  * It is never used for an older version.
  */
 final class BucketImage {
-  /** In the directory: the slot has no events. */
+  /** As an offset: the slot has no events. */
   static final int EMPTY = 0;
 
-  /** In the directory: the slot's facts are too many to be kept with their neighbours. */
+  /** As an offset: the slot's facts are too many to be kept with their neighbours. */
   static final int LARGE = 1;
 
   static final int ALL_SLOTS = (1 << Events.SLOTS) - 1;
 
-  private static final int DIRECTORY_BYTES = Events.SLOTS * Character.BYTES;
-  private static final byte[] NO_EVENTS = new byte[DIRECTORY_BYTES];
+  static final byte[] NO_EVENTS = new byte[Character.BYTES];
+
   private static final VarHandle OFFSETS =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
 
@@ -58,8 +58,11 @@ final class BucketImage {
     int copied = seen & slots & ~replayed & ~large;
     replayed &= slots & ~large;
 
-    var out = new ByteWriter(DIRECTORY_BYTES + value.length + 16);
-    out.putRaw(NO_EVENTS, 0, DIRECTORY_BYTES);
+    int present = large | copied | replayed;
+    int directoryBytes = (1 + Integer.bitCount(present)) * Character.BYTES;
+    var out = new ByteWriter(directoryBytes + value.length + 16);
+    out.putRaw(new byte[directoryBytes], 0, directoryBytes);
+    OFFSETS.set(out.array(), 0, (char) present);
     for (; large != 0; large &= large - 1) {
       setOffset(out, Integer.numberOfTrailingZeros(large), LARGE);
     }
@@ -104,7 +107,11 @@ final class BucketImage {
   }
 
   private static void setOffset(ByteWriter out, int slot, int offset) {
-    OFFSETS.set(out.array(), slot * Character.BYTES, (char) offset);
+    OFFSETS.set(out.array(), place((char) OFFSETS.get(out.array(), 0), slot), (char) offset);
+  }
+
+  private static int place(int present, int slot) {
+    return (1 + Integer.bitCount(present & ((1 << slot) - 1))) * Character.BYTES;
   }
 
   /**
@@ -119,7 +126,10 @@ final class BucketImage {
 
   /** {@link #EMPTY}, {@link #LARGE}, or how far into the image the slot's group is. */
   static int groupOffset(byte[] array, int image, int slot) {
-    return (char) OFFSETS.get(array, image + slot * Character.BYTES);
+    int present = (char) OFFSETS.get(array, image);
+    return (present >> slot & 1) == 0
+        ? EMPTY
+        : (char) OFFSETS.get(array, image + place(present, slot));
   }
 
   /** The facts of a group that match a key; null if the group is newer than the version. */

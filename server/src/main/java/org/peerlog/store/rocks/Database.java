@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.store.StoreFailedException;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -93,9 +97,18 @@ final class Database implements AutoCloseable {
 
   /** The iterator sees one moment, and must be tested with {@link #isValid}. */
   <R extends @Nullable Object> R iterate(Call<RocksIterator, R> call) {
+    return iterate(tuning.reads(), call);
+  }
+
+  /** As {@link #iterate}, for blocks that will not be wanted again soon. */
+  <R extends @Nullable Object> R iterateOnce(Call<RocksIterator, R> call) {
+    return iterate(tuning.readsOnce(), call);
+  }
+
+  private <R extends @Nullable Object> R iterate(ReadOptions options, Call<RocksIterator, R> call) {
     return call(
         db -> {
-          try (RocksIterator iterator = db.newIterator(tuning.reads())) {
+          try (RocksIterator iterator = db.newIterator(options)) {
             return call.on(iterator);
           }
         });
@@ -166,6 +179,20 @@ final class Database implements AutoCloseable {
     if (any) {
       writeUnsynced(batch -> batch.deleteRange(from, until));
     }
+  }
+
+  /** About how much room a range of keys takes, compressed or in write buffers. */
+  long bytesBetween(byte[] from, byte[] until) {
+    return call(
+        db -> {
+          try (var start = new Slice(from);
+              var limit = new Slice(until)) {
+            return db.getApproximateSizes(
+                    List.of(new Range(start, limit)),
+                    SizeApproximationFlag.INCLUDE_FILES,
+                    SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+          }
+        });
   }
 
   /** About how much has been written since the last {@link #startFlush}. */

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.peerlog.store.cache.FactCache;
 import org.peerlog.store.entry.Rows;
 import org.peerlog.value.ByteWriter;
 import org.rocksdb.RocksDBException;
@@ -38,8 +37,7 @@ final class FactWriter {
   private final Map<StoredIndex, List<byte[]>> events = new LinkedHashMap<>();
   private final ByteWriter packed = new ByteWriter(256);
 
-  /** An event of each slot written. */
-  private final List<byte[]> touched = new ArrayList<>();
+  private final Map<StoredIndex, List<byte[]>> touched = new LinkedHashMap<>();
 
   FactWriter(Database database, long oldestVersion, long seed) {
     this.database = database;
@@ -57,6 +55,7 @@ final class FactWriter {
       sorted.sort(Events.ORDER);
       int leastBytes = SMALL_WRITE_BYTES / Math.max(1, sorted.size());
       List<byte[]> distinct = new ArrayList<>();
+      List<byte[]> slots = touched.computeIfAbsent(each.getKey(), _ -> new ArrayList<>());
       for (int i = 0; i < sorted.size(); ) {
         byte[] key = Arrays.copyOf(sorted.get(i), Events.bucketLength(sorted.get(i)));
         int bytes = 0;
@@ -64,7 +63,7 @@ final class FactWriter {
         for (; i < sorted.size() && Keys.startsWith(sorted.get(i), key); i++) {
           byte[] event = sorted.get(i);
           if (distinct.isEmpty() || event[key.length] != distinct.getLast()[key.length]) {
-            touched.add(event);
+            slots.add(event);
           } else if (Arrays.equals(event, distinct.getLast())) {
             continue;
           }
@@ -81,17 +80,9 @@ final class FactWriter {
     }
   }
 
-  /** To be called once the batch is written, and before its versions are shown. */
-  void invalidate(FactCache.Region cache) {
-    byte[] previous = NO_VALUE;
-    for (byte[] event : touched) {
-      int bucketLength = Events.bucketLength(event);
-      if (Arrays.mismatch(event, previous) < bucketLength) {
-        cache.invalidate(event, bucketLength);
-      }
-      cache.invalidate(event, bucketLength + 1);
-      previous = event;
-    }
+  /** An event of each slot that was written, in order. */
+  Map<StoredIndex, List<byte[]>> touched() {
+    return touched;
   }
 
   /**

@@ -1,11 +1,7 @@
 package org.peerlog.store.rocks;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import org.rocksdb.Range;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 
 /**
  * Counts facts. Writes are blind, so no count is kept: a small relation is counted exactly, and a
@@ -37,21 +33,8 @@ final class RelationSizes {
         return facts;
       }
     }
-    double counted = Math.max(1, bytes(database, start, from));
+    double counted = Math.max(1, database.bytesBetween(start, from));
     return (long)
-        (facts * Math.max(1, bytes(database, start, Keys.space(index.id() + 1)) / counted));
-  }
-
-  private static long bytes(Database database, byte[] from, byte[] until) {
-    return database.call(
-        db -> {
-          try (var start = new Slice(from);
-              var limit = new Slice(until)) {
-            return db.getApproximateSizes(
-                    List.of(new Range(start, limit)),
-                    SizeApproximationFlag.INCLUDE_FILES,
-                    SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
-          }
-        });
+        (facts * Math.max(1, database.bytesBetween(start, Keys.space(index.id() + 1)) / counted));
   }
 }

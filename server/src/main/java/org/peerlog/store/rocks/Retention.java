@@ -93,7 +93,7 @@ final class Retention {
   private byte @Nullable [] sweep(StoredIndex index, byte[] from, long oldest) {
     writing.lock();
     try {
-      return database.<byte @Nullable []>iterate(
+      return database.<byte @Nullable []>iterateOnce(
           iterator -> {
             iterator.seek(from);
             database.writeUnsynced(batch -> sweepSlice(iterator, batch, index, oldest));

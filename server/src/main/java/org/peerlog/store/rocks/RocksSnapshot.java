@@ -1,7 +1,5 @@
 package org.peerlog.store.rocks;
 
-import static java.util.Objects.requireNonNull;
-
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Index;
 import org.peerlog.language.Program;
@@ -9,8 +7,6 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.cache.Cached;
-import org.peerlog.store.cache.FactCache;
-import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Value;
 
 /**
@@ -22,7 +18,7 @@ import org.peerlog.value.Value;
  */
 final class RocksSnapshot implements Snapshot {
   private final State state;
-  private final FactCache.@Nullable Region cache;
+  private final @Nullable BucketCache cache;
   private final long version;
   private final Schema schema;
   private final Program currentProgram;
@@ -82,14 +78,9 @@ final class RocksSnapshot implements Snapshot {
   }
 
   private byte[] load(StoredIndex index, byte[] bucket, int slot) {
-    Database database = state.database();
-    if (cache == null) {
-      return BucketImage.of(bucket, database.get(bucket), index, 1 << slot);
-    }
-    return requireNonNull(
-        cache.fill(
-            bucket,
-            () -> BucketImage.of(bucket, database.get(bucket), index, BucketImage.ALL_SLOTS)));
+    return cache == null
+        ? BucketImage.of(bucket, state.database().get(bucket), index, 1 << slot)
+        : cache.load(index, bucket);
   }
 
   /** A large group is cached on its own, if it fits in a page. */
@@ -102,20 +93,7 @@ final class RocksSnapshot implements Snapshot {
     if (hit != null) {
       return BucketImage.read(hit.array(), hit.offset(), index, key, version);
     }
-    var found = new Scan[1];
-    cache.fill(
-        prefix,
-        () -> {
-          Scan scan = Scan.of(state.database(), index, prefix, prefix, version);
-          found[0] = scan;
-          if (scan.resume() != null || scan.lastChange() > version) {
-            return null;
-          }
-          var group = new ByteWriter(4096);
-          BucketImage.putGroup(group, scan.lastChange(), scan.facts(), prefix.length - 1);
-          return group.toArray();
-        });
-    return page(index, prefix, found[0]);
+    return page(index, prefix, cache.loadLarge(index, prefix, version));
   }
 
   private Page scan(StoredIndex index, byte[] prefix, byte[] from) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
@@ -19,7 +20,6 @@ import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
-import org.peerlog.store.cache.FactCache;
 import org.peerlog.store.entry.Preparer;
 
 /** One copy's folder and the {@link State} in it; and the turns that its writers take. */
@@ -30,7 +30,7 @@ final class RocksStore implements Store {
 
   private final StoreSettings settings;
   private final Tuning tuning;
-  private final @Nullable FactCache cache;
+  private final Function<Database, @Nullable BucketCache> newCache;
   private final Consumer<RocksStore> onClose;
   private final Health health;
   private final StoreFolder folder;
@@ -51,11 +51,11 @@ final class RocksStore implements Store {
       Path root,
       StoreSettings settings,
       Tuning tuning,
-      @Nullable FactCache cache,
+      Function<Database, @Nullable BucketCache> newCache,
       Consumer<RocksStore> onClose) {
     this.settings = settings;
     this.tuning = tuning;
-    this.cache = cache;
+    this.newCache = newCache;
     this.onClose = onClose;
     this.health = new Health(root);
     this.folder = new StoreFolder(root, health);
@@ -72,7 +72,7 @@ final class RocksStore implements Store {
   private State openState() throws IOException {
     var database = new Database(folder.recover(), tuning, health);
     try {
-      return new State(database, cache == null ? null : cache.newRegion(), settings.logBytes());
+      return new State(database, newCache.apply(database), settings.logBytes());
     } catch (RuntimeException e) {
       database.close();
       throw health.stop(StoreFolder.CORRUPT + " (" + e.getMessage() + ")", e);

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,10 @@ public final class RocksStores implements Stores {
   private final ScheduledExecutorService upkeep =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-upkeep").daemon().factory());
+
+  private final ExecutorService warmer =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("store-warmer").daemon().factory());
 
   public RocksStores(StoreSettings settings) {
     NativeLibrary.load();
@@ -59,15 +64,20 @@ public final class RocksStores implements Stores {
 
   @Override
   public Store open(Path folder) {
-    var store = new RocksStore(folder, settings, tuning, cache, open::remove);
+    var store = new RocksStore(folder, settings, tuning, this::newCache, open::remove);
     open.add(store);
     return store;
+  }
+
+  private @Nullable BucketCache newCache(Database database) {
+    return cache == null ? null : new BucketCache(database, cache, warmer);
   }
 
   @Override
   public void close() {
     open.parallelStream().forEach(RocksStore::close);
     upkeep.close();
+    warmer.close();
     tuning.close();
   }
 }

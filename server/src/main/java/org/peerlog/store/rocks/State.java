@@ -9,7 +9,6 @@ import org.peerlog.language.Program;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
-import org.peerlog.store.cache.FactCache;
 import org.peerlog.store.entry.Change;
 import org.peerlog.store.entry.Rows;
 
@@ -25,7 +24,7 @@ final class State {
   private static final int ENTRY_OVERHEAD = 24;
 
   private final Database database;
-  private final FactCache.@Nullable Region cache;
+  private final @Nullable BucketCache cache;
   private final long logBudgetBytes;
   private final Log log;
   private final Catalog catalog;
@@ -34,7 +33,7 @@ final class State {
   /** A copy of the progress's, which every read checks; this one is seldom written. */
   private volatile long oldestVersion;
 
-  State(Database database, FactCache.@Nullable Region cache, long logBudgetBytes) {
+  State(Database database, @Nullable BucketCache cache, long logBudgetBytes) {
     this.database = database;
     this.cache = cache;
     this.logBudgetBytes = logBudgetBytes;
@@ -49,7 +48,7 @@ final class State {
     return database;
   }
 
-  FactCache.@Nullable Region cache() {
+  @Nullable BucketCache cache() {
     return cache;
   }
 
@@ -126,7 +125,7 @@ final class State {
   private void appendFacts(List<Entry> entries, FactWriter writer) {
     Progress next = commit(entries, writer::writeTo);
     if (cache != null) {
-      writer.invalidate(cache);
+      writer.touched().forEach(cache::written);
     }
     progress = next;
   }

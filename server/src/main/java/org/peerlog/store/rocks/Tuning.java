@@ -30,6 +30,7 @@ final class Tuning implements AutoCloseable {
   private final DBOptions database;
   private final List<ColumnFamilyDescriptor> families;
   private final ReadOptions reads;
+  private final ReadOptions readsOnce;
   private final WriteOptions syncedWrites;
   private final WriteOptions unsyncedWrites;
   private final WriteBuffers writeBuffers;
@@ -40,6 +41,7 @@ final class Tuning implements AutoCloseable {
     long largestBuffer = Math.clamp(fillingBytes / 2, MIB, 64 * MIB);
     writeBuffers = new WriteBuffers(fillingBytes, largestBuffer);
     reads = own(new ReadOptions());
+    readsOnce = own(new ReadOptions()).setFillCache(false);
     syncedWrites = own(new WriteOptions()).setSync(true).setMemtableInsertHintPerBatch(true);
     unsyncedWrites = own(new WriteOptions()).setMemtableInsertHintPerBatch(true);
     database =
@@ -101,6 +103,10 @@ final class Tuning implements AutoCloseable {
 
   ReadOptions reads() {
     return reads;
+  }
+
+  ReadOptions readsOnce() {
+    return readsOnce;
   }
 
   WriteOptions syncedWrites() {

@@ -114,7 +114,7 @@ public final class StoreBenchmark {
   private static void lookUp(String what, Subject subject, long seed, int count, int range) {
     var random = new SplittableRandom(seed);
     var key = new Value[1];
-    long start = System.nanoTime();
+    long start = cpuNanos();
     for (int i = 0; i < count; i++) {
       int assembly = random.nextInt(range);
       key[0] = name(0, assembly);
@@ -122,7 +122,7 @@ public final class StoreBenchmark {
         throw new AssertionError("wrong rows for " + key[0]);
       }
     }
-    System.out.printf("%s: %.2f us%n", what, (System.nanoTime() - start) / 1e3 / count);
+    System.out.printf("%s: %.2f us of CPU%n", what, (cpuNanos() - start) / 1e3 / count);
   }
 
   private static Text name(int maker, long number) {

@@ -1,0 +1,90 @@
+package org.peerlog.store.rocks;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.cache.Cached;
+import org.peerlog.store.cache.FactCache;
+import org.peerlog.value.ByteWriter;
+
+/**
+ * One database's part of the node's {@link FactCache}: a {@link BucketImage} under each bucket's
+ * key, and a large group under that key and its slot.
+ */
+final class BucketCache {
+  private final Database database;
+  private final FactCache shared;
+  private final FactCache.Region region;
+  private final Executor background;
+
+  /** By index id. */
+  private final Map<Integer, IndexWarmer> warmers = new ConcurrentHashMap<>();
+
+  BucketCache(Database database, FactCache shared, Executor background) {
+    this.database = database;
+    this.shared = shared;
+    this.region = shared.newRegion();
+    this.background = background;
+  }
+
+  @Nullable Cached find(byte[] key) {
+    return region.find(key);
+  }
+
+  /** The image of a bucket that was not found. */
+  byte[] load(StoredIndex index, byte[] bucket) {
+    IndexWarmer warmer = warmers.get(index.id());
+    if (warmer == null) {
+      warmer =
+          warmers.computeIfAbsent(
+              index.id(), _ -> new IndexWarmer(database, index, shared, region, background));
+    }
+    if (warmer.isAbsent(bucket)) {
+      return BucketImage.NO_EVENTS;
+    }
+    long ticket = region.ticket();
+    byte[] image = BucketImage.of(bucket, database.get(bucket), index, BucketImage.ALL_SLOTS);
+    region.put(bucket, image, ticket);
+    warmer.missed();
+    return image;
+  }
+
+  /**
+   * Scans a large group's first page, and keeps it if that is all of it, and is its newest state.
+   */
+  Scan loadLarge(StoredIndex index, byte[] slot, long version) {
+    long ticket = region.ticket();
+    Scan scan = Scan.of(database, index, slot, slot, version);
+    if (scan.resume() == null && scan.lastChange() <= version) {
+      var group = new ByteWriter(4096);
+      BucketImage.putGroup(group, scan.lastChange(), scan.facts(), slot.length - 1);
+      region.put(slot, group.toArray(), ticket);
+    }
+    return scan;
+  }
+
+  /**
+   * To be called once events are on disk, and before their versions are shown.
+   *
+   * @param slots an event of each slot that was written, in order
+   */
+  void written(StoredIndex index, List<byte[]> slots) {
+    IndexWarmer warmer = warmers.get(index.id());
+    if (warmer == null) {
+      return; // Nothing of this index is cached, and whatever is read from now on is new enough.
+    }
+    byte[] previous = {};
+    for (byte[] event : slots) {
+      int bucketLength = Events.bucketLength(event);
+      if (Arrays.mismatch(event, previous) < bucketLength) {
+        warmer.created(event, bucketLength);
+        region.invalidate(event, bucketLength);
+      }
+      region.invalidate(event, bucketLength + 1);
+      previous = event;
+    }
+  }
+}
