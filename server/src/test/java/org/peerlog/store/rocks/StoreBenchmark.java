@@ -56,9 +56,6 @@ public final class StoreBenchmark {
       lookUp("no cache, warming up", subject, 1, LOOKUPS, ASSEMBLIES);
       lookUp("no cache", subject, 2, LOOKUPS, ASSEMBLIES);
       subject.close();
-      if (Boolean.getBoolean("keyPerFact")) {
-        return;
-      }
       long start = System.nanoTime();
       subject = open(folder, true);
       System.out.printf("opened in %.2f s%n", (System.nanoTime() - start) / 1e9);
@@ -148,9 +145,6 @@ public final class StoreBenchmark {
   }
 
   private static Subject open(Path folder, boolean cache) {
-    if (Boolean.getBoolean("keyPerFact")) {
-      return new KeyPerFact(folder, COPIES);
-    }
     StoreSettings usual = StoreSettings.defaults();
     var stores =
         new RocksStores(
