@@ -24,7 +24,7 @@ public final class KeyFilter {
   }
 
   private int word(long hash) {
-    return (int) ((hash >>> 32) * words.length() >>> 32);
+    return (int) (((hash >>> 32) * words.length()) >>> 32);
   }
 
   /** A shift uses only the low six bits of its distance. */

@@ -35,7 +35,7 @@ final class Database implements AutoCloseable {
   }
 
   interface Changes {
-    void writeTo(WriteBatch batch) throws RocksDBException;
+    void writeTo(Batch batch) throws RocksDBException;
   }
 
   /** About what a write buffer spends on a record, besides its bytes. */
@@ -62,8 +62,8 @@ final class Database implements AutoCloseable {
   }
 
   <R extends @Nullable Object> R call(Call<RocksDB, R> call) {
-    // Never waits: only closing takes the lock for writing.
-    long stamp = inUse.tryReadLock();
+    // Never waits: only closing takes the lock for writing, and it must not be kept waiting either.
+    long stamp = closed ? 0 : inUse.tryReadLock();
     if (stamp == 0) {
       throw health.closed();
     }
@@ -157,11 +157,12 @@ final class Database implements AutoCloseable {
     long bytes =
         call(
             db -> {
-              try (var batch = new WriteBatch()) {
-                changes.writeTo(batch);
-                db.write(options, batch);
-                return batch.getDataSize() + (long) RECORD_OVERHEAD * batch.count();
+              var batch = new Batch();
+              changes.writeTo(batch);
+              try (WriteBatch whole = batch.toNative()) {
+                db.write(options, whole);
               }
+              return batch.bytes() + (long) RECORD_OVERHEAD * batch.count();
             });
     bufferedBytes.addAndGet(bytes);
     lastWriteNanos = System.nanoTime();
@@ -229,13 +230,11 @@ final class Database implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     long stamp = inUse.writeLock();
     try {
-      if (!closed) {
-        closed = true;
-        families.forEach(ColumnFamilyHandle::close);
-        db.close();
-      }
+      families.forEach(ColumnFamilyHandle::close);
+      db.close();
     } finally {
       inUse.unlockWrite(stamp);
     }

@@ -8,8 +8,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.peerlog.store.entry.Rows;
 import org.peerlog.value.ByteWriter;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 
 /**
  * Gathers the events of one atomic write, and appends them to their buckets.
@@ -49,19 +47,18 @@ final class FactWriter {
     index.addEvents(rows, version, events.computeIfAbsent(index, _ -> new ArrayList<>()));
   }
 
-  void writeTo(WriteBatch batch) throws RocksDBException {
+  void writeTo(Batch batch) {
     for (var each : events.entrySet()) {
-      List<byte[]> sorted = each.getValue();
-      sorted.sort(Events.ORDER);
-      int leastBytes = SMALL_WRITE_BYTES / Math.max(1, sorted.size());
+      byte[][] sorted = EventSorter.sorted(each.getValue());
+      int leastBytes = SMALL_WRITE_BYTES / Math.max(1, sorted.length);
       List<byte[]> distinct = new ArrayList<>();
       List<byte[]> slots = touched.computeIfAbsent(each.getKey(), _ -> new ArrayList<>());
-      for (int i = 0; i < sorted.size(); ) {
-        byte[] key = Arrays.copyOf(sorted.get(i), Events.bucketLength(sorted.get(i)));
+      for (int i = 0; i < sorted.length; ) {
+        byte[] key = Arrays.copyOf(sorted[i], Events.bucketLength(sorted[i]));
         int bytes = 0;
         distinct.clear();
-        for (; i < sorted.size() && Keys.startsWith(sorted.get(i), key); i++) {
-          byte[] event = sorted.get(i);
+        for (; i < sorted.length && Keys.startsWith(sorted[i], key); i++) {
+          byte[] event = sorted[i];
           if (distinct.isEmpty() || event[key.length] != distinct.getLast()[key.length]) {
             slots.add(event);
           } else if (Arrays.equals(event, distinct.getLast())) {
@@ -70,7 +67,7 @@ final class FactWriter {
           distinct.add(event);
           bytes += packedBytes(event, key);
         }
-        if (random.nextInt(SAMPLE_BYTES) < Math.max(bytes, leastBytes)) {
+        if (isSampled(bytes, leastBytes)) {
           byte[] stored = database.get(key);
           rewrite(batch, each.getKey(), key, stored == null ? NO_VALUE : stored, distinct);
         } else {
@@ -78,6 +75,10 @@ final class FactWriter {
         }
       }
     }
+  }
+
+  private boolean isSampled(int bytes, int leastBytes) {
+    return random.nextInt(SAMPLE_BYTES) < Math.max(bytes, leastBytes);
   }
 
   /** An event of each slot that was written, in order. */
@@ -91,8 +92,7 @@ final class FactWriter {
    * @param more events to add to it
    * @return whether it had spilled slots
    */
-  boolean rewrite(WriteBatch batch, StoredIndex index, byte[] key, byte[] stored, List<byte[]> more)
-      throws RocksDBException {
+  boolean rewrite(Batch batch, StoredIndex index, byte[] key, byte[] stored, List<byte[]> more) {
     var bucket = new Bucket(stored);
     List<byte[]> all = bucket.events(key, index, BucketImage.ALL_SLOTS);
     all.addAll(more);
@@ -106,7 +106,8 @@ final class FactWriter {
         whole.add(event);
       }
     }
-    byte[] value = pack(batch, key, Events.needed(whole, oldestVersion), bucket.spilled());
+    byte[] value =
+        pack(batch, key, Events.needed(whole, oldestVersion), bucket.spilled()).toArray();
     if (value.length == 0) {
       batch.delete(key);
     } else if (!Arrays.equals(value, stored)) {
@@ -116,8 +117,7 @@ final class FactWriter {
   }
 
   /** Packs a bucket's events, but for those of large slots, which go to the batch one by one. */
-  private byte[] pack(WriteBatch batch, byte[] key, List<byte[]> events, int spilledBefore)
-      throws RocksDBException {
+  private ByteWriter pack(Batch batch, byte[] key, List<byte[]> events, int spilledBefore) {
     packed.clear();
     int spilled = spilledBefore;
     for (int from = 0, to = 0; from < events.size(); from = to) {
@@ -138,7 +138,7 @@ final class FactWriter {
     for (; spilled != 0; spilled &= spilled - 1) {
       Bucket.putSpillMark(packed, Integer.numberOfTrailingZeros(spilled));
     }
-    return packed.toArray();
+    return packed;
   }
 
   /** About what an event adds to its bucket: its rest, and a share of a run's header. */

@@ -6,19 +6,19 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.peerlog.store.Entry;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.WriteBatch;
 
 /** The recent entries, for a partner that is behind; and the epoch of every version there was. */
 final class Log {
   private final Database database;
+  private final int familyId;
 
   /** By the version of each one's first entry. */
   private final ConcurrentNavigableMap<Long, Long> epochs = new ConcurrentSkipListMap<>();
 
   Log(Database database) {
     this.database = database;
+    this.familyId = database.logFamily().getID();
     epochs.putAll(database.numbers(Keys.EPOCH));
   }
 
@@ -28,18 +28,17 @@ final class Log {
   }
 
   /** If the batch is not written the store stops, so the epochs need no undoing. */
-  void append(WriteBatch batch, Entry entry) throws RocksDBException {
-    batch.put(database.logFamily(), Keys.ENTRY.at(entry.version()), entry.payload());
+  void append(Batch batch, Entry entry) {
+    batch.putIn(familyId, Keys.ENTRY.at(entry.version()), entry.payload());
     if (entry.epoch() != epochAt(entry.version())) {
       batch.put(Keys.EPOCH.at(entry.version()), Database.number(entry.epoch()));
       epochs.put(entry.version(), entry.epoch());
     }
   }
 
-  void trim(WriteBatch batch, long fromVersion, long untilVersion) throws RocksDBException {
+  void trim(Batch batch, long fromVersion, long untilVersion) {
     if (fromVersion < untilVersion) {
-      batch.deleteRange(
-          database.logFamily(), Keys.ENTRY.at(fromVersion), Keys.ENTRY.at(untilVersion));
+      batch.deleteRangeIn(familyId, Keys.ENTRY.at(fromVersion), Keys.ENTRY.at(untilVersion));
     }
   }
 

@@ -9,7 +9,6 @@ import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.WriteBatch;
 
 /**
  * Forgets the versions that were replaced more than the retention time ago. Each pass marks the
@@ -104,7 +103,7 @@ final class Retention {
     }
   }
 
-  private void sweepSlice(RocksIterator iterator, WriteBatch batch, StoredIndex index, long oldest)
+  private void sweepSlice(RocksIterator iterator, Batch batch, StoredIndex index, long oldest)
       throws RocksDBException {
     var writer = new FactWriter(database, oldest, 0);
     byte[] space = Keys.space(index.id());
@@ -126,7 +125,7 @@ final class Retention {
    * Its bucket has been rewritten, so all of this fact's events up to the oldest version are here.
    * Later ones may be in the bucket, so those are left alone. Returns how many events it passed.
    */
-  private static int sweepSpilledFact(RocksIterator iterator, WriteBatch batch, long oldest)
+  private static int sweepSpilledFact(RocksIterator iterator, Batch batch, long oldest)
       throws RocksDBException {
     byte[] fact = iterator.key();
     List<byte[]> expired = new ArrayList<>();

@@ -60,8 +60,9 @@ final class RocksStore implements Store {
     this.health = new Health(root);
     this.folder = new StoreFolder(root, health);
     try {
+      Path database = folder.recover();
       this.metadata = folder.readMetadata();
-      this.state = openState();
+      this.state = openState(database);
     } catch (IOException e) {
       throw health.stop(e);
     }
@@ -69,8 +70,8 @@ final class RocksStore implements Store {
     folder.clearScratch();
   }
 
-  private State openState() throws IOException {
-    var database = new Database(folder.recover(), tuning, health);
+  private State openState(Path path) {
+    var database = new Database(path, tuning, health);
     try {
       return new State(database, newCache.apply(database), settings.logBytes());
     } catch (RuntimeException e) {
@@ -188,7 +189,7 @@ final class RocksStore implements Store {
       preparer.abandon();
       state.database().close();
       folder.supersede(replacement);
-      state = openState();
+      state = openState(folder.recover());
       newestShown = Long.MAX_VALUE;
     }
   }
