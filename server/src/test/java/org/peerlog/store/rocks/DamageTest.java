@@ -1,0 +1,172 @@
+package org.peerlog.store.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.peerlog.store.rocks.Fixtures.add;
+import static org.peerlog.store.rocks.Fixtures.install;
+import static org.peerlog.store.rocks.Fixtures.latest;
+import static org.peerlog.store.rocks.Fixtures.read;
+import static org.peerlog.store.rocks.Fixtures.row;
+import static org.peerlog.store.rocks.Fixtures.write;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.store.Checkpoint;
+import org.peerlog.store.Installation;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.UnreadableException;
+import org.peerlog.value.MalformedException;
+
+/** Bad disks, bad checkpoints and interruptions give an error or the right facts, never others. */
+class DamageTest {
+  private static final int FACTS = 5000;
+
+  private final RocksStores stores = new RocksStores(Fixtures.SMALL);
+  private final Path root;
+  private final Store source;
+
+  DamageTest(@TempDir Path root) {
+    this.root = root;
+    this.source = stores.open(root.resolve("a"));
+    install(source, ".decl e(x: text).");
+    write(source, add("e", IntStream.range(0, FACTS).mapToObj(i -> row(i + " of many")).toList()));
+  }
+
+  @AfterEach
+  void close() {
+    stores.close();
+  }
+
+  private Store other() {
+    Store store = stores.open(root.resolve("b"));
+    install(store, ".decl e(x: int).");
+    return store;
+  }
+
+  private static byte[] flipped(byte[] bytes) {
+    byte[] changed = bytes.clone();
+    changed[bytes.length / 3] ^= 1;
+    return changed;
+  }
+
+  @Test
+  void aBadChecksumStopsTheStoreRatherThanShortenARead() throws IOException {
+    source.checkpoint().close();
+    source.close();
+    Path table =
+        CheckpointFiles.list(root.resolve("a/db")).stream()
+            .filter(file -> file.toString().endsWith(".sst"))
+            .max(Comparator.comparingLong(file -> file.toFile().length()))
+            .orElseThrow();
+    Files.write(table, flipped(Files.readAllBytes(table)));
+
+    Store store = stores.open(root.resolve("a"));
+    List<StoreFailedException> failures = new ArrayList<>();
+    store.onFailure(failures::add);
+    assertThatThrownBy(() -> read(latest(store), "e")).isInstanceOf(UnreadableException.class);
+    assertThat(failures).singleElement().asString().contains("is corrupt", root.toString());
+    assertThat(store.snapshot(2, 2)).isInstanceOf(Reading.Unavailable.class);
+    assertThatThrownBy(() -> write(store, add("e", row("x")))).isSameAs(failures.getFirst());
+    assertThat(store.lastVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void aFullDiskStopsTheStoreAndKeepsWhatWasSaved() throws IOException {
+    assumeTrue(Files.exists(Path.of("/dev/full")));
+    source.saveMetadata(new byte[] {1});
+    Files.createSymbolicLink(root.resolve("a/metadata.new"), Path.of("/dev/full"));
+    assertThatThrownBy(() -> source.saveMetadata(new byte[] {2}))
+        .isInstanceOf(StoreFailedException.class)
+        .hasMessageContaining("the disk is full");
+    assertThatThrownBy(() -> write(source, add("e", row("x"))))
+        .isInstanceOf(StoreFailedException.class);
+    source.close();
+    assertThat(stores.open(root.resolve("a")).metadata()).containsExactly(1);
+  }
+
+  @Test
+  void aFolderThatCannotBeUsedIsRefusedWithTheReason() throws IOException {
+    Path folder = root.resolve("a");
+    assertThatThrownBy(() -> stores.open(folder)).hasMessageContaining("already in use");
+    source.saveMetadata(new byte[] {1, 2, 3});
+    source.close();
+    Path metadata = folder.resolve("metadata");
+    Files.write(metadata, flipped(Files.readAllBytes(metadata)));
+    assertThatThrownBy(() -> stores.open(folder)).hasMessageContaining("bad checksum");
+    Files.writeString(folder.resolve("FORMAT"), "peerlog store format 99\n");
+    assertThatThrownBy(() -> stores.open(folder))
+        .isInstanceOf(StoreFailedException.class)
+        .hasMessageContaining("format 99");
+  }
+
+  @Test
+  void aCheckpointWithAnyFileShortOrATableDamagedIsRefused() throws IOException {
+    Store store = other();
+    try (Checkpoint checkpoint = source.checkpoint()) {
+      for (Path file : checkpoint.files()) {
+        if (Files.size(file) > 0) {
+          assertRefused(store, checkpoint, file, bytes -> Arrays.copyOf(bytes, bytes.length - 1));
+        }
+        if (file.toString().endsWith(".sst")) {
+          assertRefused(store, checkpoint, file, DamageTest::flipped);
+        }
+      }
+    }
+    assertThat(write(store, add("e", row(1)))).isEqualTo(2);
+  }
+
+  private static void assertRefused(
+      Store store, Checkpoint checkpoint, Path damaged, UnaryOperator<byte[]> damage)
+      throws IOException {
+    try (Installation installation = store.install()) {
+      for (Path file : checkpoint.files()) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes = file.equals(damaged) ? damage.apply(bytes) : bytes;
+        installation.write(file.getFileName().toString(), bytes, 0, bytes.length);
+      }
+      assertThatThrownBy(installation::commit, "%s", damaged)
+          .isInstanceOf(MalformedException.class);
+    }
+  }
+
+  @Test
+  void aCheckpointCannotWriteOutsideItsFolder() {
+    try (Installation installation = source.install()) {
+      assertThatThrownBy(() -> installation.write("../../FORMAT", new byte[1], 0, 1))
+          .isInstanceOf(MalformedException.class);
+    }
+  }
+
+  @Test
+  void aCrashBeforeTheCommitKeepsTheOldState() throws IOException {
+    Store store = other();
+    try (Checkpoint checkpoint = source.checkpoint()) {
+      Fixtures.send(checkpoint, store.install());
+    }
+    store.close();
+    assertThat(stores.open(root.resolve("b")).lastVersion()).isEqualTo(1);
+    assertThat(root.resolve("b/scratch")).doesNotExist();
+  }
+
+  @Test
+  void aCrashHalfWayThroughTheSwapGivesTheNewState() throws IOException {
+    other().close();
+    source.close();
+    Files.move(root.resolve("a/db"), root.resolve("b/next"));
+    Files.delete(root.resolve("b/db/CURRENT"));
+    assertThat(read(latest(stores.open(root.resolve("b"))), "e")).hasSize(FACTS);
+  }
+}
