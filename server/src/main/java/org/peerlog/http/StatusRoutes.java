@@ -31,6 +31,8 @@ final class StatusRoutes {
     Status.Partner partner = status.partner();
     if (partner == null) {
       other.put("state", "out_of_touch");
+    } else if (partner.state() == State.STOPPED) {
+      other.put("state", partner.state().label());
     } else {
       other.put("state", partner.state().label()).put("version", partner.storedVersion());
     }

@@ -6,4 +6,7 @@ package org.peerlog.store;
  * @param payload means something only to a {@link Store}; not to be changed
  */
 @SuppressWarnings("ArrayRecordComponent") // Payloads are large, and are never compared or copied.
-public record Entry(long version, long epoch, byte[] payload) {}
+public record Entry(long version, long epoch, byte[] payload) {
+  /** With the smaller entries that may go before it, it must fit in one frame to the other copy. */
+  public static final int MAX_PAYLOAD_BYTES = 24 << 20;
+}

@@ -10,7 +10,10 @@ import static org.peerlog.copy.Rack.facts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,6 +29,7 @@ import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Write;
+import org.peerlog.transport.Links;
 import org.peerlog.value.Value;
 
 class CopiesTest {
@@ -57,6 +61,17 @@ class CopiesTest {
     assertThat(outcomes.stream().map(CompletableFuture::join)).isEqualTo(range(2, 202));
     assertThat(refused.exceptionNow()).isInstanceOf(InvalidException.class);
     assertThat(facts(rack.copy(1, ACME), LATEST)).isEqualTo(range(0, 200));
+  }
+
+  @Test
+  void aWriteThatNoFrameCouldCarryIsRefusedAndStopsNothing() {
+    save(new Write.Rules(".decl n(value: int). .decl note(body: text)."));
+    Value[] row = {Value.of("x".repeat(1 << 20))};
+    var rows = Collections.nCopies(Links.MAX_FRAME_BYTES >> 20, row);
+    var huge = new Write.Facts(Map.of(), Map.of("note", rows), OptionalLong.empty());
+
+    assertThatThrownBy(() -> save(huge)).hasCauseInstanceOf(InvalidException.class);
+    assertThat(rack.copy(0, ACME).write(add(0, 1)).join()).isEqualTo(3);
   }
 
   @Test

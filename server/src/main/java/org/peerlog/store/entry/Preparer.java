@@ -54,9 +54,17 @@ public final class Preparer {
           case Write.Rules(var source) -> checkRules(Program.parse(source), program, synced);
           case Write.Facts facts -> checkFacts(facts, program, version);
         };
+    byte[] payload = change.encode();
+    if (payload.length > Entry.MAX_PAYLOAD_BYTES) {
+      throw invalid(
+          "write_too_large",
+          null,
+          "one write may hold up to %d MiB".formatted(Entry.MAX_PAYLOAD_BYTES >> 20),
+          "split it, or load the facts as CSV");
+    }
     Program after = change instanceof Change.Rules(var next) ? next : program;
     pending.add(new Pending(version + 1, change, after));
-    return new Entry(version + 1, epoch, change.encode());
+    return new Entry(version + 1, epoch, payload);
   }
 
   public void forgetThrough(long syncedVersion) {
