@@ -1,7 +1,7 @@
 package org.peerlog.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -40,14 +40,14 @@ final class CsvLoad {
     try {
       saveAll(csv);
       return Json.object().put("version", version).put("rows", savedRows);
-    } catch (UncheckedIOException e) {
+    } catch (IOException e) {
       throw Refusal.invalid("the upload was cut short; send it again").with("rows", savedRows);
     } catch (RuntimeException e) {
       throw Refusal.of(e).with("rows", savedRows);
     }
   }
 
-  private void saveAll(CsvRows csv) {
+  private void saveAll(CsvRows csv) throws IOException {
     try {
       List<Value[]> rows = csv.nextChunk();
       do { // A file with no rows is still one write.

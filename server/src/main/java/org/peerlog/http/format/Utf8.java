@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Diagnostic;
 import org.peerlog.language.InvalidException;
@@ -42,6 +43,14 @@ public final class Utf8 {
     }
     var text = new String(chars, offset, length);
     return isWhole(text) ? Value.of(text) : null;
+  }
+
+  static boolean isValid(byte[] bytes) {
+    int seen = 0;
+    for (byte next : bytes) {
+      seen |= next;
+    }
+    return seen >= 0 || Arrays.equals(bytes, new String(bytes, UTF_8).getBytes(UTF_8));
   }
 
   static boolean isWhole(String text) {

@@ -3,6 +3,7 @@ package org.peerlog.http.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -26,7 +27,7 @@ public final class CsvFuzzer {
 
   private CsvFuzzer() {}
 
-  public static void fuzzerTestOneInput(byte[] rest) {
+  public static void fuzzerTestOneInput(byte[] rest) throws IOException {
     var file = new ByteArrayOutputStream();
     file.writeBytes("a,n,b\n".getBytes(UTF_8));
     file.writeBytes(rest);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,7 +24,7 @@ class CsvRowsTest {
   private static final Declaration.Column T = new Declaration.Column("t", Type.TEXT);
 
   @Test
-  void readsRfc4180() {
+  void readsRfc4180() throws IOException {
     String csv =
         "\uFEFFn,t\r\n"
             + "1,\"a,b\"\n"
@@ -44,7 +45,7 @@ class CsvRowsTest {
   }
 
   @Test
-  void aBlankLineIsARowOnlyWhereOneCanLookLikeThat() {
+  void aBlankLineIsARowOnlyWhereOneCanLookLikeThat() throws IOException {
     assertThat(read("t\n\nx\n".getBytes(UTF_8), List.of(T)))
         .containsExactly(List.of(Value.of("")), List.of(Value.of("x")));
     assertThat(read("\n\n".getBytes(UTF_8), List.of())).containsExactly(List.of());
@@ -84,9 +85,18 @@ class CsvRowsTest {
     assertRefusedAt(3, csv.toByteArray());
   }
 
+  /**
+   * Found by fuzzing: the reader before this one dropped the field, and took the next line for it.
+   */
+  @Test
+  void aLoneCarriageReturnInQuotesIsOnlyText() throws IOException {
+    assertThat(read("n,t\n1,\"a\rb\"\n2,c\n".getBytes(UTF_8), List.of(N, T)))
+        .containsExactly(row(1, "a\rb"), row(2, "c"));
+  }
+
   @Test
   void anEndlessFieldIsRefused() {
-    assertRefusedAt(2, ("n,t\n1,\"" + "x".repeat(9 << 20)).getBytes(UTF_8));
+    assertRefusedAt(2, ("n,t\n1,\"" + "x".repeat(CsvScanner.MAX_ROW_BYTES + 1)).getBytes(UTF_8));
   }
 
   private static void assertRefusedAt(int line, byte[] csv) {
@@ -100,7 +110,7 @@ class CsvRowsTest {
     return List.of(Value.of(number), Value.of(text));
   }
 
-  static List<List<Value>> read(byte[] csv, List<Declaration.Column> columns) {
+  static List<List<Value>> read(byte[] csv, List<Declaration.Column> columns) throws IOException {
     var reader = new CsvRows(new ByteArrayInputStream(csv), columns);
     var rows = new ArrayList<List<Value>>();
     for (var chunk = reader.nextChunk(); !chunk.isEmpty(); chunk = reader.nextChunk()) {
