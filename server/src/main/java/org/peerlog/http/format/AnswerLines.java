@@ -51,15 +51,47 @@ public final class AnswerLines {
       put("{\"rows\":[");
       inRows = true;
     }
-    put('[');
-    for (int i = from; i < from + width; i++) {
-      switch (cells[i]) {
-        case Text text -> putText(text.utf8());
-        case Int(long number) -> putNumber(number);
+    if (!tryPlainRow(cells, from, from + width)) {
+      put('[');
+      for (int i = from; i < from + width; i++) {
+        switch (cells[i]) {
+          case Text text -> putText(text.utf8());
+          case Int(long number) -> putNumber(number);
+        }
+        put(',');
       }
-      put(',');
+      close(']').put(',');
     }
-    close(']').put(',');
+  }
+
+  /** Nearly every row fits and needs no escape, so copy first and check once, afterwards. */
+  private boolean tryPlainRow(Value[] cells, int from, int to) {
+    byte[] out = bytes;
+    int at = size;
+    byte separator = '[';
+    boolean escapes = false;
+    for (int i = from; i < to; i++) {
+      if (!(cells[i] instanceof Text text) || out.length - at < text.utf8().length + 5) {
+        return false;
+      }
+      byte[] utf8 = text.utf8();
+      out[at] = separator;
+      out[at + 1] = '"';
+      System.arraycopy(utf8, 0, out, at + 2, utf8.length);
+      for (byte next : utf8) {
+        escapes |= NEEDS_ESCAPE[next & 0xFF];
+      }
+      at += utf8.length + 3;
+      out[at - 1] = '"';
+      separator = ',';
+    }
+    if (escapes || from == to) {
+      return false;
+    }
+    out[at] = ']';
+    out[at + 1] = ',';
+    size = at + 2;
+    return true;
   }
 
   /**
