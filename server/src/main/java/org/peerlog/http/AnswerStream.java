@@ -57,7 +57,7 @@ final class AnswerStream implements AnswerListener {
   private final int width;
 
   // Guarded by this: the worker fills, and the event loop takes.
-  private final AnswerLines lines = new AnswerLines();
+  private final AnswerLines lines;
   private final Deque<Part> parts = new ArrayDeque<>();
   private long partsBytes;
   private int rowsInLines;
@@ -88,7 +88,7 @@ final class AnswerStream implements AnswerListener {
     this.width = columns.size();
     this.response = call.exchange().response();
     this.vertx = call.exchange().loop().owner();
-    lines.columns(columns);
+    this.lines = new AnswerLines(columns);
   }
 
   /** Call it on the event loop, in the same turn as the query was admitted. */
@@ -259,8 +259,7 @@ final class AnswerStream implements AnswerListener {
     ByteBuffer last;
     synchronized (this) {
       parts.forEach(this::write);
-      lines.verdict(reached, id(), request.profile());
-      last = lines.take();
+      last = lines.finish(reached, id(), request.profile());
     }
     call.exchange().sent(response.end(wrap(last)));
     Duration took = call.exchange().sinceArrival();

@@ -3,12 +3,14 @@ package org.peerlog.http;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Future;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.language.Query;
@@ -108,13 +110,10 @@ final class QueryRoutes {
   }
 
   private static Future<?> versionGone(Call call, QueryRequest request, String detail) {
-    var lines = new AnswerLines();
-    lines.columns(List.of()); // Without that version's rules, the query has no meaning.
-    lines.verdict(
-        AnswerStream.unfinished(call, Missing.Reason.VERSION_GONE, detail, 0),
-        null,
-        request.profile());
-    return call.exchange().reply(AnswerStream.CONTENT_TYPE, AnswerStream.wrap(lines.take()));
+    Verdict gone = AnswerStream.unfinished(call, Missing.Reason.VERSION_GONE, detail, 0);
+    // No columns: without that version's rules, the query has no meaning.
+    ByteBuffer lines = new AnswerLines(List.of()).finish(gone, null, request.profile());
+    return call.exchange().reply(AnswerStream.CONTENT_TYPE, AnswerStream.wrap(lines));
   }
 
   private static List<String> columns(Query query) {

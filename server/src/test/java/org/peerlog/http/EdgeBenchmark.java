@@ -51,7 +51,7 @@ final class EdgeBenchmark {
       cells[i + 1] = Value.of("maker-" + i % 400);
       cells[i + 2] = Value.of(i % 20 == 0 ? "uncertified" : "certified");
     }
-    measure("row out, copied from UTF-8", ROWS, () -> copied(cells));
+    measure("row out, as shipped", ROWS, () -> shipped(cells));
     measure("row out, Jackson from UTF-8", ROWS, () -> generated(cells, false));
     measure("row out, Jackson from String", ROWS, () -> generated(cells, true));
     csv();
@@ -68,8 +68,8 @@ final class EdgeBenchmark {
                 .forEach(_ -> Query.parse(QueryRequest.read(body).query(), program, false)));
   }
 
-  private static void copied(Value[] cells) {
-    var lines = new AnswerLines();
+  private static void shipped(Value[] cells) {
+    var lines = new AnswerLines(List.of());
     for (int row = 0; row < ROWS; row++) {
       int from = row * WIDTH % cells.length;
       lines.row(cells, from, WIDTH);

@@ -31,7 +31,8 @@ public final class JsonFuzzer {
   }
 
   static void checkRoundTrip(List<Value[]> rows) throws IOException {
-    var lines = new AnswerLines();
+    var lines = new AnswerLines(List.of());
+    var _ = lines.take();
     rows.forEach(row -> lines.row(row, 0, row.length));
     ByteBuffer written = lines.take();
     var read = new ArrayList<List<Value>>();
