@@ -86,12 +86,12 @@ public final class IdentityProvider {
   }
 
   /**
-   * Blocks if it has to fetch keys.
+   * Blocks, also to fetch keys. One at a time, so that a flood of forgeries takes at most one core.
    *
    * @throws UnauthenticatedException if the JWT is forged, expired or meant for someone else
    * @throws IOException if the provider's keys are out of reach
    */
-  public Caller verify(String jwt) throws IOException {
+  public synchronized Caller verify(String jwt) throws IOException {
     try {
       JWTClaimsSet claims = processor.process(jwt, null);
       String name = claims.getStringClaim(nameClaim);

@@ -138,8 +138,13 @@ final class Routes {
 
   private Future<?> metrics(Exchange exchange) {
     return exchange
-        .inBackground(() -> Buffer.buffer(services.metrics().scrape()))
+        .inBackground(this::scrape)
         .compose(text -> exchange.reply("text/plain; version=0.0.4; charset=utf-8", text));
+  }
+
+  /** One at a time: it needs no token, so a flood of scrapes must not take every core. */
+  private synchronized Buffer scrape() {
+    return Buffer.buffer(services.metrics().scrape());
   }
 
   private static Future<?> noRoute() {
