@@ -60,6 +60,7 @@ final class TestApi implements AutoCloseable {
   final FakeCopy copy = new FakeCopy(TwoCopies.ACME);
   final DisclosureLog disclosures;
   final ApiServer server;
+  final Services services;
   final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   final AtomicLong skewMillis = new AtomicLong();
   volatile boolean isBusy;
@@ -89,7 +90,7 @@ final class TestApi implements AutoCloseable {
     disclosures = new DisclosureLog(folder.resolve("disclosures"), 1 << 20, clock, metrics);
     URI keys = Files.writeString(folder.resolve("keys"), issuer.publicKeys()).toUri();
     List<Copy> copies = List.of(copy, new FakeCopy(TwoCopies.SMELT));
-    var services =
+    services =
         new Services(
             TwoCopies.DIRECTORY.nodes().getFirst(),
             () -> TwoCopies.DIRECTORY,

@@ -25,7 +25,7 @@ import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 
 /** Real meshes on loopback, in this process. Peer pK lives on nodes K and K + 1. */
-final class TestMesh implements AutoCloseable {
+public final class TestMesh implements AutoCloseable {
   private static final long WAIT_SECONDS = 60;
 
   sealed interface Event {}
@@ -145,7 +145,7 @@ final class TestMesh implements AutoCloseable {
   }
 
   /** The first of so many that are free now, below the ephemeral range. */
-  static int freePorts(int count) {
+  public static int freePorts(int count) {
     while (true) {
       int base = ThreadLocalRandom.current().nextInt(20_000, 32_000 - count);
       if (IntStream.range(base, base + count).allMatch(TestMesh::isFree)) {

@@ -1,0 +1,54 @@
+package org.peerlog.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.client.Http;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.membership.ClusterInit;
+import org.peerlog.transport.netty.TestMesh;
+import org.peerlog.trust.Credentials;
+
+class HttpsTest {
+  @Test
+  void servesOnlyTlsAndTakesANewCertificateWithoutARestart(@TempDir Path folder) throws Exception {
+    int port = TestMesh.freePorts(1);
+    try (var api = new TestApi(folder.resolve("api"), TestApi.ROOMY)) {
+      var server = new ApiServer(api.services, TestApi.ROOMY);
+      try (server) {
+        server.listen("127.0.0.1", port, credentials(folder.resolve("old")));
+        Credentials renewed = credentials(folder.resolve("new"));
+        assertThat(health("https", port, folder.resolve("old"))).isEqualTo(200);
+        assertThatThrownBy(() -> health("http", port, folder.resolve("old")))
+            .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> health("https", port, folder.resolve("new")))
+            .isInstanceOf(IOException.class);
+
+        server.renew(renewed);
+        assertThat(health("https", port, folder.resolve("new"))).isEqualTo(200);
+      }
+    }
+  }
+
+  private static Credentials credentials(Path consortium) {
+    new ClusterInit(consortium, List.of("acme"), ClusterInit.loopback(2), 7400).run();
+    return NodeFolder.open(consortium.resolve("nodes/n0")).credentials();
+  }
+
+  private static int health(String scheme, int port, Path consortium) throws Exception {
+    try (HttpClient client = Http.trusting(consortium.resolve("ca.pem"))) {
+      var request =
+          HttpRequest.newBuilder(URI.create(scheme + "://127.0.0.1:" + port + "/healthz"));
+      return client.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+    }
+  }
+}

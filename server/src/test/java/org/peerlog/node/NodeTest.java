@@ -1,0 +1,170 @@
+package org.peerlog.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerlog.access.TwoCopies.eventually;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.access.Issuer;
+import org.peerlog.client.Changes;
+import org.peerlog.client.Cluster;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.RefusedException;
+import org.peerlog.config.ConfigException;
+import org.peerlog.membership.ClusterInit;
+import org.peerlog.transport.netty.TestMesh;
+
+/** Two whole nodes in this process. */
+class NodeTest {
+  private final List<Node> started = new ArrayList<>();
+  private Path folder;
+  private Cluster cluster;
+  private int basePort;
+
+  @BeforeEach
+  void found(@TempDir Path scratch) throws IOException {
+    folder = scratch;
+    basePort = TestMesh.freePorts(4);
+    new ClusterInit(folder, List.of("acme", "smelt"), ClusterInit.loopback(2), basePort).run();
+    cluster = Cluster.read(folder);
+    for (int node = 0; node < 2; node++) {
+      configure(node, "query.threads = 1\nhttp.threads = 1\nlinks.patience = 20s");
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+    started.forEach(Node::close);
+  }
+
+  @Test
+  void tokensAndDisclosuresHoldAtBothCopiesAndAcrossAnEmptyDisk() throws Exception {
+    var issuer = new Issuer();
+    Files.writeString(home(0).resolve("keys.json"), issuer.publicKeys());
+    configure(
+        0,
+        "access.identity-providers = [{peer = acme, audience = peerlog, keys = keys.json, issuer ="
+            + " \"https://id.acme.example\"}]");
+    start(0, "data");
+    Node replica = start(1, "data");
+    awaitServing();
+    cluster.owner("smelt").installRules(".decl alloy(name: text). .export alloy.");
+    cluster.owner("smelt").write(new Changes().add("alloy", "AL-7075"));
+    JsonNode dana = cluster.owner("acme").createToken("dana", "auditor", Duration.ofDays(1));
+    JsonNode eli = cluster.owner("acme").createToken("eli", "auditor", Duration.ofDays(1));
+    cluster.owner("acme").revokeToken(eli.get("id").asText());
+
+    replica.close();
+    assertThat(home(1).resolve("pid")).doesNotExist();
+    start(1, "empty");
+    awaitServing();
+
+    assertThatThrownBy(() -> at(1, eli.get("token").asText()).status())
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("revoked");
+    for (PeerClient auditor :
+        List.of(at(1, dana.get("token").asText()), at(0, issuer.sign(Issuer.goodClaims())))) {
+      assertThat(auditor.ask("?- alloy@smelt(A).").rows()).containsExactly(List.of("AL-7075"));
+    }
+    eventually(
+        () -> disclosedBySmelt().equals(Set.of("acme dana alloy 1", "acme jwt:dana alloy 1")));
+  }
+
+  @Test
+  void aSecondStartLeavesTheFirstAlone() throws IOException {
+    start(0, "data");
+    assertRefused(() -> start(0, "data"), "in use by another node");
+    assertRefused(() -> start(0, "other"), "port");
+    assertThat(Files.readString(home(0).resolve("pid")).strip())
+        .isEqualTo(String.valueOf(ProcessHandle.current().pid()));
+    assertThat(at(0, cluster.peer("acme").auditorToken()).status().state())
+        .isEqualTo("waiting_for_partner");
+  }
+
+  @Test
+  void aStartThatFailsSaysWhyAndHoldsNothing() throws IOException {
+    try (var _ = new ServerSocket(basePort, 1, InetAddress.getLoopbackAddress())) {
+      assertRefused(() -> start(0, "data"), "cannot listen for clients on 127.0.0.1:" + basePort);
+    }
+    Files.writeString(home(0).resolve("saved-queries.json"), "{\n\"queries\": [}");
+    assertRefused(() -> start(0, "data"), "saved-queries.json:2");
+    Files.delete(home(0).resolve("saved-queries.json"));
+    assertThat(home(0).resolve("pid")).doesNotExist();
+    start(0, "data");
+  }
+
+  private static void assertRefused(Runnable start, String reason) {
+    assertThatThrownBy(start::run).isInstanceOf(ConfigException.class).hasMessageContaining(reason);
+  }
+
+  private Set<String> disclosedBySmelt() {
+    var lines = new HashSet<String>();
+    try {
+      for (PeerClient copy : cluster.owner("smelt").eachCopy()) {
+        for (JsonNode line : copy.get("/disclosures").get("disclosures")) {
+          lines.add(
+              Stream.of("origin", "asker", "relation", "tuples")
+                  .map(field -> line.get(field).asText())
+                  .collect(Collectors.joining(" ")));
+        }
+      }
+      return lines;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void awaitServing() {
+    for (Cluster.Peer peer : cluster.peers()) {
+      for (PeerClient copy : cluster.owner(peer.name()).eachCopy()) {
+        eventually(() -> isReady(copy));
+      }
+    }
+  }
+
+  private static boolean isReady(PeerClient copy) {
+    try {
+      JsonNode status = copy.get("/status");
+      return status.get("state").asText().equals("serving") && status.get("paired").asBoolean();
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  private PeerClient at(int node, String token) {
+    return cluster.client("acme", token, List.of(cluster.node("n" + node)));
+  }
+
+  private Node start(int node, String data) {
+    started.add(Node.start(home(node), home(node).resolve(data)));
+    return started.getLast();
+  }
+
+  private void configure(int node, String lines) throws IOException {
+    Files.writeString(
+        home(node).resolve("node.conf"), "\n" + lines + "\n", StandardOpenOption.APPEND);
+  }
+
+  private Path home(int node) {
+    return folder.resolve("nodes/n" + node);
+  }
+}
