@@ -17,6 +17,7 @@ import org.peerlog.config.TextFiles;
 final class Claim implements AutoCloseable {
   private final FileChannel lock;
   private final Path pidFile;
+  private boolean isAnnounced;
 
   private Claim(FileChannel lock, Path pidFile) {
     this.lock = lock;
@@ -49,20 +50,17 @@ final class Claim implements AutoCloseable {
 
   /** Call it once the ports are ours, so that a second start never overwrites the first one's. */
   void announce() {
-    TextFiles.replace(pidFile, pid());
+    TextFiles.replace(pidFile, ProcessHandle.current().pid() + "\n");
+    isAnnounced = true;
   }
 
   @Override
   public void close() throws IOException {
     try (lock) {
-      if (Files.exists(pidFile) && Files.readString(pidFile).equals(pid())) {
-        Files.delete(pidFile);
+      if (isAnnounced) {
+        Files.deleteIfExists(pidFile);
       }
     }
-  }
-
-  private static String pid() {
-    return ProcessHandle.current().pid() + "\n";
   }
 
   private static boolean tryLock(FileChannel file) throws IOException {
