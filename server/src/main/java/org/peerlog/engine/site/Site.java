@@ -56,6 +56,7 @@ public final class Site {
   private final LongSet seen = new LongOpenHashSet(4);
   private final ArrayDeque<Arrival> inbox = new ArrayDeque<>(4);
   private int lastPeer;
+  private int lastSender;
   private int hops;
   private long vertices;
   private long flushAt;
@@ -84,6 +85,7 @@ public final class Site {
     }
     origin = known;
     lastPeer = origin.id();
+    lastSender = node;
     interpreter = new Interpreter(agenda, limits.spotFuel());
     switchboard = new Switchboard(this);
     outbox = new Outbox(this, id);
@@ -134,7 +136,7 @@ public final class Site {
       if (inbox.poll() instanceof Arrival arrival) {
         take(arrival);
       } else if (!agenda.isEmpty()) {
-        agenda.runNext();
+        runNextTask();
       }
     } while (hasWork() && agenda.hasFuel());
     if (memoryBytes() > limits.queryBytes()) {
@@ -232,7 +234,22 @@ public final class Site {
     return new TroubleException(Message.Trouble.Cause.TOO_BIG, lastPeer);
   }
 
+  /** A call's return address and tag may lead back here, and are only checked when answered. */
+  private void runNextTask() {
+    try {
+      agenda.runNext();
+    } catch (MalformedException e) {
+      if (lastSender == node) {
+        throw e;
+      }
+      throw new TroubleException(Message.Trouble.Cause.LINK_LOST, lastSender);
+    }
+  }
+
   private void take(Arrival arrival) {
+    if (arrival.sender != node) {
+      lastSender = arrival.sender;
+    }
     outbox.consume(arrival.message.id());
     agenda.spend(1);
     try {

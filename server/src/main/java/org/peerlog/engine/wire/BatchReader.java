@@ -36,7 +36,7 @@ public final class BatchReader {
               subquery,
               in.getInt(),
               in.getInt(),
-              in.getVarint(),
+              subquery.address().traced() ? in.getVarint() : in.getInt(ReturnAddress.TAG_LIMIT - 1),
               values(in, subquery.goal().adornment().given()));
         }
         case BatchWriter.ANSWER -> {

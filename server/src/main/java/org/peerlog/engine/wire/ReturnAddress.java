@@ -13,8 +13,11 @@ public record ReturnAddress(
     int node, int peer, int inbox, int level, boolean traced, boolean awaits) {
   public static final int MAX_INBOX = (1 << 20) - 1;
 
+  /** Untraced tags are below this, and it stands for all traced ones. */
+  static final int TAG_LIMIT = (1 << 28) - 1;
+
   /** A number for this address and an untraced tag, unique within an attempt. */
   public long key(long tag) {
-    return (long) node << 48 | (long) inbox << 28 | (traced ? 0 : tag);
+    return (long) node << 48 | (long) inbox << 28 | (traced ? TAG_LIMIT : tag);
   }
 }

@@ -1,0 +1,295 @@
+package org.peerlog.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.language.Index;
+import org.peerlog.language.Program;
+import org.peerlog.language.Query;
+import org.peerlog.plan.Planner;
+import org.peerlog.store.Page;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
+import org.peerlog.transport.Links;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/**
+ * Runs two queries at once on three engines, and damages the frames of one as the input says. That
+ * reaches far deeper than random frames, which no engine would recognise. Whatever happens, nothing
+ * but a {@link MalformedException} is thrown, the damaged query gets a verdict, no private fact
+ * leaves its node, and the other query's answer is exact.
+ *
+ * <p>The input is a list of edits: which frame, what to do, where, how many bytes, and the bytes.
+ */
+public final class MessageFuzzer {
+  private static final int NODES = 3;
+  private static final long VICTIM = 1;
+  private static final long BYSTANDER = 2;
+  private static final int DEADLINE_MILLIS = 3000;
+  private static final int TICK_MILLIS = 500;
+  private static final int MOST_STEPS_IN_A_TICK = 300;
+
+  /** In the private relation {@code statut}, whose name is one edit away from an exported one. */
+  private static final String SECRET = "a-private-fact";
+
+  private static final int LONGEST_EDIT = 7;
+
+  @SuppressWarnings("InlineFormatString") // A whole program reads better under a name.
+  private static final String RULES =
+      """
+      .export source, status, breadth, supplied.
+      bom("k%1$d", "k%2$d", p%2$d). bom("k%1$d", "m%1$d", p%1$d).
+      certified("k1"). certified("m2"). statut("m%1$d", "%3$s").
+      source(P, C, S) :- bom(P, C, S).
+      source(P, X, M) :- bom(P, C, S), source@S(C, X, M).
+      supplied(P) :- bom(P, _, _).
+      status(P, good) :- certified(P).
+      status(P, leaf) :- bom(_, P, S), not supplied@S(P).
+      breadth(P, N) :- bom(P, _, _), N = count { X : source(P, X, _) }.
+      """;
+
+  private static final String AUDIT =
+      "?- source(\"k0\", X, M), not status@M(X, good), breadth@p1(\"k1\", N).";
+
+  private static final List<String> ANSWER = List.of("k0 p0 6", "k2 p2 6", "m0 p0 6", "m1 p1 6");
+
+  private static final List<Program> PROGRAMS =
+      IntStream.range(0, NODES)
+          .mapToObj(i -> Program.parse(RULES.formatted(i, (i + 1) % NODES, SECRET)))
+          .toList();
+
+  private static final List<Planner> PLANNERS = PROGRAMS.stream().map(Planner::new).toList();
+
+  private static final Query QUERY = Query.parse(AUDIT, PROGRAMS.getFirst());
+
+  /** Node K has peer pK; the replicas are on nodes that never answer. */
+  private static final Directory DIRECTORY =
+      new Directory(
+          1,
+          IntStream.range(0, 4 * NODES)
+              .mapToObj(i -> new NodeAddress(i, "n" + i, "", 0, ""))
+              .toList(),
+          IntStream.range(0, NODES)
+              .mapToObj(i -> new Peer(i, new Text(("p" + i).getBytes(UTF_8)), i, i + 6))
+              .toList());
+
+  private record InFlight(int from, int to, byte[] frame) {}
+
+  private record Edit(int frame, int kind, int place, byte[] bytes) {}
+
+  private record RulesOnly(Program program) implements Snapshot {
+    @Override
+    public long version() {
+      return 1;
+    }
+
+    @Override
+    public Program currentProgram() {
+      return program;
+    }
+
+    @Override
+    public Page read(Index index, Value[] key) {
+      return Page.EMPTY;
+    }
+  }
+
+  private final List<Engine> engines = new ArrayList<>();
+  private final ArrayDeque<InFlight> network = new ArrayDeque<>();
+  private final List<Edit> edits = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private int victimsFrames;
+  private long nowMillis;
+
+  private MessageFuzzer(byte[] input) {
+    for (var in = ByteBuffer.wrap(input); in.remaining() >= 4; ) {
+      int frame = in.get() & 0x3F;
+      int kind = in.get() & 0x7;
+      int place = in.get() & 0xFF;
+      var bytes = new byte[Math.min(in.get() & LONGEST_EDIT, in.remaining())];
+      in.get(bytes);
+      edits.add(new Edit(frame, kind, place, bytes));
+    }
+    for (int node = 0; node < NODES; node++) {
+      var surroundings =
+          new Surroundings(
+              node,
+              () -> DIRECTORY,
+              (peer, _) -> new Reading.Ready(new RulesOnly(PROGRAMS.get(peer.id()))),
+              program -> PLANNERS.get(PROGRAMS.indexOf(program)),
+              _ -> {},
+              Limits.withMemory(1 << 20));
+      engines.add(new Engine(surroundings, new Machine(node)));
+    }
+  }
+
+  public static void fuzzerTestOneInput(byte[] input) {
+    new MessageFuzzer(input).run();
+  }
+
+  private void run() {
+    Answer victim = ask(VICTIM);
+    Answer bystander = ask(BYSTANDER);
+    while (victim.verdict == null || bystander.verdict == null) {
+      if (nowMillis > DEADLINE_MILLIS + 1000) {
+        throw new AssertionError("no verdict a second after the deadline");
+      }
+      for (int step = 0; step < MOST_STEPS_IN_A_TICK && step(); step++) {}
+      nowMillis += TICK_MILLIS;
+      engines.forEach(Engine::tick);
+    }
+    if (!bystander.verdict.isComplete() || !List.copyOf(bystander.rows).equals(ANSWER)) {
+      throw new AssertionError("another query got " + bystander.rows + ", " + bystander.verdict);
+    }
+  }
+
+  private Answer ask(long query) {
+    var answer = new Answer();
+    var asker = new Question.Asker("auditor", /* isOwner= */ false);
+    Peer origin = DIRECTORY.peers().getFirst();
+    var question = new Question(origin, asker, QUERY, Map.of(), Duration.ofMillis(DEADLINE_MILLIS));
+    engines.getFirst().ask(query, question, answer);
+    return answer;
+  }
+
+  private boolean step() {
+    InFlight next = network.poll();
+    if (next != null && next.to >= 0 && next.to < NODES) {
+      try {
+        engines.get(next.to).receive(next.from, next.frame);
+      } catch (MalformedException refused) {
+        // A worker counts it and goes on.
+      }
+    }
+    boolean busy = engines.stream().anyMatch(Engine::hasWork);
+    engines.forEach(Engine::work);
+    return busy || next != null;
+  }
+
+  /** The query's id is left alone: ids are secret, so nobody can aim at another's query. */
+  private void damageAndSend(int from, int to, byte[] original) {
+    var sent = new InFlight(from, to, original);
+    int number = victimsFrames++;
+    for (Edit edit : edits) {
+      if (edit.frame != number) {
+        continue;
+      }
+      byte[] frame = sent.frame;
+      int at = Long.BYTES + edit.place % (frame.length - Long.BYTES + 1);
+      switch (edit.kind) {
+        case 0 -> sent = new InFlight(sent.from, sent.to, splice(frame, at, 0, edit.bytes));
+        case 1 -> sent = new InFlight(sent.from, sent.to, splice(frame, at, 1, edit.bytes));
+        case 2 ->
+            sent = new InFlight(sent.from, sent.to, splice(frame, at, frame.length, edit.bytes));
+        case 3 -> network.add(sent);
+        case 4 -> sent = new InFlight(sent.from, (sent.from + 1 + edit.place % 2) % NODES, frame);
+        case 5 -> sent = new InFlight((sent.to + 1 + edit.place % 2) % NODES, sent.to, frame);
+        default ->
+            sent =
+                new InFlight(sent.from, sent.to, splice(frame, at, edit.bytes.length, edit.bytes));
+      }
+    }
+    network.add(sent);
+  }
+
+  private static byte[] splice(byte[] frame, int at, int removed, byte[] inserted) {
+    int rest = Math.min(frame.length, at + removed);
+    return ByteBuffer.allocate(at + inserted.length + frame.length - rest)
+        .put(frame, 0, at)
+        .put(inserted)
+        .put(frame, rest, frame.length - rest)
+        .array();
+  }
+
+  private static final class Answer implements AnswerListener {
+    final TreeSet<String> rows = new TreeSet<>();
+    @Nullable Verdict verdict;
+
+    @Override
+    public void rows(Value[] cells, int count) {
+      for (int at = 0; at < 3 * count; at += 3) {
+        rows.add(String.join(" ", Arrays.stream(cells, at, at + 3).map(Value::toString).toList()));
+      }
+    }
+
+    @Override
+    public void verdict(Verdict given) {
+      if (verdict != null) {
+        throw new AssertionError("two verdicts");
+      }
+      verdict = given;
+    }
+  }
+
+  private final class Machine implements Host, Links {
+    private final int node;
+
+    Machine(int node) {
+      this.node = node;
+    }
+
+    @Override
+    public void send(int to, byte[] frame) {
+      if (new String(frame, UTF_8).contains(SECRET)) {
+        throw new AssertionError("a private fact left node " + node);
+      }
+      if (Codec.queryOf(frame) == VICTIM) {
+        damageAndSend(node, to, frame);
+      } else {
+        network.add(new InFlight(node, to, frame));
+      }
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void probe(int to) {}
+
+    @Override
+    public boolean isCongested(int to) {
+      return false;
+    }
+
+    @Override
+    public Links links() {
+      return this;
+    }
+
+    @Override
+    public long nowMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public long randomLong() {
+      return random.nextLong();
+    }
+
+    @Override
+    public void crashed(long query, RuntimeException error) {
+      throw new AssertionError("a frame reached a bug", error);
+    }
+  }
+}
