@@ -1,0 +1,153 @@
+package org.peerlog.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.acceptance.harness.Launcher;
+import org.peerlog.acceptance.harness.LocalCluster;
+import org.peerlog.acceptance.harness.LocalNode;
+import org.peerlog.acceptance.harness.Ports;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Changes;
+import org.peerlog.client.Outcome;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
+
+/** The steps of docs/membership.md, by the command line, while the founders are being audited. */
+@Tag("long")
+class MembershipIT {
+  private static final SupplyRing RING = new SupplyRing(LocalCluster.peers(6));
+  private static final String ASK_NEWCOMER = "?- source@bolt(\"B-1\", Part, Maker).";
+
+  @TempDir Path scratch;
+
+  @Test
+  void aMemberJoinsALoadedClusterIsQueriedIsRemovedAndIsRefused() throws Exception {
+    var first = new LocalNode(scratch.resolve("bolt-a"));
+    var second = new LocalNode(scratch.resolve("bolt-b"));
+    try (var cluster = LocalCluster.start(scratch, RING.peers(), 3);
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      RING.install(cluster);
+      Path admin = cluster.folder().resolve("authority");
+      try (var auditors = new Auditors(cluster, RING)) {
+        auditors.awaitAnswers("before the newcomer");
+        assertThat(missing(cluster.auditor("p0").ask(ASK_NEWCOMER)))
+            .containsExactly("bolt unknown_peer");
+
+        PeerClient bolt = join(admin, first, second, http);
+        bolt.installRules(SupplyRing.RULES);
+        bolt.write(new Changes().add("bom", "B-1", "part-p3", "p3"));
+        for (String founder : RING.peers()) {
+          await("the news reaches " + founder, () -> isComplete(cluster, founder));
+          assertThat(cluster.auditor(founder).ask(ASK_NEWCOMER).rows())
+              .containsExactlyInAnyOrderElementsOf(RING.answer());
+        }
+        assertThat(bolt.ask(ASK_NEWCOMER).requireComplete().versions()).hasSize(7);
+        auditors.awaitAnswers("with the newcomer");
+
+        Launcher.run("authority", "remove", admin, "--peer", "bolt").expect(0);
+        Launcher.run("member", "install", cluster.node(1).folder(), admin.resolve("directory.txt"))
+            .expect(0);
+        for (String founder : RING.peers()) {
+          await(
+              "the removal reaches " + founder,
+              () ->
+                  missing(cluster.auditor(founder).ask(ASK_NEWCOMER))
+                      .equals(List.of("bolt unknown_peer")));
+        }
+        await("the outcast is told why", () -> first.log().contains("the node was removed"));
+        Answer outcast =
+            bolt.ask(
+                Query.of("?- source@p3(\"part-p3\", Part, Maker).").within(Duration.ofSeconds(2)));
+        assertThat(outcast.rows()).isEmpty();
+        assertThat(missing(outcast)).containsExactly("p3 unreachable");
+        auditors.awaitAnswers("after the removal");
+      }
+    } finally {
+      first.kill();
+      second.kill();
+    }
+  }
+
+  /** No founder is told anything: the newcomer's nodes bring the directory with them. */
+  private static PeerClient join(Path admin, LocalNode first, LocalNode second, HttpClient http)
+      throws Exception {
+    int port = Ports.free(4);
+    request(first, "bolt-a", port);
+    request(second, "bolt-b", port + 2);
+    Launcher.run("authority", "admit", admin, requestOf(first), requestOf(second)).expect(0);
+    Launcher.run("authority", "place", admin, "bolt", "--primary=bolt-a", "--replica=bolt-b")
+        .expect(0);
+    install(admin, first, "bolt-a");
+    install(admin, second, "bolt-b");
+    String token = Launcher.run("member", "token", first.folder(), "bolt").expect(0).out().strip();
+    first.start();
+    second.start();
+    var bolt = new PeerClient(http, List.of(URI.create("http://127.0.0.1:" + port)), "bolt", token);
+    await("the newcomer serves", () -> isServing(bolt));
+    return bolt;
+  }
+
+  private static void request(LocalNode node, String name, int port) throws Exception {
+    Launcher.run(
+            "member",
+            "request",
+            node.folder(),
+            "--name=" + name,
+            "--host=127.0.0.1",
+            "--port=" + port,
+            "--peers=bolt")
+        .expect(0);
+  }
+
+  private static Path requestOf(LocalNode node) {
+    return node.folder().resolve("request.pem");
+  }
+
+  private static void install(Path admin, LocalNode node, String name) throws Exception {
+    Launcher.run(
+            "member",
+            "install",
+            node.folder(),
+            admin.resolve("ca.pem"),
+            admin.resolve("directory.txt"),
+            admin.resolve("issued/" + name + ".pem"))
+        .expect(0);
+  }
+
+  private static boolean isComplete(LocalCluster cluster, String founder) throws IOException {
+    return cluster.auditor(founder).ask(ASK_NEWCOMER).outcome() instanceof Outcome.Complete;
+  }
+
+  private static boolean isServing(PeerClient peer) {
+    try {
+      return peer.status().isServing();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static List<String> missing(Answer answer) {
+    return answer.outcome() instanceof Outcome.Incomplete incomplete
+        ? incomplete.verdict().missing().stream().map(m -> m.peer() + " " + m.reason()).toList()
+        : List.of();
+  }
+
+  private static void await(String what, Callable<Boolean> condition) throws Exception {
+    Instant limit = Instant.now().plus(Duration.ofMinutes(2));
+    while (!condition.call()) {
+      assertThat(Instant.now()).as(what).isBefore(limit);
+      Thread.sleep(50);
+    }
+  }
+}
