@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.peerlog.language.Index;
+import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
@@ -35,51 +36,61 @@ public final class StoreBenchmark {
   private static final int LOOKUPS = Math.min(COPIES * ASSEMBLIES, 1_000_000);
   private static final String DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 
-  interface Subject {
-    void load(int copy, List<Value[]> rows);
+  private static final int HUB_ROWS = 10_000;
 
-    void loaded();
+  private final RocksStores stores;
+  private final List<Store> copies;
+  private final Snapshot[] snapshots = new Snapshot[COPIES];
+  private final Index[] indexes = new Index[COPIES];
 
-    int lookUp(int copy, Value[] key);
-
-    void close();
+  private StoreBenchmark(Path folder, boolean cache) {
+    long start = System.nanoTime();
+    StoreSettings usual = StoreSettings.defaults();
+    stores =
+        new RocksStores(
+            new StoreSettings(usual.memoryBytes(), cache, usual.retention(), usual.logBytes()));
+    copies =
+        IntStream.range(0, COPIES).mapToObj(n -> stores.open(folder.resolve("p" + n))).toList();
+    System.out.printf("opened in %.2f s%n", (System.nanoTime() - start) / 1e9);
   }
-
-  private StoreBenchmark() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("store-benchmark");
     try {
-      Subject subject = open(folder, false);
-      load(subject, folder);
-      subject.loaded();
-      lookUp("no cache, warming up", subject, 1, LOOKUPS, ASSEMBLIES);
-      lookUp("no cache", subject, 2, LOOKUPS, ASSEMBLIES);
-      subject.close();
-      long start = System.nanoTime();
-      subject = open(folder, true);
-      System.out.printf("opened in %.2f s%n", (System.nanoTime() - start) / 1e9);
-      subject.loaded();
-      lookUp("cold cache", subject, 3, LOOKUPS, ASSEMBLIES);
-      lookUp("other keys", subject, 4, LOOKUPS, ASSEMBLIES);
-      lookUp("other keys again", subject, 5, LOOKUPS, ASSEMBLIES);
-      lookUp("the same keys", subject, 5, LOOKUPS, ASSEMBLIES);
-      lookUp("10,000 hot keys, warming up", subject, 6, LOOKUPS, 10_000 / COPIES);
-      lookUp("10,000 hot keys", subject, 6, LOOKUPS, 10_000 / COPIES);
-      subject.close();
+      var uncached = new StoreBenchmark(folder, false);
+      uncached.load(folder);
+      uncached.lookUp("no cache, warming up", 1, ASSEMBLIES);
+      uncached.lookUp("no cache", 2, ASSEMBLIES);
+      uncached.scan("whole relation", 1);
+      uncached.scan("a key with 10,000 rows", 200, "hub");
+      uncached.stores.close();
+
+      var cached = new StoreBenchmark(folder, true);
+      cached.lookUp("cold cache", 3, ASSEMBLIES);
+      cached.lookUp("other keys", 4, ASSEMBLIES);
+      cached.lookUp("the same keys", 4, ASSEMBLIES);
+      int hot = Math.min(ASSEMBLIES, 10_000 / COPIES);
+      cached.lookUp("10,000 hot keys, warming up", 5, hot);
+      cached.lookUp("10,000 hot keys", 5, hot);
+      cached.stores.close();
     } finally {
       StoreFolder.delete(folder);
     }
   }
 
-  private static void load(Subject subject, Path folder) throws IOException, InterruptedException {
+  private void load(Path folder) throws IOException, InterruptedException {
     long cpu = cpuNanos();
     long start = System.nanoTime();
     var random = new SplittableRandom(0);
     List<Text> suppliers = IntStream.range(0, 20).mapToObj(n -> Value.of("m1" + n)).toList();
     long facts = 0;
-    for (int copy = 0; copy < COPIES; copy++) {
+    for (Store copy : copies) {
+      Fixtures.install(
+          copy, ".decl bom(assembly: text, part: text, supplier: text). .index bom(part).");
       List<Value[]> rows = new ArrayList<>();
+      for (int i = 0; facts == 0 && i < HUB_ROWS; i++) {
+        rows.add(new Value[] {Value.of("hub"), name(0, i), suppliers.getFirst()});
+      }
       for (int assembly = 0; assembly < ASSEMBLIES; assembly++) {
         Text name = name(0, assembly);
         int part = random.nextInt(ASSEMBLIES);
@@ -88,7 +99,7 @@ public final class StoreBenchmark {
           rows.add(new Value[] {name, name(maker, part + i * 7919), suppliers.get(maker)});
         }
         if (rows.size() >= ENTRY_ROWS || assembly == ASSEMBLIES - 1) {
-          subject.load(copy, rows);
+          Fixtures.write(copy, Fixtures.add("bom", rows));
           facts += rows.size();
           rows = new ArrayList<>();
         }
@@ -108,18 +119,36 @@ public final class StoreBenchmark {
         (double) bytesAtEnd / facts);
   }
 
-  private static void lookUp(String what, Subject subject, long seed, int count, int range) {
+  private void scan(String what, int times, Object... key) {
+    long rows = 0;
+    long start = cpuNanos();
+    for (int i = 0; i < times; i++) {
+      for (Page page = snapshots[0].read(indexes[0], Fixtures.row(key));
+          page != null;
+          page = page.rest() == null ? null : page.rest().get()) {
+        rows += page.rows();
+      }
+    }
+    System.out.printf("%s: %.2f us of CPU a row%n", what, (cpuNanos() - start) / 1e3 / rows);
+  }
+
+  private void lookUp(String what, long seed, int range) {
+    for (int copy = 0; copy < COPIES; copy++) {
+      snapshots[copy] = Fixtures.latest(copies.get(copy));
+      indexes[copy] = Fixtures.indexes(snapshots[copy], "bom").getFirst();
+    }
     var random = new SplittableRandom(seed);
     var key = new Value[1];
     long start = cpuNanos();
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < LOOKUPS; i++) {
       int assembly = random.nextInt(range);
       key[0] = name(0, assembly);
-      if (subject.lookUp(random.nextInt(COPIES), key) != assembly % 6) {
+      int copy = random.nextInt(COPIES);
+      if (snapshots[copy].read(indexes[copy], key).rows() != assembly % 6) {
         throw new AssertionError("wrong rows for " + key[0]);
       }
     }
-    System.out.printf("%s: %.2f us of CPU%n", what, (cpuNanos() - start) / 1e3 / count);
+    System.out.printf("%s: %.2f us of CPU%n", what, (cpuNanos() - start) / 1e3 / LOOKUPS);
   }
 
   private static Text name(int maker, long number) {
@@ -142,46 +171,5 @@ public final class StoreBenchmark {
     try (Stream<Path> files = Files.walk(folder)) {
       return files.mapToLong(file -> file.toFile().length()).sum();
     }
-  }
-
-  private static Subject open(Path folder, boolean cache) {
-    StoreSettings usual = StoreSettings.defaults();
-    var stores =
-        new RocksStores(
-            new StoreSettings(usual.memoryBytes(), cache, usual.retention(), usual.logBytes()));
-    List<Store> copies =
-        IntStream.range(0, COPIES).mapToObj(n -> stores.open(folder.resolve("p" + n))).toList();
-    return new Subject() {
-      final Snapshot[] snapshots = new Snapshot[COPIES];
-      final Index[] indexes = new Index[COPIES];
-
-      @Override
-      public void load(int copy, List<Value[]> rows) {
-        if (copies.get(copy).lastVersion() == 0) {
-          Fixtures.install(
-              copies.get(copy),
-              ".decl bom(assembly: text, part: text, supplier: text). .index bom(part).");
-        }
-        Fixtures.write(copies.get(copy), Fixtures.add("bom", rows));
-      }
-
-      @Override
-      public void loaded() {
-        for (int copy = 0; copy < COPIES; copy++) {
-          snapshots[copy] = Fixtures.latest(copies.get(copy));
-          indexes[copy] = Fixtures.indexes(snapshots[copy], "bom").getFirst();
-        }
-      }
-
-      @Override
-      public int lookUp(int copy, Value[] key) {
-        return snapshots[copy].read(indexes[copy], key).rows();
-      }
-
-      @Override
-      public void close() {
-        stores.close();
-      }
-    };
   }
 }
