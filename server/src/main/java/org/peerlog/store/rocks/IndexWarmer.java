@@ -13,8 +13,8 @@ import org.rocksdb.RocksIterator;
 
 /**
  * Reads a whole index into the cache, in the background, once it has missed often enough and if it
- * fits in the free room. A bucket costs a tenth as much in a scan as in a point read. The scan also
- * fills a filter, so that keys with no facts need neither the disk nor room in the cache.
+ * fits in the free room. A bucket costs several times less in a scan than in a point read. The scan
+ * also fills a filter, so that keys with no facts need neither the disk nor room in the cache.
  *
  * <p>Invariant: a filter has every bucket of every version shown. Writers add to it from before its
  * scan starts, and it is believed only after its scan has ended.

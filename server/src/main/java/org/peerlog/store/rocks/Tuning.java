@@ -9,6 +9,7 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
@@ -63,6 +64,9 @@ final class Tuning implements AutoCloseable {
     var facts =
         family(largestBuffer)
             .setMergeOperator(own(new StringAppendOperator("")))
+            // Loads arrive in no order, so leveled compaction would rewrite each fact many times.
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setLevel0FileNumCompactionTrigger(8)
             .setLevel0SlowdownWritesTrigger(32)
             .setLevel0StopWritesTrigger(48)
             .setTableFormatConfig(
