@@ -52,6 +52,10 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   /** Hosts nothing until {@link #follow} is called. */
   public Copies(int node, Path dataFolder, Stores stores, Links links, MeterRegistry registry) {
+    this(node, dataFolder, stores, links, registry, Limits.DEFAULTS);
+  }
+
+  Copies(int node, Path dataFolder, Stores stores, Links links, MeterRegistry registry, Limits limits) {
     this.dataFolder = dataFolder;
     pool =
         new ThreadPoolExecutor(
@@ -68,7 +72,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     timer.setRemoveOnCancelPolicy(true);
     timer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     var meters = new CopyMeters(registry, this::all);
-    facilities = new Facilities(node, stores, links, pool, timer, meters, Limits.DEFAULTS);
+    facilities = new Facilities(node, stores, links, pool, timer, meters, limits);
     var _ =
         timer.scheduleWithFixedDelay(
             () -> hosted.values().forEach(HostedCopy::tick),

@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.replication.Limits;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -76,8 +77,12 @@ final class Rack implements AutoCloseable {
   }
 
   void start(int node, Path data) {
+    start(node, data, Limits.DEFAULTS);
+  }
+
+  void start(int node, Path data, Limits limits) {
     meters.put(node, new SimpleMeterRegistry());
-    var copies = new Copies(node, data, stores, new Wire(node), meters(node));
+    var copies = new Copies(node, data, stores, new Wire(node), meters(node), limits);
     running.put(node, copies);
     copies.follow(directory);
     running.values().forEach(other -> other.restored(node));
