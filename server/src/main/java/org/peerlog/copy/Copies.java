@@ -55,7 +55,13 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     this(node, dataFolder, stores, links, registry, Limits.DEFAULTS);
   }
 
-  Copies(int node, Path dataFolder, Stores stores, Links links, MeterRegistry registry, Limits limits) {
+  Copies(
+      int node,
+      Path dataFolder,
+      Stores stores,
+      Links links,
+      MeterRegistry registry,
+      Limits limits) {
     this.dataFolder = dataFolder;
     pool =
         new ThreadPoolExecutor(
