@@ -41,6 +41,7 @@ final class Warehouse {
     Parallel.sum(indexes, CONNECTIONS, this::execute);
     execute(
         """
+        ALTER TABLE bom ADD FOREIGN KEY (part) REFERENCES part (id) NOT VALID;
         CREATE TABLE progress (peer int PRIMARY KEY, writes int NOT NULL) WITH (fillfactor = 50);
         INSERT INTO progress SELECT generate_series(0, %s), 0\
         """

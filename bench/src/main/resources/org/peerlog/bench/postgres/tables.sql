@@ -10,6 +10,9 @@ CREATE TABLE certificate (part text NOT NULL, standard text NOT NULL, expires in
 CREATE TABLE approval (part text NOT NULL, expires int NOT NULL);
 CREATE TABLE waiver (part text NOT NULL, expires int NOT NULL);
 
+-- Sampling underestimates these, and the recursions then size their hash tables far too large.
+ALTER TABLE bom ALTER assembly SET (n_distinct = -0.35), ALTER part SET (n_distinct = -0.5);
+
 -- The differences between members' rules, as data.
 CREATE TABLE accepted (maker text NOT NULL, standard text NOT NULL);
 CREATE TABLE substituting (maker text NOT NULL);
@@ -45,6 +48,7 @@ LANGUAGE sql STABLE AS $$
   SELECT * FROM source
 $$;
 
+-- Every component is a listed part, by a foreign key, so this need not look in `part`.
 CREATE FUNCTION status(of_part text, of_maker text) RETURNS TABLE (status text)
 LANGUAGE sql STABLE AS $$
   SELECT CASE
@@ -55,11 +59,11 @@ LANGUAGE sql STABLE AS $$
       OR EXISTS (SELECT FROM approval a WHERE a.part = of_part AND a.expires >= 20270101 OFFSET 0)
       OR EXISTS (SELECT FROM waiver w WHERE w.part = of_part AND w.expires >= 20270101 OFFSET 0)
     THEN 'certified' ELSE 'uncertified' END
-  FROM part p WHERE p.id = of_part
   OFFSET 0
 $$;
 
 -- Walks the products' sources once, then back from the uncertified ones within that subgraph.
+-- The arrays hide a wild estimate, which would stop the planner from hashing the subgraph.
 CREATE FUNCTION tainted(of_maker text) RETURNS TABLE (part text)
 LANGUAGE sql STABLE AS $$
   WITH RECURSIVE reached AS (
@@ -68,9 +72,9 @@ LANGUAGE sql STABLE AS $$
     SELECT c.* FROM reached r, components(r.part, r.maker) c),
   tainted AS (
     SELECT u.part FROM reached r, status(r.part, r.maker) s, users(r.part) u
-    WHERE s.status = 'uncertified' AND (u.part IN (SELECT part FROM reached)) IS TRUE
+    WHERE s.status = 'uncertified' AND (u.part IN (SELECT unnest(ARRAY(SELECT part FROM reached)))) IS TRUE
     UNION
     SELECT u.part FROM tainted t, users(t.part) u
-    WHERE (u.part IN (SELECT part FROM reached)) IS TRUE)
+    WHERE (u.part IN (SELECT unnest(ARRAY(SELECT part FROM reached)))) IS TRUE)
   SELECT * FROM tainted
 $$;
