@@ -95,7 +95,8 @@ class DriverTest {
 
   /** The rows after {@code written} writes at each peer, with a verdict that claims otherwise. */
   private static Reply answer(Ask ask, int written, int claimed) {
-    return new Reply.Complete(CHECKER.expect(ask, each(written)).digest(), each(claimed), Work.NONE);
+    return new Reply.Complete(
+        CHECKER.expect(ask, each(written)).digest(), each(claimed), Work.NONE);
   }
 
   private static int[] each(int writes) {
