@@ -2,7 +2,7 @@
 
 import { button, fill, h } from "../ui/dom.js";
 import { sign } from "../ui/notice.js";
-import { count, duration, number, visible, words } from "../ui/text.js";
+import { count, duration, number, sentence, visible, words } from "../ui/text.js";
 
 const STATES = {
   running: ["working", "Running"],
@@ -118,9 +118,9 @@ export class VerdictBanner {
       case "cancelled":
         return `You stopped the query.${notAnAnswer}`;
       case "refused":
-        return visible(error.message);
+        return sentence(error.message);
       default:
-        return `No verdict arrived. ${visible(error.message)}${notAnAnswer}`;
+        return `No verdict arrived. ${sentence(error.message)}${notAnAnswer}`;
     }
   }
 }

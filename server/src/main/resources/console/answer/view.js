@@ -22,7 +22,7 @@ export class AnswerView {
   #proof;
   #disposed = false;
 
-  /** @param inquiry `{name, title, flag, phrases, picture}`: how to present the rows */
+  /** @param inquiry `{name, title, flag, phrases, evidence, picture}`: how to present the rows */
   constructor(client, answer, inquiry, askAgain) {
     this.#client = client;
     this.#answer = answer;

@@ -20,6 +20,7 @@ export function inquiry(saved, values, peer) {
     query: instantiate(saved.query, parameters, values),
     flag: saved.flag,
     phrases: saved.phrases,
+    evidence: saved.evidence,
     picture: picture && {
       item: picture.item,
       group: picture.group,

@@ -4,14 +4,21 @@ import { button, fill, h, plainTable } from "../ui/dom.js";
 import { problem } from "../ui/notice.js";
 import { moment, number, visible } from "../ui/text.js";
 
+/** An entry with `lost` marks a gap in the log, and has only a time besides. */
+const unlessGap = (cell) => (entry) => !entry.lost && cell(entry);
+
 const COLUMNS = [
   { title: "When", cell: ({ time }) => moment(time) },
-  { title: "Asked at", cell: ({ origin }) => visible(origin) },
-  { title: "By", cell: ({ asker }) => visible(asker) },
-  { title: "Relation", cell: ({ relation }) => h("code", {}, visible(relation)) },
-  { title: "Lookups", numeric: true, cell: ({ bindings }) => number(bindings) },
-  { title: "Rows given", numeric: true, cell: ({ tuples }) => number(tuples) },
-  { title: "Query", cell: ({ query }) => h("code.hint", {}, query) },
+  {
+    title: "Asked at",
+    cell: ({ origin, lost }) =>
+      lost ? h("strong.flag", {}, `${number(lost)} not logged`) : visible(origin),
+  },
+  { title: "By", cell: unlessGap(({ asker }) => visible(asker)) },
+  { title: "Relation", cell: unlessGap(({ relation }) => h("code", {}, visible(relation))) },
+  { title: "Lookups", numeric: true, cell: unlessGap(({ bindings }) => number(bindings)) },
+  { title: "Rows given", numeric: true, cell: unlessGap(({ tuples }) => number(tuples)) },
+  { title: "Query", cell: unlessGap(({ query }) => h("code.hint", {}, query)) },
 ];
 
 export function disclosuresView(client) {

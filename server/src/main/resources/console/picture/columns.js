@@ -25,9 +25,14 @@ export function columns(graph, wanted, maxColumns, maxRows) {
       // In their parents' order, so that the main links do not cross.
       column.shown.sort((a, b) => underParent(a) - underParent(b) || byWeight(a, b));
       for (const { name } of column.shown) place.set(name, place.size);
-      const orMore = members.some((group) => group.tier > tier) ? "+" : "";
-      return { title: tier ? `Tier ${tier}${orMore}` : "", ...column };
+      return { title: title(tier, members), ...column };
     });
+}
+
+/** Where links are missing, a group's tier is not known. */
+function title(tier, members) {
+  if (tier === 0 || members.some((group) => group.tier === Infinity)) return "";
+  return `Tier ${tier}${members.some((group) => group.tier > tier) ? "+" : ""}`;
 }
 
 function byWeight(a, b) {

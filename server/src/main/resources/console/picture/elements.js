@@ -7,7 +7,7 @@ const COLUMN_PIXELS = { least: 128, most: 200 };
 const ROW_PIXELS = { least: 42, most: 64 };
 const MAX_NAME_LENGTH = 15;
 /** With more links than this, only each group's main one is drawn until a group is chosen. */
-const MAX_FAINT_LINKS = 40;
+const MAX_FAINT_LINKS = 60;
 
 export function elements(graph, selected, path, width, height) {
   const onPath = new Set(path.map((step) => step.group));
@@ -81,11 +81,12 @@ function box(groups, id, position) {
   const title = name === null ? `${groups.length} others` : visible(name);
   const short = title.length > MAX_NAME_LENGTH ? `${title.slice(0, MAX_NAME_LENGTH - 1)}…` : title;
   const flagged = sum("flagged");
+  const amounts = `${number(sum("items"))}${flagged ? `  ▲ ${number(flagged)}` : ""}`;
   return {
     data: {
       id,
       name,
-      label: `${short}\n${number(sum("items"))}${flagged ? `  ▲ ${number(flagged)}` : ""}`,
+      label: sum("items") ? `${short}\n${amounts}` : short,
     },
     position,
     classes: ["box", flagged && "flagged", name === null && "rest"].filter(Boolean),

@@ -1,7 +1,10 @@
+const FEW_GROUPS = 30;
+
 /**
  * An answer as a graph of items, and the far smaller graph of the groups that make them.
  *
- * A group's tier is the fewest group-to-group links between it and the root's group.
+ * An item's tier is how often its shortest chain from the root changes hands, and a group's is the
+ * least of its items'. Among few groups it is the median, as nearly all sell the root something.
  */
 export class SupplyGraph {
   /** By name: `{name, items, flagged, tier, parent}`. */
@@ -41,8 +44,7 @@ export class SupplyGraph {
     }
     this.links = [...weights.values()].sort((a, b) => b.weight - a.weight);
     if (this.#root) {
-      this.#findTiers();
-      this.#findPaths(edges);
+      this.#placeGroups(this.#findPaths(edges));
     }
   }
 
@@ -64,30 +66,35 @@ export class SupplyGraph {
     return this.groups.get(name);
   }
 
-  /** Links are heaviest first, so a group's parent is its main partner in the tier before. */
-  #findTiers() {
-    for (let tier = 0, grew = true; grew; tier++) {
-      grew = false;
-      for (const { from, to } of this.links) {
-        if (this.groups.get(from).tier === tier && this.groups.get(to).tier === Infinity) {
-          Object.assign(this.groups.get(to), { tier: tier + 1, parent: from });
-          grew = true;
-        }
-      }
-    }
-  }
-
+  /** Searches breadth first, and returns each item's `{group, tier}`. */
   #findPaths(edges) {
     const leaving = Map.groupBy(edges, ([item, group]) => key(item, group));
-    const queue = [key(this.#root.item, this.#root.group)];
-    for (const from of queue) {
+    const reached = new Map([
+      [key(this.#root.item, this.#root.group), { group: this.#root.group, tier: 0 }],
+    ]);
+    // A map's iterator goes on to what is added meanwhile, so this one is also the queue.
+    for (const [from, { group, tier }] of reached) {
       for (const edge of leaving.get(from) ?? []) {
         const to = key(edge[2], edge[3]);
-        if (!this.#reachedFrom.has(to)) {
-          this.#reachedFrom.set(to, edge);
-          queue.push(to);
-        }
+        if (!this.#reachedFrom.has(to)) this.#reachedFrom.set(to, edge);
+        if (!reached.has(to))
+          reached.set(to, { group: edge[3], tier: edge[3] === group ? tier : tier + 1 });
       }
+    }
+    return reached.values();
+  }
+
+  #placeGroups(items) {
+    for (const [name, own] of Map.groupBy(items, ({ group }) => group)) {
+      const tiers = own.map(({ tier }) => tier).sort((a, b) => a - b);
+      const typical = this.groups.size > FEW_GROUPS ? 0 : (tiers.length - 1) >> 1;
+      if (name !== this.#root.group) this.groups.get(name).tier = tiers[typical];
+    }
+    // Links are heaviest first, so a group's parent is its main partner in the nearest earlier tier.
+    for (const { from, to } of this.links) {
+      const [source, target] = [this.groups.get(from), this.groups.get(to)];
+      const nearest = this.groups.get(target.parent)?.tier ?? -1;
+      if (nearest < source.tier && source.tier < target.tier) target.parent = from;
     }
   }
 }

@@ -1,16 +1,18 @@
 import { button, fill, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
 import { visible } from "../ui/text.js";
+import { evidence } from "./evidence.js";
 import { proofSteps } from "./steps.js";
 
 /** Why one row is in an answer, proved at the versions that the answer rests on. */
 export class ProofPanel {
   #abort = new AbortController();
+  #evidence = h("div.evidence");
   #path = h("div");
   #proof = h("div.proof");
 
   /** @param path resolves to the chain of items that leads to the row, if there is a picture */
-  constructor(client, answer, row, { phrases, flag }, path, close) {
+  constructor(client, answer, row, { phrases, flag, evidence: followUp }, path, close) {
     const value = (name, i) =>
       h(
         name === flag?.column && row[i] === flag.equals ? "strong.flag" : "strong",
@@ -31,18 +33,26 @@ export class ProofPanel {
             h("div", {}, h("dt", {}, visible(name)), h("dd", {}, value(name, i))),
           ),
         ),
+        this.#evidence,
         this.#path,
         h("h3", {}, "Proof"),
         this.#proof,
       ),
     );
     path?.then((steps) => steps && this.#showPath(steps));
+    if (followUp) this.#showEvidence(client, answer, row, followUp);
     this.#prove(client, answer, row, phrases);
   }
 
   dispose() {
     this.#abort.abort();
     this.element.remove();
+  }
+
+  async #showEvidence(client, answer, row, { title, query }) {
+    const { signal } = this.#abort;
+    if (!(await answer.ended).verdict || signal.aborted) return;
+    fill(this.#evidence, h("h3", {}, title), await evidence(client, answer, row, query, signal));
   }
 
   #showPath(steps) {

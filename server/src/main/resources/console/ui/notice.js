@@ -1,7 +1,7 @@
 // Messages. Each tone has a sign and a title as well as a colour.
 
 import { h } from "./dom.js";
-import { visible } from "./text.js";
+import { sentence } from "./text.js";
 
 const SIGNS = { good: "✓", warning: "!", bad: "✕", plain: "i", working: "" };
 
@@ -19,5 +19,5 @@ export function notice(tone, title, ...details) {
 }
 
 export function problem(title, error) {
-  return notice("bad", `${title}.`, visible(error.message));
+  return notice("bad", `${title}.`, sentence(error.message));
 }

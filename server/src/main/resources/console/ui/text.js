@@ -8,6 +8,11 @@ export function visible(value) {
   return String(value).replace(INVISIBLE, (character) => `‹U+${hex(character)}›`);
 }
 
+/** The node's messages start in lower case, to follow a colon. */
+export function sentence(message) {
+  return visible(message).replace(/^[a-z]+ /, (word) => word[0].toUpperCase() + word.slice(1));
+}
+
 export function number(amount) {
   return amount.toLocaleString("en");
 }
