@@ -1,0 +1,192 @@
+package org.peerlog.acceptance.console;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Keyboard;
+import com.microsoft.playwright.options.SelectOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.peerlog.client.Changes;
+import org.peerlog.keelworks.demo.Demo;
+
+/** What an auditor and an owner do when all is well. */
+class ConsoleAuditIT extends ConsoleFixture {
+  @Test
+  void theLinkSignsInAndRunsTheAudit() throws IOException {
+    List<List<Object>> rows = rowsOf(Demo.AUDIT);
+    int uncertified = (int) rows.stream().filter(row -> row.contains("uncertified")).count();
+    assertThat(uncertified).isPositive();
+
+    console.open(asAuditor() + AUDIT_LINK);
+
+    console.awaitVerdict("Complete");
+    assertThat(console.verdict().locator(".flag")).hasText(uncertified + " uncertified");
+    assertThat(console.tally()).hasText(rows.size() + " rows");
+    assertThat(console.rows().first()).containsText("uncertified");
+    assertThat(console.page().url()).doesNotContain("token");
+    assertThat(console.page().locator("nav a")).hasText(new String[] {"Ask", "Compare"});
+    console.page().getByLabel("Only uncertified").check();
+    assertThat(console.rows()).hasCount(uncertified);
+  }
+
+  @Test
+  void thePictureGroupsByManufacturerAndNarrowsTheRows() throws IOException {
+    List<List<Object>> rows = rowsOf(Demo.AUDIT);
+    console.open(asAuditor() + AUDIT_LINK);
+
+    assertThat(console.find(".picture .foot"))
+        .containsText(Pattern.compile("12 manufacturers, [1-9]\\d+ links"));
+    console.find(".picture select").selectOption(new SelectOption().setIndex(1));
+
+    long own = rows.stream().filter(row -> row.get(1).equals("acme")).count();
+    assertThat(console.tally()).hasText(own + " of " + rows.size() + " rows");
+  }
+
+  @Test
+  void theKeyboardAloneReachesTheChainAndTheExpiredCertificate() {
+    console.open(asAuditor() + AUDIT_LINK);
+    console.awaitVerdict("Complete");
+    Keyboard keyboard = console.page().keyboard();
+
+    console.filter("honeycomb");
+    // Past the checkbox, to the rows.
+    keyboard.press("Tab");
+    keyboard.press("Tab");
+    keyboard.press("Enter");
+
+    assertThat(console.find(".path li").first()).containsText("K-7731");
+    assertThat(console.find(".path li").last()).containsText("HONEYCOMB");
+    assertThat(console.find(".evidence td")).hasText(new String[] {"AS9100", "20260930"});
+  }
+
+  @Test
+  void whereUsedLeadsToBothAirframes() {
+    console.open(asAuditor());
+    console.button("Where used").click();
+    console.button("Ask").click();
+    console.awaitVerdict("Complete");
+
+    console.filter("K-77");
+    console.button("Assembly").click();
+    assertThat(console.rows()).containsText(new String[] {"K-7731", "K-7740"});
+    console.rows().first().click();
+    assertThat(console.find(".path li").first()).containsText("B-220");
+  }
+
+  @Test
+  void aPartNumberCannotChangeTheQuery() {
+    console.open(asAuditor());
+    console.page().getByLabel("Part number").fill("K-7731\", Part, Maker). %");
+    console.button("Ask").click();
+
+    console.awaitVerdict("Complete");
+    assertThat(console.verdict()).containsText("nothing found");
+  }
+
+  @Test
+  void aHundredThousandRowsSortAndFilterWithFewInThePage() {
+    String digits = IntStream.range(0, 10).mapToObj(i -> "d(" + i + ").").collect(joining(" "));
+    console.open(asAuditor());
+    console.ask(
+        digits
+            + "\n"
+            + "?- d(_A), d(_B), d(_C), d(_D), d(_E), N = _A + 10*_B + 100*_C + 1000*_D +"
+            + " 10000*_E.");
+    console.awaitVerdict("Complete");
+    assertThat(console.tally()).hasText("100,000 rows");
+
+    console.button("N").click();
+    assertThat(console.rows().first()).hasText("0");
+    console.find(".grid").press("End");
+    assertThat(console.rows().last()).hasText("99999");
+    assertThat(console.rows().last()).isInViewport();
+    assertThat(console.rows().count()).isLessThan(100);
+    console.filter("7731");
+    assertThat(console.tally()).hasText("20 of 100,000 rows");
+  }
+
+  @Test
+  void exportsHoldTheAnswerAndARecordShowsWhatHasChanged() throws Exception {
+    List<String> expected =
+        rowsOf(Demo.AUDIT).stream()
+            .map(row -> row.stream().map(String::valueOf).collect(joining(",")))
+            .toList();
+    console.open(asAuditor() + AUDIT_LINK);
+    List<String> csv = Files.readAllLines(console.export("CSV", downloads));
+    Path record = console.export("audit record", downloads);
+    assertThat(csv.getFirst()).isEqualTo("\uFEFFPart,Maker,Status");
+    assertThat(csv.subList(1, csv.size())).containsExactlyInAnyOrderElementsOf(expected);
+
+    Object[] renewal = {"HONEYCOMB", "AS9100", 20300101L};
+    cluster.owner("carbonloom").write(new Changes().add("certificate", renewal));
+    try {
+      verify(record).expect(0);
+      console.goTo("Compare");
+      console.page().getByLabel("Earlier record").setInputFiles(record);
+      console.button("Ask it again now").click();
+      assertThat(console.rows().locator("[role=gridcell]"))
+          .hasText(
+              new String[] {
+                "− removed",
+                "HONEYCOMB",
+                "carbonloom",
+                "uncertified",
+                "+ added",
+                "HONEYCOMB",
+                "carbonloom",
+                "certified"
+              });
+    } finally {
+      cluster.owner("carbonloom").write(new Changes().remove("certificate", renewal));
+    }
+
+    Path forged =
+        Files.writeString(
+            downloads.resolve("forged.json"),
+            Files.readString(record).replace("\"uncertified\"]", "\"certified\"]"));
+    console.page().getByLabel("Later record").setInputFiles(forged);
+    assertThat(console.find("[role=alert]")).containsText("does not match its digest");
+    assertThat(console.rows()).hasCount(0);
+  }
+
+  @Test
+  void anOwnerInstallsRulesAndSeesSizesCopiesAndDisclosures() throws IOException {
+    String rules = cluster.owner(Demo.ORIGIN).rules();
+    int parts = rowsOf("?- part(P).").size();
+    // This peer shares a node with our primary, which will therefore be the copy to answer and log.
+    assertThat(cluster.auditor("landfall").ask("?- status@acme(\"K-7731\", S).").rows()).hasSize(1);
+    console.open(asOwner());
+
+    console.goTo("Rules");
+    assertThat(console.find(".CodeMirror")).containsText(".decl part");
+    console.edit("unsafe(P, Q) :- part(P).\n" + rules);
+    console.button("Check").click();
+    assertThat(console.find(".mistake")).hasText("Q");
+    console.edit("made(P) :- part(P).\n" + rules);
+    console.button("Install").click();
+    assertThat(console.find(".notice")).containsText("Installed");
+    assertThat(rowsOf("?- made(P).")).hasSize(parts);
+
+    console.goTo("Data");
+    assertThat(console.find(".notice strong"))
+        .hasText(new String[] {"The primary is serving", "The replica is serving"});
+    assertThat(console.find("tr:has-text('part(id: text)') td").nth(1))
+        .hasText(Integer.toString(parts));
+    console.goTo("Disclosures");
+    // A query is logged some time after its verdict.
+    console
+        .page()
+        .waitForCondition(
+            () -> {
+              console.button("Refresh").click();
+              return console.find("tr:has-text('landfall'):has-text('status')").count() > 0;
+            });
+  }
+}

@@ -1,0 +1,119 @@
+package org.peerlog.acceptance.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.assertions.PlaywrightAssertions;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.acceptance.harness.Launcher;
+import org.peerlog.acceptance.harness.LocalCluster;
+import org.peerlog.acceptance.harness.LocalNode;
+import org.peerlog.client.Answer;
+import org.peerlog.client.PeerClient;
+import org.peerlog.keelworks.demo.Demo;
+
+/**
+ * The demo's consortium on four nodes for each class, and a fresh tab for each test. A test fails
+ * if its page threw, broke the security policy, or fetched anything from elsewhere.
+ */
+@Tag("long")
+abstract class ConsoleFixture {
+  static final String AUDIT_LINK = "&ask=upstream&part=K-7731";
+
+  /** Small, so that a test can use up a node's budget for request bodies. */
+  static final int BODY_LIMIT_BYTES = 64 << 10;
+
+  private static final int PATIENCE_MILLIS = 60_000;
+  private static final Path SAVED_QUERIES =
+      Launcher.ROOT.resolve("server/src/main/resources/demo/saved-queries.json");
+
+  static LocalCluster cluster;
+  private static Chromium chromium;
+
+  ConsolePage console;
+  Path downloads;
+
+  @BeforeAll
+  static void startConsortium(@TempDir Path scratch) throws IOException, InterruptedException {
+    List<Demo.Member> members = Demo.members();
+    cluster = LocalCluster.init(scratch, members.stream().map(Demo.Member::name).toList(), 4);
+    for (LocalNode node : cluster.nodes()) {
+      Files.copy(SAVED_QUERIES, node.folder().resolve("saved-queries.json"));
+      Files.writeString(
+          node.folder().resolve("node.conf"), "\nhttp.body = " + BODY_LIMIT_BYTES + "\n", APPEND);
+      node.start();
+    }
+    chromium = new Chromium();
+    PlaywrightAssertions.setDefaultAssertionTimeout(PATIENCE_MILLIS);
+    cluster.awaitServing();
+    for (Demo.Member member : members) {
+      PeerClient owner = cluster.owner(member.name());
+      owner.installRules(member.rules());
+      for (var facts : member.facts().entrySet()) {
+        owner.load(
+            facts.getKey(), () -> new ByteArrayInputStream(facts.getValue().getBytes(UTF_8)));
+      }
+    }
+  }
+
+  @AfterAll
+  static void stopConsortium() {
+    cluster.close();
+    chromium.close();
+  }
+
+  @BeforeEach
+  void openTab(@TempDir Path folder) {
+    downloads = folder;
+    console = new ConsolePage(chromium.newPage(), origin());
+    console.page().setDefaultTimeout(PATIENCE_MILLIS);
+  }
+
+  @AfterEach
+  void closeTab() {
+    console.page().close();
+    assertThat(console.misdeeds()).isEmpty();
+  }
+
+  static URI origin() {
+    return cluster.description().peer(Demo.ORIGIN).primary().url();
+  }
+
+  static String ownerToken() {
+    return cluster.description().peer(Demo.ORIGIN).ownerToken();
+  }
+
+  static String asOwner() {
+    return "peer=" + Demo.ORIGIN + "&token=" + ownerToken();
+  }
+
+  static String asAuditor() {
+    return "peer="
+        + Demo.ORIGIN
+        + "&token="
+        + cluster.description().peer(Demo.ORIGIN).auditorToken();
+  }
+
+  /** What the console should show, asked without it. */
+  static List<List<Object>> rowsOf(String query) throws IOException {
+    Answer answer = cluster.owner(Demo.ORIGIN).ask(query);
+    assertThat(answer.requireComplete().missing()).isEmpty();
+    return answer.rows();
+  }
+
+  static Launcher.Result verify(Path record) throws IOException, InterruptedException {
+    return Launcher.run("verify", record, "--cluster", cluster.folder());
+  }
+}

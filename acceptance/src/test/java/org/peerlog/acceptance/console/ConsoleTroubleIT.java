@@ -1,0 +1,164 @@
+package org.peerlog.acceptance.console;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Request;
+import com.microsoft.playwright.Route;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.peerlog.client.Changes;
+import org.peerlog.keelworks.demo.Demo;
+
+/** Mistakes, overload, faults and malice: none may look like a complete answer, or do harm. */
+class ConsoleTroubleIT extends ConsoleFixture {
+  @Test
+  void aWrongTokenLeadsToTheSignInForm() {
+    console.open("peer=acme&token=wrong");
+    assertThat(console.page().locator("[role=alert]")).containsText("Could not sign in");
+
+    console.page().getByLabel("Token").fill(ownerToken());
+    console.button("Sign in").click();
+    assertThat(console.button("Upstream sources")).isVisible();
+  }
+
+  @Test
+  void aSyntaxErrorIsShownWhereItIs() {
+    console.open(asAuditor());
+    console.ask("% Sources\n?- source(\"\uD83D\uDEE9\", Part Maker).");
+
+    console.awaitVerdict("Not asked");
+    assertThat(console.find(".mistake")).hasText("Maker");
+    assertThat(console.find(".complaint")).containsText("Line 2, column 21");
+  }
+
+  @Test
+  void aBusyReplySaysSoAndCanBeAskedAgain() throws IOException {
+    // Unfinished uploads are a load that stays put, however fast the machine is.
+    var uploads = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < 4; i++) {
+        uploads.add(unfinishedUpload());
+      }
+      console.open(asAuditor());
+      console.ask(("%" + "-".repeat(999) + "\n").repeat(48) + Demo.AUDIT);
+      console.awaitVerdict("Busy");
+      assertThat(console.verdict()).containsText("Try again in 1 second");
+      assertThat(console.button("Export CSV")).hasCount(0);
+    } finally {
+      for (Socket upload : uploads) {
+        upload.close();
+      }
+    }
+    console.button("Ask again").click();
+    console.awaitVerdict("Complete");
+  }
+
+  @Test
+  void aPeerThatIsDownIsNamedOnScreenAndInExports() throws Exception {
+    console.open(asAuditor());
+    cluster.primaryOf("carbonloom").kill();
+    cluster.replicaOf("carbonloom").kill();
+    Path record;
+    try {
+      console.page().getByLabel("Deadline").selectOption("2 min");
+      console.button("Ask").click();
+      assertThat(console.rows().first()).isVisible();
+      console.awaitVerdict("Running");
+      var hungUp = new ArrayList<Request>();
+      console.page().onRequestFailed(hungUp::add);
+      console.button("Cancel").click();
+      console.awaitVerdict("Cancelled");
+      console.page().waitForCondition(() -> !hungUp.isEmpty());
+      assertThat(console.button("Export CSV")).hasCount(0);
+
+      console.page().getByLabel("Deadline").selectOption("3 s");
+      console.button("Ask").click();
+      console.awaitVerdict("Incomplete");
+      assertThat(console.find(".missing")).containsText("carbonloom could not be reached");
+      Path csv = console.export("CSV", downloads);
+      record = console.export("audit record", downloads);
+      assertThat(List.of(csv, record)).allMatch(file -> file.toString().contains("-INCOMPLETE."));
+      assertThat(Files.readAllLines(csv).getFirst())
+          .contains("INCOMPLETE", "carbonloom (unreachable)");
+    } finally {
+      cluster.up();
+    }
+    assertThat(verify(record).expect(3).toString()).contains("every row in the record is true");
+  }
+
+  @Test
+  void aStreamThatEndsWithoutAVerdictIsAFailure() {
+    // As a proxy might: all of the node's real reply but its last line, and a clean end.
+    console
+        .page()
+        .route(
+            "**/query",
+            route -> {
+              String reply = route.fetch().text().strip();
+              route.fulfill(
+                  new Route.FulfillOptions()
+                      .setBody(reply.substring(0, reply.lastIndexOf('\n') + 1)));
+            });
+    console.open(asAuditor() + AUDIT_LINK);
+
+    console.awaitVerdict("Failed");
+    assertThat(console.verdict()).containsText("cannot be taken for the answer");
+    assertThat(console.button("Export audit record")).hasCount(0);
+  }
+
+  @Test
+  void hostileTextIsOnlyEverText() throws Exception {
+    String markup = "<img src=x onerror=alert(1)>";
+    String maker = "<script>alert(2)</script>";
+    var changes = new Changes().add("bom", "TRAP", "X", maker);
+    for (String part : List.of(markup, "=cmd|'/c calc'!A1", "B-\u202E022", "a,\"b\"\nc")) {
+      changes = changes.add("bom", "TRAP", part, "acme").add("part", part);
+    }
+    cluster.owner(Demo.ORIGIN).write(changes);
+
+    console.open(asAuditor() + "&ask=upstream&part=TRAP");
+    console.awaitVerdict("Incomplete");
+    assertThat(console.find(".missing strong")).hasText(maker);
+    assertThat(Files.readString(console.export("CSV", downloads)))
+        .contains("\n'=cmd|", "\n\"a,\"\"b\"\"\nc\",");
+    console.filter("022");
+    assertThat(console.rows()).containsText("B-‹U+202E›022");
+    console.filter("onerror");
+    console.rows().click();
+    assertThat(console.find(".path b").last()).hasText(markup);
+    assertThat(console.page().locator("main img, main script")).hasCount(0);
+  }
+
+  @Test
+  void extremeValuesSurviveToARecordThatTheCommandLineVerifies() throws Exception {
+    console.open(asAuditor());
+    // The two texts sort one way in UTF-8 and the other way in UTF-16.
+    console.ask(
+        """
+        v(9223372036854775807). v(-9007199254740993). v("\\ud83d\\udee9"). v("\\uff21a").
+        ?- v(V).\
+        """);
+    console.awaitVerdict("Complete");
+
+    console.button("V").click();
+    assertThat(console.rows())
+        .containsText(new String[] {"-9007199254740993", "9223372036854775807"});
+    verify(console.export("audit record", downloads)).expect(0);
+  }
+
+  private static Socket unfinishedUpload() throws IOException {
+    var socket = new Socket(origin().getHost(), origin().getPort());
+    String head =
+        "POST /v1/peers/acme/facts HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %s\r\n\r\n"
+            .formatted(origin().getAuthority(), ownerToken(), BODY_LIMIT_BYTES);
+    socket.getOutputStream().write((head + " ".repeat(BODY_LIMIT_BYTES - 1)).getBytes(US_ASCII));
+    return socket;
+  }
+}
