@@ -59,7 +59,7 @@ export function style() {
         edge.source().position("y") < edge.target().position("y") ? -44 : 44,
     },
     ".faint": { opacity: 0.16 },
-    ".main": { opacity: 0.75 },
+    ".main": { opacity: 0.75, "z-index": 1 },
     "edge.traced": { "z-index": 1, "arrow-scale": 1, ...line("accent") },
   }).map(([selector, style]) => ({ selector, style }));
 }
