@@ -2,7 +2,8 @@ package org.peerlog.plan;
 
 /** Switches for comparing rival designs. With none, this is textbook dQSQ. */
 final class Tactics {
-  private static final String CHOSEN = System.getProperty("peerlog.tactics", "");
+  private static final String CHOSEN =
+      System.getProperty("peerlog.tactics", "forward,trace,refine,generalize");
 
   static final boolean FORWARD = CHOSEN.contains("forward");
   static final boolean TRACE = CHOSEN.contains("trace");
