@@ -67,7 +67,7 @@ final class Sites {
       return;
     }
     if (residence.site != null) {
-      residence.site.receive(sender, message);
+      residence.site.receive(sender, message, host.nowMillis());
       schedule(residence, true);
     } else {
       repeatTrouble(residence);
@@ -129,7 +129,8 @@ final class Sites {
     }
     long spent = site.fuelSpent();
     try {
-      site.work(post, Math.max(0, residence.expiresAt - GRACE_MILLIS - host.nowMillis()));
+      long now = host.nowMillis();
+      site.work(post, now, Math.max(0, residence.expiresAt - GRACE_MILLIS - now));
     } catch (TroubleException e) {
       giveUp(residence, e.trouble(), e.subject());
     } catch (RuntimeException e) {

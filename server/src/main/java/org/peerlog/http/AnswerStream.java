@@ -91,13 +91,14 @@ final class AnswerStream implements AnswerListener {
     this.lines = new AnswerLines(columns);
   }
 
-  /** Call it on the event loop, in the same turn as the query was admitted. */
+  /** Call it on the event loop. */
   void start(Queries.Admitted query) {
     admitted = query;
     response.putHeader(HttpHeaders.CONTENT_TYPE, CONTENT_TYPE).closeHandler(_ -> hungUp());
     if (response.closed()) {
       hungUp();
     } else {
+      query.start(this);
       linger();
     }
   }
@@ -249,7 +250,7 @@ final class AnswerStream implements AnswerListener {
       }
     }
     if (isRunning) {
-      requireNonNull(admitted).cancel().run();
+      requireNonNull(admitted).cancel();
       shared.cancelled().increment();
     }
   }
@@ -314,7 +315,7 @@ final class AnswerStream implements AnswerListener {
   /** The verdict on a query that the origin itself ended, or never began. */
   static Verdict unfinished(Call call, Missing.Reason reason, String detail, long rows) {
     var stats =
-        new Verdict.Stats(rows, 0, 0, 0, 0, 0, 0, 0, call.exchange().sinceArrival().toMillis());
+        new Verdict.Stats(rows, 0, 0, 0, 0, 0, 0, 0, 0, call.exchange().sinceArrival().toMillis());
     var missing = new Missing(call.peer().name().toString(), reason, detail);
     return new Verdict(List.of(missing), Map.of(), stats, Map.of());
   }

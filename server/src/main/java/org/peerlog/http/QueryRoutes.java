@@ -1,8 +1,10 @@
 package org.peerlog.http;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -12,14 +14,21 @@ import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.format.AnswerLines;
+import org.peerlog.http.format.ProofJson;
 import org.peerlog.http.format.QueryRequest;
+import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.Term;
+import org.peerlog.plan.Explanation;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
+import org.peerlog.value.Value;
 
-/** Checks a query against its origin's rules, has it admitted, and streams the answer. */
+/**
+ * Checks a query against its origin's rules, and then streams its answer, proves a row of it, or
+ * explains it.
+ */
 final class QueryRoutes {
   /** A version from the other copy's verdict may be a moment from being readable at this one. */
   private static final Duration PIN_PATIENCE = Duration.ofMillis(500);
@@ -32,11 +41,15 @@ final class QueryRoutes {
 
   /** A request, and what came of reading its query at the version that it names. */
   private sealed interface Checked {
-    record Sound(QueryRequest request, Query query) implements Checked {}
+    record Sound(QueryRequest request, Query query, Program program) implements Checked {}
 
     record Gone(QueryRequest request, String detail) implements Checked {}
 
     record NotYet(QueryRequest request) implements Checked {}
+  }
+
+  private interface Then<T extends Checked> {
+    Future<?> serve(Call call, T checked);
   }
 
   QueryRoutes(Services services, Bodies bodies, Limits limits) {
@@ -53,10 +66,22 @@ final class QueryRoutes {
   }
 
   Future<?> query(Call call) {
+    return serve(call, this::run, QueryRoutes::versionGone);
+  }
+
+  Future<?> why(Call call) {
+    return serve(call, this::prove, QueryRoutes::refuseGone);
+  }
+
+  Future<?> explain(Call call) {
+    return serve(call, QueryRoutes::describe, QueryRoutes::refuseGone);
+  }
+
+  private Future<?> serve(Call call, Then<Checked.Sound> sound, Then<Checked.Gone> gone) {
     return bodies.read(
         call.exchange(),
         body -> check(call, QueryRequest.read(body)),
-        checked -> answer(call, checked));
+        checked -> answer(call, checked, sound, gone));
   }
 
   private static Checked check(Call call, QueryRequest request) {
@@ -64,39 +89,73 @@ final class QueryRoutes {
     return switch (call.copy().open(version == null ? new Pin.Latest() : new Pin.AsOf(version))) {
       case Reading.Ready(Snapshot snapshot) ->
           new Checked.Sound(
-              request, Query.parse(request.query(), snapshot.program(), call.isOwner()));
+              request,
+              Query.parse(request.query(), snapshot.program(), call.isOwner()),
+              snapshot.program());
       case Reading.VersionGone(String detail) -> new Checked.Gone(request, detail);
       case Reading.Unavailable _ -> new Checked.NotYet(request);
     };
   }
 
-  private Future<?> answer(Call call, Checked checked) {
+  private Future<?> answer(
+      Call call, Checked checked, Then<Checked.Sound> sound, Then<Checked.Gone> gone) {
     return switch (checked) {
-      case Checked.Sound(QueryRequest request, Query query) -> run(call, request, query);
-      case Checked.Gone(QueryRequest request, String detail) -> versionGone(call, request, detail);
-      case Checked.NotYet(QueryRequest request) -> tryAgain(call, request);
+      case Checked.Sound query -> sound.serve(call, query);
+      case Checked.Gone version -> gone.serve(call, version);
+      case Checked.NotYet(QueryRequest request) ->
+          tryAgain(call, request).compose(again -> answer(call, again, sound, gone));
     };
   }
 
-  private Future<?> run(Call call, QueryRequest request, Query query) {
-    var asker = new Question.Asker(call.caller().name(), call.isOwner());
-    Duration timeLeft = request.deadline().minus(call.exchange().sinceArrival());
-    var question =
-        new Question(
-            call.peer(),
-            asker,
-            query,
-            request.asOf(),
-            timeLeft.isNegative() ? Duration.ZERO : timeLeft);
-    var stream = new AnswerStream(call, request, columns(query), streams);
-    switch (queries.ask(question, stream)) {
-      case Queries.Admitted admitted -> stream.start(admitted);
-      case Queries.Busy(Duration retryAfter) -> throw Refusal.busy(retryAfter);
-    }
-    return Future.succeededFuture();
+  private Future<?> run(Call call, Checked.Sound checked) {
+    return call.exchange()
+        .await(queries.admit(question(call, checked)))
+        .map(
+            admission ->
+                switch (admission) {
+                  case Queries.Admitted admitted -> {
+                    new AnswerStream(call, checked.request, columns(checked.query), streams)
+                        .start(admitted);
+                    yield admitted;
+                  }
+                  case Queries.Busy(Duration retryAfter) -> throw Refusal.busy(retryAfter);
+                });
   }
 
-  private Future<?> tryAgain(Call call, QueryRequest request) {
+  private Future<?> prove(Call call, Checked.Sound checked) {
+    Value[] row = checked.request.row();
+    if (row == null) {
+      throw Refusal.invalid(
+          "the body has no row; add the one to prove, as in \"row\": [\"B-220\", \"rivet-co\"]");
+    }
+    Exchange exchange = call.exchange();
+    return exchange
+        .await(new Prover(queries).prove(question(call, checked), row))
+        .compose(proof -> exchange.inBackground(() -> Buffer.buffer(ProofJson.of(proof))))
+        .compose(json -> exchange.reply("application/json", json));
+  }
+
+  private static Future<?> describe(Call call, Checked.Sound checked) {
+    return call.exchange()
+        .inBackground(
+            () ->
+                Explanation.of(checked.query, checked.program, call.peer().name(), call.isOwner()))
+        .compose(
+            explanation -> {
+              ObjectNode reply = Json.object().put("plan", explanation.plan());
+              explanation.warnings().forEach(reply.putArray("warnings")::add);
+              return call.exchange().reply(reply);
+            });
+  }
+
+  private static Question question(Call call, Checked.Sound checked) {
+    var asker = new Question.Asker(call.caller().name(), call.isOwner());
+    return new Question(
+            call.peer(), asker, checked.query, checked.request.asOf(), checked.request.deadline())
+        .after(call.exchange().sinceArrival());
+  }
+
+  private static Future<Checked> tryAgain(Call call, QueryRequest request) {
     Exchange exchange = call.exchange();
     if (!call.copy().status().serving() || exchange.sinceArrival().compareTo(PIN_PATIENCE) > 0) {
       throw call.notServing();
@@ -105,14 +164,20 @@ final class QueryRoutes {
         .loop()
         .owner()
         .timer(PIN_RETRY_MILLIS)
-        .compose(_ -> exchange.inBackground(() -> check(call, request)))
-        .compose(checked -> answer(call, checked));
+        .compose(_ -> exchange.inBackground(() -> check(call, request)));
   }
 
-  private static Future<?> versionGone(Call call, QueryRequest request, String detail) {
-    Verdict gone = AnswerStream.unfinished(call, Missing.Reason.VERSION_GONE, detail, 0);
+  private static Future<?> refuseGone(Call call, Checked.Gone gone) {
+    return Future.failedFuture(
+        Refusal.invalid(
+            "as_of names a version of %s that can't be read: %s"
+                .formatted(call.peer().name(), gone.detail)));
+  }
+
+  private static Future<?> versionGone(Call call, Checked.Gone gone) {
+    Verdict verdict = AnswerStream.unfinished(call, Missing.Reason.VERSION_GONE, gone.detail, 0);
     // No columns: without that version's rules, the query has no meaning.
-    ByteBuffer lines = new AnswerLines(List.of()).finish(gone, null, request.profile());
+    ByteBuffer lines = new AnswerLines(List.of()).finish(verdict, null, gone.request.profile());
     return call.exchange().reply(AnswerStream.CONTENT_TYPE, AnswerStream.wrap(lines));
   }
 

@@ -49,6 +49,8 @@ final class Routes {
     this.table =
         List.of(
             new Route(POST, "/query", AUDITOR, CURRENT_TOKENS, queries::query),
+            new Route(POST, "/why", AUDITOR, CURRENT_TOKENS, queries::why),
+            new Route(POST, "/explain", AUDITOR, CURRENT_TOKENS, queries::explain),
             new Route(GET, "/status", AUDITOR, NOTHING, status::status),
             new Route(GET, "/saved-queries", AUDITOR, CURRENT_TOKENS, this::savedQueries),
             new Route(POST, "/facts", OWNER, PRIMARY, writes::changeFacts),

@@ -3,6 +3,7 @@ package org.peerlog.plan;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Value;
@@ -60,5 +61,9 @@ public final class Match {
   @Override
   public int hashCode() {
     return 31 * Arrays.hashCode(slots) + Arrays.hashCode(expected);
+  }
+
+  IntStream comparedColumns() {
+    return IntStream.range(0, slots.length).filter(i -> expected[i] != null);
   }
 }

@@ -22,6 +22,9 @@ public final class Planner {
   /** The place of what the planner makes up. */
   static final Span NOWHERE = new Span(0, 0);
 
+  /** Stands for the name of a query's body. */
+  static final String QUERY = "?-";
+
   /** Callers choose the adornments, so there could be very many. */
   private static final int MAX_PLANS = 10_000;
 
@@ -46,8 +49,8 @@ public final class Planner {
   }
 
   /** The plan of the query's body, which takes an empty binding. */
-  public Plan plan(Query query) {
-    var context = new RuleCompiler.Context(scope, "?-", new Plan.Source(0, true), false);
+  public Plan plan(Query query, Evidence evidence) {
+    var context = new RuleCompiler.Context(scope, QUERY, new Plan.Source(0, true), evidence, false);
     return anonymous(context, List.of(), List.of(), List.copyOf(query.columns()), query.body());
   }
 
@@ -69,9 +72,15 @@ public final class Planner {
 
   private Plan compile(Relation relation, Goal goal) {
     Adornment adornment = goal.adornment();
+    // A proof follows the rules as they are written, without short cuts.
+    boolean isPlain = goal.evidence() == Evidence.NONE;
     var context =
         new RuleCompiler.Context(
-            scope, relation.name(), scope.sourceOf(relation), !readsOwnAnswers(relation));
+            scope,
+            relation.name(),
+            scope.sourceOf(relation),
+            goal.evidence(),
+            isPlain && !readsOwnAnswers(relation));
     List<Term> columns =
         IntStream.range(0, relation.arity())
             .<Term>mapToObj(i -> new Term.Variable("#" + i, NOWHERE))
@@ -79,7 +88,7 @@ public final class Planner {
     var head = new Literal.Atom(relation.name(), null, columns, NOWHERE);
     NavigableSet<Integer> freed = Generalization.of(scope, relation, adornment);
     List<List<StepTree.Placed>> rules = new ArrayList<>();
-    if (!freed.isEmpty()) {
+    if (isPlain && !freed.isEmpty()) {
       rules.add(new RuleCompiler(context, columns, adornment).generalized(head, freed));
     } else {
       if (relation.declaration() != null) {
@@ -130,7 +139,7 @@ public final class Planner {
     var adornment = new Adornment(columns);
     var steps = new RuleCompiler(context, head, adornment).body(body);
     return new Plan(
-        new Goal(context.relation(), adornment),
+        new Goal(context.relation(), adornment, context.evidence()),
         context.source(),
         context.scope().isSelfContained(body),
         StepTree.of(List.of(steps), inputs.size()));

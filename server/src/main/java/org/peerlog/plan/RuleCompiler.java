@@ -16,12 +16,15 @@ import java.util.stream.Stream;
 import org.peerlog.language.Declaration;
 import org.peerlog.language.Literal;
 import org.peerlog.language.Term;
+import org.peerlog.proof.Proof;
 
 /** Turns one rule, under one adornment of its head, into steps. */
 final class RuleCompiler {
   private final Context context;
   private final Slots slots = new Slots();
   private final List<StepTree.Placed> steps = new ArrayList<>();
+  private final Premises premises;
+  private final Literal.Atom conclusion;
   private final List<Term> answer;
   private final Deque<Literal> rest = new ArrayDeque<>();
   private int slotsPlaced;
@@ -29,11 +32,14 @@ final class RuleCompiler {
   /**
    * @param mayForward whether the goal's callers have a return address to pass on
    */
-  record Context(Scope scope, String relation, Plan.Source source, boolean mayForward) {}
+  record Context(
+      Scope scope, String relation, Plan.Source source, Evidence evidence, boolean mayForward) {}
 
   /** Starts with the steps that match the binding against the head. */
   RuleCompiler(Context context, List<? extends Term> head, Adornment adornment) {
     this.context = context;
+    premises = new Premises(context.evidence(), slots, this::add);
+    conclusion = new Literal.Atom(context.relation(), null, List.copyOf(head), Planner.NOWHERE);
     var wanted = new Term[adornment.wanted()];
     Map<Operand, Term> given = new LinkedHashMap<>();
     for (int i = 0; i < head.size(); i++) {
@@ -56,26 +62,23 @@ final class RuleCompiler {
         case Literal.Atom atom when context.scope().stored(atom) instanceof Declaration stored ->
             lookup(stored, atom, false);
         case Literal.Atom atom when rest.isEmpty() && isTailCall(atom, slots.bound()) -> {
-          add(
-              new Step.Forward(
-                  target(
-                      atom,
-                      answer.stream()
-                          .map(term -> atom.arguments().indexOf(occurrence(atom, term)))
-                          .toList(),
-                      Set.of())));
+          add(new Step.Forward(target(atom, placesOfAnswerIn(atom), Set.of(), Evidence.NONE)));
           return steps;
         }
         case Literal.Atom atom -> call(atom);
         case Literal.Negation(var atom)
             when context.scope().stored(atom) instanceof Declaration stored ->
             lookup(stored, atom, true);
-        case Literal.Negation(var atom) ->
-            add(new Step.Await(target(atom, List.of(), Set.of()), null, 0));
+        case Literal.Negation(var atom) -> {
+          add(new Step.Await(target(atom, List.of(), Set.of(), Evidence.NONE), null, 0));
+          premises.absence(atom);
+        }
         case Literal.Comparison comparison -> compare(comparison);
         case Literal.Aggregate aggregate -> aggregate(aggregate);
       }
     }
+    premises.conclude(
+        context.relation().equals(Planner.QUERY) ? Proof.By.QUERY : Proof.By.RULE, conclusion);
     return emit();
   }
 
@@ -89,7 +92,7 @@ final class RuleCompiler {
   List<StepTree.Placed> generalized(Literal.Atom head, NavigableSet<Integer> freed) {
     List<Integer> wanted = new ArrayList<>(freed);
     answer.forEach(term -> wanted.add(head.arguments().indexOf(term)));
-    Target target = target(head, wanted, freed);
+    Target target = target(head, wanted, freed, Evidence.NONE);
     add(
         new Step.Call(
             target,
@@ -100,7 +103,9 @@ final class RuleCompiler {
   }
 
   private List<StepTree.Placed> emit() {
-    add(new Step.Emit(answer.stream().map(slots::operand).toList()));
+    add(
+        new Step.Emit(
+            Stream.concat(answer.stream(), premises.last().stream()).map(slots::operand).toList()));
     return steps;
   }
 
@@ -112,6 +117,11 @@ final class RuleCompiler {
             .map(column -> slots.operand(atom.arguments().get(column)))
             .toList();
     add(new Step.Lookup(choice.index(), key, slots.match(atom.arguments()), negated));
+    if (negated) {
+      premises.absence(atom);
+    } else {
+      premises.fact(atom);
+    }
   }
 
   private void compare(Literal.Comparison comparison) {
@@ -162,6 +172,7 @@ final class RuleCompiler {
             aggregate.fold(),
             result.index()));
     unify(aggregate.result(), result);
+    premises.aggregate(aggregate);
   }
 
   private void call(Literal.Atom atom) {
@@ -175,18 +186,24 @@ final class RuleCompiler {
                         && Collections.frequency(needed, variable.name()) > 1)
             .boxed()
             .toList();
-    Target target = target(atom, wanted, Set.of());
+    Target target = target(atom, wanted, Set.of(), context.evidence());
     List<Term> columns = wanted.stream().map(atom.arguments()::get).toList();
     Map<String, Term> found = new LinkedHashMap<>();
     columns.forEach(term -> Variables.in(term).forEach(name -> found.put(name, term)));
     boolean refines =
         Tactics.REFINE
+            && context.evidence() == Evidence.NONE
             && target.traced()
             && !columns.isEmpty()
             && !context.scope().isSelfContained(atom);
     List<Literal> refinement = refines ? takeWhatNeedsOnly(found) : List.of();
     if (refinement.isEmpty()) {
-      add(new Step.Call(target, slots.match(columns), 0, null));
+      add(
+          new Step.Call(
+              target,
+              slots.match(Stream.concat(columns.stream(), premises.ofCall().stream()).toList()),
+              0,
+              null));
     } else {
       found.keySet().retainAll(neededLater().toList());
       List<Term> kept = List.copyOf(found.values());
@@ -239,11 +256,12 @@ final class RuleCompiler {
         && Set.copyOf(free).size() == free.size();
   }
 
-  private static Term occurrence(Literal.Atom atom, Term variable) {
-    return atom.arguments().stream()
-        .filter(term -> Variables.in(term).toList().equals(Variables.in(variable).toList()))
-        .findFirst()
-        .orElseThrow();
+  private List<Integer> placesOfAnswerIn(Literal.Atom atom) {
+    List<String> names =
+        atom.arguments().stream()
+            .map(term -> term instanceof Term.Variable variable ? variable.name() : "")
+            .toList();
+    return Variables.in(answer).map(names::indexOf).toList();
   }
 
   private Stream<String> neededLater() {
@@ -254,7 +272,8 @@ final class RuleCompiler {
    * A call that wants these columns back, in this order, and gives all that is bound and not {@code
    * withheld}.
    */
-  private Target target(Literal.Atom atom, List<Integer> wanted, Set<Integer> withheld) {
+  private Target target(
+      Literal.Atom atom, List<Integer> wanted, Set<Integer> withheld, Evidence evidence) {
     var columns = new byte[atom.arguments().size()];
     List<Operand> binding = new ArrayList<>();
     for (int i = 0; i < columns.length; i++) {
@@ -265,9 +284,10 @@ final class RuleCompiler {
         columns[i] = wanted.contains(i) ? (byte) wanted.indexOf(i) : Adornment.IGNORED;
       }
     }
-    Operand peer = atom.peer() == null ? Operand.Slot.SELF : slots.operand(atom.peer());
     return target(
-        new Callee.Named(new Goal(atom.relation(), new Adornment(columns))), binding, peer);
+        new Callee.Named(new Goal(atom.relation(), new Adornment(columns), evidence)),
+        binding,
+        slots.peerOf(atom));
   }
 
   private Target target(Callee callee, List<Operand> binding, Operand peer) {
@@ -287,7 +307,7 @@ final class RuleCompiler {
       List<Term> outputs,
       List<Literal> body) {
     return Planner.anonymous(
-        new Context(context.scope(), context.relation(), source, true),
+        new Context(context.scope(), context.relation(), source, Evidence.NONE, true),
         inputs,
         given,
         outputs,

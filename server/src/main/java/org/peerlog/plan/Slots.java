@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Expression;
+import org.peerlog.language.Literal;
 import org.peerlog.language.Term;
 import org.peerlog.value.Value;
 
@@ -79,5 +80,9 @@ final class Slots {
       }
     }
     return new Match(slots, expected);
+  }
+
+  Operand peerOf(Literal.Atom atom) {
+    return atom.peer() == null ? Operand.Slot.SELF : operand(atom.peer());
   }
 }

@@ -1,10 +1,12 @@
 package org.peerlog.plan;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Index;
 import org.peerlog.language.Literal;
+import org.peerlog.proof.Proof;
 import org.peerlog.value.Value;
 
 /** One thing to do with a frame. The frames that survive it go on to the next. */
@@ -49,6 +51,23 @@ public sealed interface Step {
   /** A tail call, whose answers are the head's: the callee is given our own return address. */
   record Forward(Target target) implements Step {}
 
+  /**
+   * Puts one step of a proof in a slot.
+   *
+   * @param reveals the relations that it tells something about
+   * @param revealsOthers whether some of those may be another peer's
+   */
+  record Cite(
+      int slot,
+      Proof.By by,
+      Operand peer,
+      String relation,
+      List<Optional<Operand>> arguments,
+      List<Operand> premises,
+      List<String> reveals,
+      boolean revealsOthers)
+      implements Step {}
+
   record Emit(List<Operand> answer) implements Step {}
 
   /** All that the step reads. */
@@ -60,6 +79,12 @@ public sealed interface Step {
       case Call call -> Stream.concat(call.target().arguments().stream(), call.match().operands());
       case Await await -> await.target().arguments().stream();
       case Forward forward -> forward.target().arguments().stream();
+      case Cite cite ->
+          Stream.of(
+                  Stream.of(Operand.Slot.SELF, cite.peer()),
+                  cite.arguments().stream().flatMap(Optional::stream),
+                  cite.premises().stream())
+              .flatMap(each -> each);
       case Emit emit -> emit.answer().stream();
     };
   }

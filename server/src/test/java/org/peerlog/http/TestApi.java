@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,7 +49,7 @@ final class TestApi implements AutoCloseable {
       new Verdict(
           List.of(),
           Map.of("acme", 7L),
-          new Verdict.Stats(1, 2, 3, 4, 5, 6, 7, 8, 9),
+          new Verdict.Stats(1, 2, 3, 4, 5, 6, 7, 8, 0, 9),
           Map.of("acme", new Verdict.Work(5, 6)));
 
   private static final JsonMapper JSON = new JsonMapper();
@@ -173,13 +174,27 @@ final class TestApi implements AutoCloseable {
         .build();
   }
 
-  private Queries.Admission admit(Question question, AnswerListener listener) {
-    if (isBusy) {
-      return new Queries.Busy(Duration.ofMillis(1500));
-    }
-    var query = new Asked(question, listener, new AtomicBoolean());
-    asked.add(query);
-    return new Queries.Admitted(0xABC, () -> query.cancelled().set(true));
+  private CompletionStage<Queries.Admission> admit(Question question) {
+    var cancelled = new AtomicBoolean();
+    return CompletableFuture.completedFuture(
+        isBusy
+            ? new Queries.Busy(Duration.ofMillis(1500))
+            : new Queries.Admitted() {
+              @Override
+              public long queryId() {
+                return 0xABC;
+              }
+
+              @Override
+              public void start(AnswerListener listener) {
+                asked.add(new Asked(question, listener, cancelled));
+              }
+
+              @Override
+              public void cancel() {
+                cancelled.set(true);
+              }
+            });
   }
 
   private int listen() throws IOException {

@@ -47,10 +47,10 @@ public final class ExplainCommand implements Callable<Integer> {
     JsonNode reply =
         source.send(
             text -> peer.post("/explain", Map.of("query", text, "as_of", query.versions())));
-    JsonNode plan = reply.path("plan");
-    (plan.isTextual() ? plan.asText() : reply.toPrettyString())
-        .lines()
-        .forEach(line -> Screen.say(Screen.harmless(line)));
+    reply.path("plan").asText().lines().forEach(line -> Screen.say(Screen.harmless(line)));
+    reply
+        .path("warnings")
+        .forEach(warning -> Screen.say("Warning: " + Screen.harmless(warning.asText())));
   }
 
   static int printWork(PeerClient peer, Query query) throws IOException {

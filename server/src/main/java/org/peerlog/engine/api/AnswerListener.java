@@ -11,4 +11,7 @@ public interface AnswerListener {
   void rows(Value[] cells, int count);
 
   void verdict(Verdict verdict);
+
+  /** The query has done all that it can, and waits for a peer to come back. */
+  default void awaitsPeer() {}
 }

@@ -12,9 +12,40 @@ import org.peerlog.language.Query;
  * @param query checked against that peer's rules, at its version in {@code asOf} if it has one
  * @param asOf versions by peer name
  * @param timeLeft until the deadline
+ * @param wantsProof whether each row is to be a {@link org.peerlog.proof.Proof} of the body
  */
 public record Question(
-    Peer origin, Asker asker, Query query, Map<String, Long> asOf, Duration timeLeft) {
+    Peer origin,
+    Asker asker,
+    Query query,
+    Map<String, Long> asOf,
+    Duration timeLeft,
+    boolean wantsProof) {
+  public Question(
+      Peer origin, Asker asker, Query query, Map<String, Long> asOf, Duration timeLeft) {
+    this(origin, asker, query, asOf, timeLeft, false);
+  }
+
+  public int answerWidth() {
+    return wantsProof ? 1 : query.columns().size();
+  }
+
+  /** The same question, once some of its time has gone. */
+  public Question after(Duration spent) {
+    return new Question(
+        origin,
+        asker,
+        query,
+        asOf,
+        spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
+        wantsProof);
+  }
+
+  /** Another question from the same asker. */
+  public Question about(Query other, Map<String, Long> versions, boolean proof) {
+    return new Question(origin, asker, other, versions, timeLeft, proof);
+  }
+
   /**
    * @param isOwner whether the query's own text may read the origin's private relations
    */

@@ -18,6 +18,7 @@ public record Verdict(
   /**
    * @param hops the longest chain of messages between nodes
    * @param attempts more than one if a fault made the query start again
+   * @param queuedMillis how much of the time went on waiting behind other work
    */
   public record Stats(
       long rows,
@@ -28,6 +29,7 @@ public record Verdict(
       long tuplesShipped,
       int hops,
       int attempts,
+      long queuedMillis,
       long elapsedMillis) {}
 
   public record Work(long factsRead, long tuplesShipped) {}

@@ -11,6 +11,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.engine.wire.Trail;
 
 /** One try at a query, along one route, from its first message until its ledger is settled. */
 final class Attempt {
@@ -51,7 +52,7 @@ final class Attempt {
         office.node(), new Message.Produced(id, office.node(), 0, question.origin().id()));
     nodes.add(office.node());
     office.openSite(
-        new Message.Work(query, number, id, terms, 0, millisLeft, new byte[0]), question);
+        new Message.Work(query, number, id, terms, Trail.START, millisLeft, new byte[0]), question);
   }
 
   /**
@@ -77,7 +78,7 @@ final class Attempt {
           office.deliver(
               sender,
               new Message.Work(
-                  query, number, message.id(), terms, applied.hops(), 0, applied.batch()));
+                  query, number, message.id(), terms, applied.trail(), 0, applied.batch()));
         }
       }
       tally.deliver(applied.rows(), listener);

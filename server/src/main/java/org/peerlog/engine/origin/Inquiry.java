@@ -60,7 +60,7 @@ public final class Inquiry {
     this.listener = listener;
     startedAt = office.nowMillis();
     deadline = startedAt + question.timeLeft().toMillis();
-    tally = new Tally(question.query().columns().size());
+    tally = new Tally(question.answerWidth());
     detours = new Detours(office.node(), question.origin().id(), office.health());
   }
 
@@ -185,6 +185,7 @@ public final class Inquiry {
     abandonAttempt();
     lastMissing = missing;
     awaitsReturn = true;
+    listener.awaitsPeer();
     retryAt = office.nowMillis() + backoffMillis();
   }
 

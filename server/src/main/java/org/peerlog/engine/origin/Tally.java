@@ -13,6 +13,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Trail;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 
@@ -23,7 +24,7 @@ final class Tally {
   private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
   private long messages;
   private long bytes;
-  private int hops;
+  private Trail trail = Trail.START;
 
   private static final class Share {
     final long version;
@@ -54,7 +55,7 @@ final class Tally {
       share.tuplesShipped += work.tuplesShipped();
     }
     addTraffic(report.messages(), report.bytes());
-    hops = Math.max(hops, report.hops());
+    trail = trail.longest(report.trail());
     return true;
   }
 
@@ -111,8 +112,9 @@ final class Tally {
             bytes,
             factsRead,
             tuplesShipped,
-            hops,
+            trail.hops(),
             attempts,
+            trail.queuedMillis(),
             elapsedMillis),
         work);
   }

@@ -5,6 +5,7 @@ import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
+import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Target;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
@@ -36,7 +37,8 @@ abstract sealed class CallTable implements Inbox permits JoinTable, AwaitTable {
     this.target = target;
     this.level = level;
     this.parked = new Supplementary(caller, branch);
-    this.answers = new RowSet(answerWidth, caller.site.meter);
+    int proofs = target.callee().goal().evidence() == Evidence.NONE ? 0 : 1;
+    this.answers = new RowSet(answerWidth, answerWidth - proofs, caller.site.meter);
     this.seeds = new RowSet(target.arguments().size(), caller.site.meter);
   }
 

@@ -62,6 +62,10 @@ final class Interpreter {
                 .table
                 .callSite(branch, target)
                 .forward((Subgoal.Forwarding) subgoal, Operand.row(target.arguments(), frame));
+        case Step.Cite cite -> {
+          frame[cite.slot()] = Citations.cite(cite, subgoal.table, frame);
+          run(branch.next(), frame, subgoal);
+        }
         case Step.Test _, Step.Assign _ -> {
           if (compute(branch.step(), frame, subgoal)) {
             run(branch.next(), frame, subgoal);

@@ -17,6 +17,7 @@ import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchWriter;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Post;
+import org.peerlog.engine.wire.Trail;
 import org.peerlog.store.Page;
 import org.peerlog.transport.Links;
 import org.peerlog.value.Text;
@@ -128,7 +129,7 @@ final class Outbox {
   }
 
   /** Sends the batches, then the report. */
-  void flush(Post post, int hops, long millisLeft) {
+  void flush(Post post, Trail trail, long millisLeft) {
     int origin = site.terms.route().originNode();
     List<Message.Produced> produced = new ArrayList<>(parcels.size() + 1);
     byte[] forOrigin = NO_BATCH;
@@ -155,7 +156,7 @@ final class Outbox {
                     site.attempt,
                     id,
                     site.encodedTerms,
-                    hops,
+                    trail,
                     millisLeft,
                     parcel.batch.toArray()));
       }
@@ -179,7 +180,7 @@ final class Outbox {
             site.attempt,
             siteId,
             reports++,
-            hops,
+            trail,
             done,
             produced,
             site.waits.levels(),

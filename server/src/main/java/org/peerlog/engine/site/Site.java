@@ -20,6 +20,8 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Post;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.engine.wire.Trail;
+import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Planner;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
@@ -57,13 +59,13 @@ public final class Site {
   private final ArrayDeque<Arrival> inbox = new ArrayDeque<>(4);
   private int lastPeer;
   private int lastSender;
-  private int hops;
+  private Trail trail = Trail.START;
   private long vertices;
   private long flushAt;
 
   record QueryText(Planner planner, boolean isOwners) {}
 
-  private record Arrival(int sender, Message.Ledgered message) {}
+  private record Arrival(int sender, Message.Ledgered message, long at) {}
 
   /**
    * @param id fresh and random
@@ -106,16 +108,21 @@ public final class Site {
                     relation -> isOwner || visit.refusal(relation, origin) == null);
             queryText = new QueryText(planner, isOwner);
             interpreter.start(
-                new Subgoal.Root(visit.table(planner.plan(question.query()), LongList.of())),
+                new Subgoal.Root(
+                    visit.table(
+                        planner.plan(
+                            question.query(),
+                            question.wantsProof() ? Evidence.DIRECT : Evidence.NONE),
+                        LongList.of())),
                 Value.NONE);
           }
         });
   }
 
   /** Queues a message, unless it is a duplicate. */
-  public void receive(int sender, Message.Ledgered message) {
+  public void receive(int sender, Message.Ledgered message, long now) {
     if (seen.add(message.id())) {
-      inbox.add(new Arrival(sender, message));
+      inbox.add(new Arrival(sender, message, now));
     }
   }
 
@@ -129,12 +136,12 @@ public final class Site {
    *
    * @throws TroubleException if the attempt can't go on
    */
-  public void work(Post post, long millisLeft) {
+  public void work(Post post, long now, long millisLeft) {
     agenda.refuel(limits.sliceFuel());
     // Messages first: a release or an answer must not wait behind a recursion that never ends.
     do {
       if (inbox.poll() instanceof Arrival arrival) {
-        take(arrival);
+        take(arrival, now);
       } else if (!agenda.isEmpty()) {
         runNextTask();
       }
@@ -144,7 +151,7 @@ public final class Site {
     }
     if (!hasWork() || agenda.spent() >= flushAt) {
       flushAt = agenda.spent() + limits.flushFuel();
-      outbox.flush(post, hops + 1, millisLeft);
+      outbox.flush(post, trail, millisLeft);
     }
   }
 
@@ -246,7 +253,7 @@ public final class Site {
     }
   }
 
-  private void take(Arrival arrival) {
+  private void take(Arrival arrival, long now) {
     if (arrival.sender != node) {
       lastSender = arrival.sender;
     }
@@ -255,7 +262,7 @@ public final class Site {
     try {
       switch (arrival.message) {
         case Message.Work work -> {
-          hops = Math.max(hops, work.hops());
+          trail = trail.longest(work.trail().next(now - arrival.at));
           switchboard.receive(arrival.sender, work.batch());
         }
         case Message.Release release -> waits.release(release.level(), release.throughReport());

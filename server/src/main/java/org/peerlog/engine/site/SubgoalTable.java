@@ -189,7 +189,7 @@ final class SubgoalTable {
   }
 
   RowSet newAnswerSet() {
-    return new RowSet(answerWidth(), site.meter);
+    return new RowSet(answerWidth(), plan.goal().adornment().wanted(), site.meter);
   }
 
   private RowSet newBindingSet() {
@@ -197,6 +197,6 @@ final class SubgoalTable {
   }
 
   private int answerWidth() {
-    return plan.goal().adornment().wanted();
+    return plan.goal().answerWidth();
   }
 }

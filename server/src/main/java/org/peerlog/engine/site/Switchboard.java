@@ -14,6 +14,7 @@ import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Callee;
+import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
 import org.peerlog.plan.Plan;
 import org.peerlog.value.MalformedException;
@@ -155,11 +156,16 @@ final class Switchboard {
       if (isLocal) {
         site.outbox.countBytes(binding, 0, subquery.goal().adornment().given());
       }
+      Goal goal = subquery.goal();
+      if (goal.evidence() == Evidence.DIRECT
+          && (callerId != site.origin.id() || subquery.address().peer() != callerId)) {
+        goal = new Goal(goal.relation(), goal.adornment(), Evidence.RELAYED);
+      }
       Visit visit = site.visit(calleeId, level);
       Plan plan =
           visit == null
               ? null
-              : plan(visit, subquery.goal(), caller, missing -> site.outbox.fail(level, missing));
+              : plan(visit, goal, caller, missing -> site.outbox.fail(level, missing));
       if (visit != null && plan != null) {
         SubgoalTable table = visit.table(plan, subquery.negated());
         table.bindingsFromOthers++;

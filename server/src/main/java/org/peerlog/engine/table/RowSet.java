@@ -17,6 +17,7 @@ public final class RowSet {
   private static final int[] NO_HASHES = {};
 
   private final int width;
+  private final int keyWidth;
   private final Meter meter;
   private Value[] cells = Value.NONE;
   private long[] tags = NO_TAGS;
@@ -28,7 +29,16 @@ public final class RowSet {
   private int size;
 
   public RowSet(int width, Meter meter) {
+    this(width, width, meter);
+  }
+
+  /**
+   * @param keyWidth how many leading columns tell rows apart; of the others, the first values to
+   *     come are kept
+   */
+  public RowSet(int width, int keyWidth, Meter meter) {
     this.width = width;
+    this.keyWidth = keyWidth;
     this.meter = meter;
   }
 
@@ -90,7 +100,7 @@ public final class RowSet {
 
   private int hash(long tag, Value[] row, int from) {
     long hash = tag;
-    for (int i = 0; i < width; i++) {
+    for (int i = 0; i < keyWidth; i++) {
       hash = HashCommon.mix(hash) + row[from + i].hashCode();
     }
     return (int) HashCommon.mix(hash);
@@ -100,7 +110,7 @@ public final class RowSet {
     if (hashes[number] != hash || tags[number] != tag) {
       return false;
     }
-    for (int i = 0; i < width; i++) {
+    for (int i = 0; i < keyWidth; i++) {
       if (!cells[number * width + i].equals(row[from + i])) {
         return false;
       }

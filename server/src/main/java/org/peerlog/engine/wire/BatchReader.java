@@ -51,11 +51,17 @@ public final class BatchReader {
   }
 
   private static Subquery subquery(ByteReader in) {
-    var goal = new Goal(in.getString(), Adornment.readFrom(in));
+    String relation = in.getString();
+    Adornment adornment = Adornment.readFrom(in);
     int node = in.getInt(Codec.MAX_NODE);
     int peer = in.getInt();
     int inbox = in.getInt(ReturnAddress.MAX_INBOX);
     int flags = in.getByte();
+    var goal =
+        new Goal(
+            relation,
+            adornment,
+            BatchWriter.EVIDENCE.get(in.getInt(BatchWriter.EVIDENCE.size() - 1)));
     int level = in.getInt(Codec.MAX_LEVEL);
     LongList negated = new LongArrayList();
     while (negated.size() < level) {

@@ -2,6 +2,7 @@ package org.peerlog.engine.wire;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.peerlog.plan.Evidence;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Value;
 
@@ -20,6 +21,8 @@ public final class BatchWriter implements Batch {
   static final int EDGE = 2;
   static final int COMPLETE = 3;
   static final int KIND_BITS = 2;
+
+  static final List<Evidence> EVIDENCE = List.of(Evidence.values());
 
   /** How far back to look for a subquery before spelling it out again. */
   private static final int RECENT = 16;
@@ -79,6 +82,7 @@ public final class BatchWriter implements Batch {
     out.putVarint(address.node()).putVarint(address.peer()).putVarint(address.inbox());
     out.putByte(
         (address.traced() ? 1 : 0) | (address.awaits() ? 2 : 0) | (subquery.forwarded() ? 4 : 0));
+    out.putVarint(EVIDENCE.indexOf(subquery.goal().evidence()));
     out.putVarint(address.level());
     for (int level = 0; level < address.level(); level++) {
       out.putVarint(subquery.negated().getLong(level));

@@ -44,7 +44,8 @@ public final class Codec {
           out.putByte(WORK)
               .putLong(work.id())
               .putBytes(work.terms())
-              .putVarint(work.hops())
+              .putVarint(work.trail().hops())
+              .putVarint(work.trail().queuedMillis())
               .putVarint(work.millisLeft())
               .putBytes(work.batch());
       case Message.Release release ->
@@ -73,13 +74,7 @@ public final class Codec {
     return switch (in.getByte()) {
       case WORK ->
           new Message.Work(
-              query,
-              attempt,
-              in.getLong(),
-              in.getBytes(),
-              in.getInt(Integer.MAX_VALUE - 1),
-              in.getInt(),
-              in.getBytes());
+              query, attempt, in.getLong(), in.getBytes(), trail(in), in.getInt(), in.getBytes());
       case RELEASE ->
           new Message.Release(query, attempt, in.getLong(), in.getInt(MAX_LEVEL), in.getInt());
       case REPORT -> decodeReport(query, attempt, in);
@@ -96,7 +91,8 @@ public final class Codec {
     out.putByte(REPORT)
         .putLong(report.site())
         .putVarint(report.sequence())
-        .putVarint(report.hops());
+        .putVarint(report.trail().hops())
+        .putVarint(report.trail().queuedMillis());
     out.putVarint(report.consumed().length);
     for (long id : report.consumed()) {
       out.putLong(id);
@@ -133,7 +129,7 @@ public final class Codec {
   private static Message.Report decodeReport(long query, int attempt, ByteReader in) {
     long site = in.getLong();
     int sequence = in.getInt();
-    int hops = in.getInt(Integer.MAX_VALUE - 1);
+    Trail trail = trail(in);
     var consumed = new long[in.getCount()];
     for (int i = 0; i < consumed.length; i++) {
       consumed[i] = in.getLong();
@@ -168,7 +164,7 @@ public final class Codec {
         attempt,
         site,
         sequence,
-        hops,
+        trail,
         consumed,
         produced,
         waiting,
@@ -186,5 +182,9 @@ public final class Codec {
       items.add(item.get());
     }
     return items;
+  }
+
+  private static Trail trail(ByteReader in) {
+    return new Trail(in.getInt(Integer.MAX_VALUE / 2), in.getInt());
   }
 }

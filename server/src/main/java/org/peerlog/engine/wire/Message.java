@@ -20,11 +20,10 @@ public sealed interface Message {
    * Subqueries and answers.
    *
    * @param terms the encoded {@link Terms}, since any message may be the first to reach a node
-   * @param hops how many messages led to this one
    * @param batch written by {@link BatchWriter}
    */
   record Work(
-      long query, int attempt, long id, byte[] terms, int hops, long millisLeft, byte[] batch)
+      long query, int attempt, long id, byte[] terms, Trail trail, long millisLeft, byte[] batch)
       implements Ledgered {}
 
   /**
@@ -46,7 +45,7 @@ public sealed interface Message {
       int attempt,
       long site,
       int sequence,
-      int hops,
+      Trail trail,
       long[] consumed,
       List<Produced> produced,
       int[] waiting,

@@ -5,14 +5,21 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.value.Value;
 
 /**
  * The body of a request that holds a query.
  *
  * @param profile whether the verdict should say what each peer did
+ * @param row the one to prove
  */
 public record QueryRequest(
-    String query, Duration deadline, Map<String, Long> asOf, boolean profile) {
+    String query,
+    Duration deadline,
+    Map<String, Long> asOf,
+    boolean profile,
+    Value @Nullable [] row) {
   private static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(30);
   private static final Duration MAX_DEADLINE = Duration.ofDays(1);
   private static final String EXAMPLE =
@@ -27,19 +34,21 @@ public record QueryRequest(
     Duration deadline = DEFAULT_DEADLINE;
     Map<String, Long> asOf = Map.of();
     boolean profile = false;
+    Value[] row = null;
     for (String field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
         case "query" -> query = in.text();
         case "deadline_ms" -> deadline = Duration.ofMillis(in.number(1, MAX_DEADLINE.toMillis()));
         case "as_of" -> asOf = versions(in);
         case "profile" -> profile = in.flag();
+        case "row" -> row = in.row();
         default -> throw in.unknownField();
       }
     }
     if (query == null) {
       throw in.invalid("the body has no query");
     }
-    return new QueryRequest(query, deadline, asOf, profile);
+    return new QueryRequest(query, deadline, asOf, profile, row);
   }
 
   private static Map<String, Long> versions(JsonInput in) throws IOException {

@@ -122,6 +122,10 @@ final class Worker implements Host {
 
   @Override
   public long nowMillis() {
+    return clockMillis();
+  }
+
+  static long clockMillis() {
     return Math.floorDiv(System.nanoTime(), 1_000_000);
   }
 

@@ -5,14 +5,13 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.peerlog.directory.Directory;
 import org.peerlog.engine.Engine;
-import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.Limits;
 import org.peerlog.engine.api.Queries;
@@ -31,12 +30,14 @@ import org.slf4j.LoggerFactory;
 public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Workers.class);
 
+  /** What an origin lets in before it has heard how the consortium is coping. */
+  private static final int FIRST_QUERIES_PER_THREAD = 4;
+
   private final List<Worker> workers = new ArrayList<>();
   private final long memoryBytes;
   private final Counter malformed;
 
-  /** Whoever knows a query's id can send it answers, so ids must not be guessable. */
-  private final SecureRandom ids = new SecureRandom();
+  private final Admissions admissions;
 
   /**
    * @param memoryBytes for the tables of all queries together
@@ -63,8 +64,14 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             disclosures,
             Limits.withMemory(memoryBytes / 4 * 3));
     for (int i = 0; i < settings.threads(); i++) {
-      workers.add(new Worker(i, surroundings, links, this::shedIfOverBudget));
+      workers.add(new Worker(i, surroundings, links, this::afterTick));
     }
+    admissions =
+        new Admissions(
+            FIRST_QUERIES_PER_THREAD * settings.threads(),
+            this::workerOf,
+            this::hasMemory,
+            metrics);
     malformed = Counter.builder("peerlog.query.frames.malformed").register(metrics);
     Gauge.builder("peerlog.query.running", () -> total(Engine.Footprint::inquiries))
         .description("Queries asked at this node")
@@ -79,11 +86,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   }
 
   @Override
-  public Admission ask(Question question, AnswerListener listener) {
-    long query = ids.nextLong();
-    Worker worker = workerOf(query);
-    worker.submit(engine -> engine.ask(query, question, listener));
-    return new Admitted(query, () -> worker.submit(engine -> engine.cancel(query)));
+  public CompletionStage<Admission> admit(Question question) {
+    return admissions.admit(question);
   }
 
   @Override
@@ -123,6 +127,23 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   private Worker workerOf(long query) {
     return workers.get(Math.floorMod(query, workers.size()));
+  }
+
+  private void afterTick(Worker worker) {
+    if (worker.equals(workers.getFirst())) {
+      admissions.tick();
+    }
+    shedIfOverBudget(worker);
+  }
+
+  /**
+   * Leaves room for the running queries to grow. The largest is not counted, since it would be shed
+   * first.
+   */
+  private boolean hasMemory() {
+    long largest =
+        workers.stream().mapToLong(worker -> worker.footprint().largestSiteBytes()).max().orElse(0);
+    return total(Engine.Footprint::bytes) - largest < memoryBytes / 2;
   }
 
   /**

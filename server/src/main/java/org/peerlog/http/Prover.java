@@ -1,0 +1,148 @@
+package org.peerlog.http;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Queries;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.language.Literal;
+import org.peerlog.language.Query;
+import org.peerlog.language.Term;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/** Proves one row of an answer, by asking the query again with that row's values filled in. */
+final class Prover {
+  private final Queries queries;
+
+  Prover(Queries queries) {
+    this.queries = queries;
+  }
+
+  /** Fails with a {@link Refusal} if the row is not in the answer, or if that can't be told. */
+  CompletableFuture<Text> prove(Question question, Value[] row) {
+    Query query = question.query();
+    if (row.length != query.columns().size()) {
+      throw Refusal.invalid(
+          "the row has %d values, but the query has %d columns"
+              .formatted(row.length, query.columns().size()));
+    }
+    Query ground = filledIn(query, row);
+    List<Term.Variable> hidden = hiddenVariables(query);
+    if (hidden.isEmpty()) {
+      return proofOf(question.about(ground, question.asOf(), true));
+    }
+    // A proof of a call with free columns would prove every answer of it. So first find values for
+    // them, the cheap way.
+    var witnesses = new Query(ground.relations(), ground.body(), hidden);
+    long started = System.nanoTime();
+    return firstRow(question.about(witnesses, question.asOf(), false))
+        .thenCompose(
+            found -> {
+              Map<String, Long> versions = new HashMap<>(question.asOf());
+              versions.putAll(found.versions);
+              return proofOf(
+                  question
+                      .about(filledIn(witnesses, found.row), versions, true)
+                      .after(Duration.ofNanos(System.nanoTime() - started)));
+            });
+  }
+
+  private record Found(Value[] row, Map<String, Long> versions) {}
+
+  private CompletableFuture<Text> proofOf(Question question) {
+    return firstRow(question).thenApply(found -> (Text) found.row[0]);
+  }
+
+  /** A row is true whatever the verdict, so a proof need not wait for one. */
+  private CompletableFuture<Found> firstRow(Question question) {
+    var result = new CompletableFuture<Found>();
+    int width = question.answerWidth();
+    return queries
+        .admit(question)
+        .toCompletableFuture()
+        .thenCompose(
+            admission -> {
+              if (admission instanceof Queries.Busy(Duration retryAfter)) {
+                throw Refusal.busy(retryAfter);
+              }
+              var query = (Queries.Admitted) admission;
+              query.start(
+                  new AnswerListener() {
+                    private Value @Nullable [] first;
+
+                    @Override
+                    public void rows(Value[] cells, int count) {
+                      if (first == null) {
+                        first = Arrays.copyOf(cells, width);
+                      }
+                      if (question.wantsProof() && result.complete(new Found(first, Map.of()))) {
+                        query.cancel();
+                      }
+                    }
+
+                    @Override
+                    public void verdict(Verdict verdict) {
+                      if (first != null) {
+                        result.complete(new Found(first, verdict.versions()));
+                      } else {
+                        result.completeExceptionally(refusal(verdict));
+                      }
+                    }
+                  });
+              return result;
+            });
+  }
+
+  private static Refusal refusal(Verdict verdict) {
+    if (verdict.isComplete()) {
+      return Refusal.notFound(
+          "that row is not in the answer; to prove a row of an earlier answer, give its versions as"
+              + " as_of");
+    }
+    Missing missing = verdict.missing().getFirst();
+    String message =
+        "no proof was found, and the answer is incomplete: %s is %s (%s)"
+            .formatted(missing.peer(), missing.reason().code(), missing.detail());
+    return switch (missing.reason()) {
+      case DENIED -> Refusal.forbidden(message);
+      case UNREACHABLE, DEADLINE, LIMIT -> Refusal.unavailable(message);
+      case UNKNOWN_PEER, UNKNOWN_RELATION, NOT_STRATIFIED, EVALUATION_ERROR, VERSION_GONE ->
+          Refusal.invalid(message);
+    };
+  }
+
+  private static Query filledIn(Query query, Value[] row) {
+    List<Literal> body = new ArrayList<>();
+    for (int i = 0; i < row.length; i++) {
+      Term.Variable column = query.columns().get(i);
+      body.add(
+          new Literal.Comparison(
+              Literal.Comparison.Operator.EQUAL, column, new Term.Constant(row[i]), column.span()));
+    }
+    body.addAll(query.body());
+    return new Query(query.relations(), body, List.of());
+  }
+
+  private static List<Term.Variable> hiddenVariables(Query query) {
+    Map<String, Term.Variable> hidden = new LinkedHashMap<>();
+    for (Literal literal : query.body()) {
+      if (literal instanceof Literal.Atom atom) {
+        atom.arguments().stream()
+            .flatMap(Term::variables)
+            .forEach(variable -> hidden.putIfAbsent(variable.name(), variable));
+      }
+    }
+    query.columns().forEach(column -> hidden.remove(column.name()));
+    return List.copyOf(hidden.values());
+  }
+}

@@ -1,0 +1,54 @@
+package org.peerlog.http.format;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.peerlog.proof.Proof;
+import org.peerlog.value.Int;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/**
+ * A proof as the API gives it. Written by hand because a long chain nests deeper than a JSON
+ * library will go.
+ */
+public final class ProofJson implements Proof.Visitor {
+  private final StringBuilder json = new StringBuilder("{\"proof\":");
+  private boolean followsSibling;
+
+  private ProofJson() {}
+
+  public static String of(Text proof) {
+    var writer = new ProofJson();
+    Proof.visit(proof, writer);
+    return writer.json.append("}\n").toString();
+  }
+
+  @Override
+  public void enter(Proof.Claim claim) {
+    json.append(followsSibling ? "," : "").append("{\"peer\":").append(literal(claim.peer()));
+    if (claim.by() != Proof.By.WITHHELD && claim.by() != Proof.By.QUERY) {
+      json.append(",\"relation\":").append(literal(Value.of(claim.relation())));
+      json.append(
+          claim.arguments().stream()
+              .map(argument -> argument.map(ProofJson::literal).orElse("null"))
+              .collect(Collectors.joining(",", ",\"args\":[", "]")));
+    }
+    json.append(",\"by\":\"")
+        .append(claim.by().name().toLowerCase(Locale.ROOT))
+        .append("\",\"from\":[");
+    followsSibling = false;
+  }
+
+  @Override
+  public void leave() {
+    json.append("]}");
+    followsSibling = true;
+  }
+
+  private static String literal(Value value) {
+    return value instanceof Int
+        ? value.toString()
+        : '"' + new String(JsonStringEncoder.getInstance().quoteAsString(value.toString())) + '"';
+  }
+}

@@ -1,0 +1,104 @@
+package org.peerlog.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.peerlog.language.Literal;
+import org.peerlog.language.Term;
+import org.peerlog.proof.Proof;
+
+/**
+ * The steps that build one rule's proof as its body is evaluated. Where no proof is wanted, there
+ * are none.
+ */
+final class Premises {
+  private final Slots slots;
+  private final Consumer<Step> steps;
+  private final boolean wanted;
+  private final List<Term> proofs = new ArrayList<>();
+
+  Premises(Evidence evidence, Slots slots, Consumer<Step> steps) {
+    this.wanted = evidence != Evidence.NONE;
+    this.slots = slots;
+    this.steps = steps;
+  }
+
+  /** The extra column that a call's answers have, if any. */
+  List<Term> ofCall() {
+    return wanted ? List.of(fresh()) : List.of();
+  }
+
+  void fact(Literal.Atom atom) {
+    cite(Proof.By.FACT, atom, List.of(atom), List.of());
+  }
+
+  void absence(Literal.Atom atom) {
+    cite(Proof.By.ABSENCE, atom, List.of(atom), List.of());
+  }
+
+  void aggregate(Literal.Aggregate aggregate) {
+    var claim =
+        new Literal.Atom(
+            aggregate.fold().name().toLowerCase(Locale.ROOT),
+            null,
+            List.of(aggregate.result()),
+            aggregate.span());
+    List<Literal.Atom> atoms =
+        aggregate.body().stream()
+            .flatMap(
+                literal ->
+                    literal instanceof Literal.Negation(var atom)
+                        ? Stream.of(atom)
+                        : literal instanceof Literal.Atom atom ? Stream.of(atom) : Stream.empty())
+            .toList();
+    cite(Proof.By.AGGREGATE, claim, atoms, List.of());
+  }
+
+  /** Concludes the head from all premises so far. */
+  void conclude(Proof.By by, Literal.Atom head) {
+    cite(by, head, List.of(head), proofs.stream().map(slots::operand).toList());
+  }
+
+  /** The extra column of an answer, if any. */
+  List<Term> last() {
+    return wanted ? List.of(proofs.getLast()) : List.of();
+  }
+
+  private void cite(
+      Proof.By by, Literal.Atom claim, List<Literal.Atom> reveals, List<Operand> premises) {
+    if (!wanted) {
+      return;
+    }
+    List<Optional<Operand>> arguments =
+        claim.arguments().stream()
+            .map(
+                term ->
+                    by == Proof.By.ABSENCE
+                            && term instanceof Term.Variable variable
+                            && variable.isAnonymous()
+                        ? Optional.<Operand>empty()
+                        : Optional.of(slots.operand(term)))
+            .toList();
+    Operand.Slot slot = slots.allocate(false);
+    slots.bind(fresh(), slot);
+    steps.accept(
+        new Step.Cite(
+            slot.index(),
+            by,
+            slots.peerOf(claim),
+            claim.relation(),
+            arguments,
+            premises,
+            reveals.stream().map(Literal.Atom::relation).toList(),
+            !reveals.stream().allMatch(Scope::isLocal)));
+  }
+
+  private Term.Variable fresh() {
+    var variable = new Term.Variable("proof#" + proofs.size(), Planner.NOWHERE);
+    proofs.add(variable);
+    return variable;
+  }
+}

@@ -1,0 +1,87 @@
+package org.peerlog.proof;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/**
+ * A proof tree as bytes: each step, then its premises. It travels as one more column of an answer,
+ * so the engine needs no second protocol for it. A table keeps only the first proof of each answer,
+ * which can't rest on itself.
+ */
+public final class Proof {
+  /** What a step rests on. */
+  public enum By {
+    QUERY,
+    RULE,
+    FACT,
+    ABSENCE,
+    AGGREGATE,
+    WITHHELD
+  }
+
+  /**
+   * @param arguments empty where a negation says "for no value"
+   */
+  public record Claim(By by, Value peer, String relation, List<Optional<Value>> arguments) {}
+
+  /** Hears a proof from the root down. */
+  public interface Visitor {
+    void enter(Claim claim);
+
+    void leave();
+  }
+
+  private static final List<By> KINDS = List.of(By.values());
+
+  private Proof() {}
+
+  public static Text of(Claim claim, List<Text> premises) {
+    var out =
+        new ByteWriter(64 + premises.stream().mapToInt(premise -> premise.utf8().length).sum());
+    out.putByte(KINDS.indexOf(claim.by))
+        .putValue(claim.peer)
+        .putString(claim.relation)
+        .putVarint(claim.arguments.size());
+    for (Optional<Value> argument : claim.arguments) {
+      out.putByte(argument.isPresent() ? 1 : 0);
+      argument.ifPresent(out::putValue);
+    }
+    out.putVarint(premises.size());
+    premises.forEach(premise -> out.putRaw(premise.utf8(), 0, premise.utf8().length));
+    return new Text(out.toArray());
+  }
+
+  public static Text withheld(Value peer) {
+    return of(new Claim(By.WITHHELD, peer, "", List.of()), List.of());
+  }
+
+  /** Uses no recursion, since a chain may be thousands of steps long. */
+  public static void visit(Text proof, Visitor visitor) {
+    var in = new ByteReader(proof.utf8());
+    var premisesLeft = new IntArrayList();
+    do {
+      By by = KINDS.get(in.getInt(KINDS.size() - 1));
+      Value peer = in.getValue();
+      String relation = in.getString();
+      List<Optional<Value>> arguments = new ArrayList<>();
+      for (int left = in.getCount(); left > 0; left--) {
+        arguments.add(in.getByte() == 0 ? Optional.empty() : Optional.of(in.getValue()));
+      }
+      visitor.enter(new Claim(by, peer, relation, arguments));
+      premisesLeft.add(in.getCount());
+      while (!premisesLeft.isEmpty() && premisesLeft.topInt() == 0) {
+        premisesLeft.popInt();
+        visitor.leave();
+      }
+      if (!premisesLeft.isEmpty()) {
+        premisesLeft.push(premisesLeft.popInt() - 1);
+      }
+    } while (!premisesLeft.isEmpty());
+  }
+}
