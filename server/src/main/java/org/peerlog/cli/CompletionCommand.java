@@ -11,6 +11,6 @@ import picocli.CommandLine.Command;
 final class CompletionCommand implements Runnable {
   @Override
   public void run() {
-    Screen.say(AutoComplete.bash("peerlog", Main.commandLine()));
+    Screen.say(AutoComplete.bash("peerlog", Main.commandLine("")));
   }
 }

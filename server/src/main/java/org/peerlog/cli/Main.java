@@ -1,6 +1,7 @@
 package org.peerlog.cli;
 
 import java.time.Duration;
+import java.util.List;
 import org.peerlog.cli.access.DisclosuresCommand;
 import org.peerlog.cli.access.TokenCommand;
 import org.peerlog.cli.audit.DiffCommand;
@@ -37,29 +38,30 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Recursive queries over facts and rules owned by independent peers.",
     versionProvider = Main.Version.class,
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      DemoCommand.class,
-      QueryCommand.class,
-      WhyCommand.class,
-      ExplainCommand.class,
-      ShellCommand.class,
-      VerifyCommand.class,
-      DiffCommand.class,
-      RulesCommand.class,
-      LoadCommand.class,
-      ImportCommand.class,
-      TokenCommand.class,
-      DisclosuresCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      MemberCommand.class,
-      AuthorityCommand.class,
-      CompletionCommand.class,
-    },
     footer = "%nNew here? Try `peerlog demo`. Every command has its own --help.")
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          QueryCommand.class,
+          WhyCommand.class,
+          ExplainCommand.class,
+          ShellCommand.class,
+          VerifyCommand.class,
+          DiffCommand.class,
+          RulesCommand.class,
+          LoadCommand.class,
+          ImportCommand.class,
+          TokenCommand.class,
+          DisclosuresCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          MemberCommand.class,
+          AuthorityCommand.class,
+          CompletionCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -74,14 +76,23 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    int code = commandLine().execute(args);
-    // Part of an answer on a full disk must not pass for all of it.
-    System.exit(Screen.OUT.checkError() && code == Exit.OK ? Exit.FAILED : code);
+    int code = commandLine(args.length == 0 ? "" : args[0]).execute(args);
+    if (Screen.OUT.checkError()) {
+      // Part of an answer on a full disk must not pass for all of it.
+      code = new Failure(Exit.FAILED, "not all of the output could be written").report();
+    }
+    System.exit(code);
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Main())
-        .setOut(Screen.OUT)
+  /** Describing a command takes picocli a while, so it gets only the named one if there is one. */
+  static CommandLine commandLine(String name) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    var root = new CommandLine(new Main());
+    (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+    return root.setOut(Screen.OUT)
         .setErr(Screen.ERR)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

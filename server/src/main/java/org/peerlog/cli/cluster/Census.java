@@ -54,8 +54,8 @@ final class Census {
     try {
       var status = cluster.client(peer.name(), peer.ownerToken(), List.of(node)).status();
       return new Copy(peer, node, status.state(), status.version());
-    } catch (RefusedException | IllegalArgumentException e) {
-      return new Copy(peer, node, "refused (" + e.getMessage() + ")", NO_VERSION);
+    } catch (RefusedException | IllegalArgumentException _) {
+      return new Copy(peer, node, "refuses the token, or has no such peer", NO_VERSION);
     } catch (IOException _) {
       return new Copy(peer, node, DOWN, NO_VERSION);
     }
