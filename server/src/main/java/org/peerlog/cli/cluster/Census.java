@@ -4,18 +4,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.RefusedException;
 
 /** What each copy in a cluster says of itself. */
 final class Census {
-  static final String SERVING = "serving";
-
   /** One peer's copy on one node, with no version if it did not answer. */
   record Copy(Cluster.Peer peer, Cluster.Node node, String state, long version) {
     boolean isServing() {
-      return state.equals(SERVING);
+      return state.equals("serving");
     }
 
     @Override
@@ -36,6 +35,13 @@ final class Census {
       cluster.nodes().forEach(node -> threads.execute(() -> copies.addAll(at(cluster, node))));
     }
     return copies;
+  }
+
+  static Optional<Copy> firstNotServing(Cluster cluster, Cluster.Peer peer) {
+    return peer.copies().stream()
+        .map(node -> ask(cluster, peer, node))
+        .filter(copy -> !copy.isServing())
+        .findFirst();
   }
 
   private static List<Copy> at(Cluster cluster, Cluster.Node node) {

@@ -37,11 +37,23 @@ final class NodeProcess {
     }
   }
 
-  private static boolean runs(ProcessHandle process, Path folder) {
-    List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+  /** Every process that may be some folder's node. */
+  static List<ProcessHandle> all() {
+    return ProcessHandle.allProcesses().filter(p -> !nodeArguments(p).isEmpty()).toList();
+  }
+
+  static boolean runs(ProcessHandle process, Path folder) {
     Path workingFolder = Path.of("/proc", Long.toString(process.pid()), "cwd");
-    return arguments.contains("node")
-        && arguments.stream().anyMatch(argument -> names(argument, workingFolder, folder));
+    return nodeArguments(process).stream().anyMatch(each -> names(each, workingFolder, folder));
+  }
+
+  /** What follows the word {@code node} on its command line. */
+  private static List<String> nodeArguments(ProcessHandle process) {
+    return process.info().arguments().stream()
+        .flatMap(Stream::of)
+        .dropWhile(argument -> !argument.equals("node"))
+        .skip(1)
+        .toList();
   }
 
   private static boolean names(String argument, Path workingFolder, Path folder) {

@@ -12,8 +12,10 @@ import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.peerlog.cli.output.Exit;
@@ -27,6 +29,7 @@ final class Supervisor {
   static final String UNTIL_INPUT_ENDS = "--until-input-ends";
 
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration FIRST_NOTE = Duration.ofSeconds(30);
   private static final Duration GRACE = Duration.ofSeconds(30);
   private static final int MAX_LINES = 8;
 
@@ -49,26 +52,32 @@ final class Supervisor {
 
   /** Starts the nodes that aren't running, and returns their number once every copy is serving. */
   int up(Lifetime lifetime, Duration patience) throws IOException, InterruptedException {
-    for (Cluster.Node node : local) {
-      if (NodeProcess.running(node.folder()).isEmpty()) {
-        started.add(start(node, lifetime));
-      }
-    }
     long startNanos = System.nanoTime();
-    while (true) {
-      List<Census.Copy> late = Census.take(cluster).stream().filter(c -> !c.isServing()).toList();
+    Duration nextNote = FIRST_NOTE;
+    startAbsent(lifetime);
+    var unconfirmed = new ArrayDeque<>(cluster.peers());
+    while (!unconfirmed.isEmpty()) {
+      Optional<Census.Copy> late = Census.firstNotServing(cluster, unconfirmed.getFirst());
+      if (late.isEmpty()) {
+        unconfirmed.removeFirst();
+        continue;
+      }
       for (Started each : started) {
         checkAlive(each);
       }
-      if (late.isEmpty()
-          && started.stream().allMatch(s -> NodeProcess.running(s.node.folder()).isPresent())) {
-        return started.size();
+      Duration waited = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (waited.compareTo(patience) > 0) {
+        throw notServing(patience);
       }
-      if (System.nanoTime() - startNanos > patience.toNanos()) {
-        throw notServing(late, patience);
+      if (waited.compareTo(nextNote) > 0) {
+        Screen.note("Still waiting for " + late.get());
+        nextNote = waited.multipliedBy(2);
       }
       Thread.sleep(POLL);
+      startAbsent(lifetime); // A node that was just killed may at first have seemed to run.
     }
+    awaitClaims();
+    return started.size();
   }
 
   /** Stops the nodes, by force if they won't, and returns how many were running. */
@@ -95,6 +104,30 @@ final class Supervisor {
 
   List<Cluster.Node> remoteNodes() {
     return cluster.nodes().stream().filter(node -> !local.contains(node)).toList();
+  }
+
+  private void startAbsent(Lifetime lifetime) throws IOException {
+    var absent = new ArrayList<>(local);
+    started.forEach(each -> absent.remove(each.node));
+    absent.removeIf(node -> NodeProcess.running(node.folder()).isPresent());
+    if (!absent.isEmpty()) {
+      // One that is still starting has written no pid yet.
+      List<ProcessHandle> nodes = NodeProcess.all();
+      absent.removeIf(node -> nodes.stream().anyMatch(p -> NodeProcess.runs(p, node.folder())));
+    }
+    for (Cluster.Node node : absent) {
+      started.add(start(node, lifetime));
+    }
+  }
+
+  /** A node with no copy has not been asked, yet `down` must be able to find it. */
+  private void awaitClaims() throws IOException, InterruptedException {
+    for (Started each : started) {
+      while (NodeProcess.running(each.node.folder()).isEmpty()) {
+        checkAlive(each);
+        Thread.sleep(POLL);
+      }
+    }
   }
 
   private Started start(Cluster.Node node, Lifetime lifetime) throws IOException {
@@ -149,7 +182,8 @@ final class Supervisor {
     }
   }
 
-  private Failure notServing(List<Census.Copy> late, Duration patience) {
+  private Failure notServing(Duration patience) {
+    List<Census.Copy> late = Census.take(cluster).stream().filter(c -> !c.isServing()).toList();
     String advice =
         remoteNodes().isEmpty()
             ? "The nodes are still running. See node.log in their folders."
