@@ -3,18 +3,13 @@ package org.peerlog.cli.audit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
-import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Screen;
-import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
-import org.peerlog.client.Verdict;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,50 +42,11 @@ public final class VerifyCommand implements Callable<Integer> {
     PeerClient peer = target.connectTo(record.peer());
     Query query = Query.of(record.query()).asOf(record.versions()).within(deadline);
     Answer answer = new Source("query", record.query()).send(_ -> peer.ask(query));
-    Verdict verdict = Verdicts.require(answer.outcome());
-    if (!verdict.missing().isEmpty()) {
-      Screen.say("NOT VERIFIED: the query can't be answered in full now.");
-      return Verdicts.report(verdict);
+    Finding finding = Finding.of(record, answer);
+    Screen.say(finding.message());
+    if (!finding.difference().isEmpty()) {
+      finding.difference().print(record.columns());
     }
-    if (!answer.columns().equals(record.columns())) {
-      Screen.say(
-          "DIFFERENT: the query's columns are " + answer.columns() + ", unlike the record's.");
-      return Exit.DIFFERENT;
-    }
-    Difference difference = Difference.between(record.rows(), answer.rows());
-    return record.isComplete()
-        ? judgeComplete(record, difference, verdict)
-        : judgeIncomplete(record, difference);
-  }
-
-  private static int judgeComplete(AuditRecord record, Difference difference, Verdict verdict) {
-    if (!difference.isEmpty()) {
-      Screen.say(
-          "DIFFERENT: rows marked - are only in the record, and + only in the peers' answer.");
-      difference.print(record.columns());
-      return Exit.DIFFERENT;
-    }
-    Screen.say(
-        "Verified: at the record's versions, the peers give exactly its %s.\n%s"
-            .formatted(Screen.count(record.rows().size(), "row"), record.digest()));
-    var unpinned = new TreeSet<>(verdict.versions().keySet());
-    unpinned.removeAll(record.versions().keySet());
-    if (!unpinned.isEmpty()) {
-      Screen.note("The record has no version for " + unpinned + ", so their latest was used.");
-    }
-    return Exit.OK;
-  }
-
-  private static int judgeIncomplete(AuditRecord record, Difference difference) {
-    if (!difference.removed().isEmpty()) {
-      Screen.say(
-          "DIFFERENT: the record is incomplete, and these of its rows are not in the full answer.");
-      new Difference(difference.removed(), List.of()).print(record.columns());
-      return Exit.DIFFERENT;
-    }
-    Screen.say(
-        "INCOMPLETE: every row in the record is true, but it was not a full audit. The full answer has %d more."
-            .formatted(difference.added().size()));
-    return Exit.INCOMPLETE;
+    return finding.exitCode();
   }
 }

@@ -1,0 +1,66 @@
+package org.peerlog.cli.audit;
+
+import java.util.List;
+import java.util.TreeSet;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Verdicts;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Verdict;
+
+/**
+ * What asking a record's query again has shown. It is a success only if both the record and the new
+ * answer are complete and have the same rows.
+ */
+record Finding(int exitCode, String message, Difference difference) {
+  private Finding(int exitCode, String message) {
+    this(exitCode, message, new Difference(List.of(), List.of()));
+  }
+
+  static Finding of(AuditRecord record, Answer again) {
+    Verdict verdict = Verdicts.require(again.outcome());
+    if (!verdict.missing().isEmpty()) {
+      return new Finding(
+          Exit.INCOMPLETE,
+          "NOT VERIFIED: the query can't be answered in full now.\n" + Verdicts.describe(verdict));
+    }
+    if (!again.columns().equals(record.columns())) {
+      return new Finding(Exit.DIFFERENT, "DIFFERENT: the record's columns are not its query's.");
+    }
+    Difference difference = Difference.between(record.rows(), again.rows());
+    return record.isComplete() ? ofComplete(record, difference, verdict) : ofIncomplete(difference);
+  }
+
+  private static Finding ofComplete(AuditRecord record, Difference difference, Verdict verdict) {
+    if (!difference.isEmpty()) {
+      return new Finding(
+          Exit.DIFFERENT,
+          "DIFFERENT: rows marked - are only in the record, and + only in the peers' answer.",
+          difference);
+    }
+    var unpinned = new TreeSet<>(verdict.versions().keySet());
+    unpinned.removeAll(record.versions().keySet());
+    return new Finding(
+        Exit.OK,
+        "Verified: at the record's versions, the peers give exactly its %s.\n%s%s"
+            .formatted(
+                Screen.count(record.rows().size(), "row"),
+                record.digest(),
+                unpinned.isEmpty()
+                    ? ""
+                    : "\nIt has no version for " + unpinned + ", so their latest was used."));
+  }
+
+  private static Finding ofIncomplete(Difference difference) {
+    if (!difference.removed().isEmpty()) {
+      return new Finding(
+          Exit.DIFFERENT,
+          "DIFFERENT: the record is incomplete, and these of its rows are not in the full answer.",
+          new Difference(difference.removed(), List.of()));
+    }
+    return new Finding(
+        Exit.INCOMPLETE,
+        "INCOMPLETE: the record's rows are true, but it was not a full audit. The full answer has %d more."
+            .formatted(difference.added().size()));
+  }
+}

@@ -1,0 +1,41 @@
+package org.peerlog.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Outcome;
+import org.peerlog.client.Verdict;
+
+class FindingTest {
+  /** Each letter is a row, and a question mark makes the answer incomplete. */
+  @ParameterizedTest(name = "recorded {0}, now {1}")
+  @CsvSource({"ab,ba,0", "a,ab,5", "ab,a,5", "ab,ab?,3", "ab?,ab,3", "a?,ab,3", "ac?,ab,5"})
+  void onlyTwoEqualCompleteAnswersVerify(String recorded, String now, int exitCode) {
+    var record = AuditRecord.of("acme", "?- p(X).", Instant.EPOCH, answer(recorded));
+    assertThat(Finding.of(record, answer(now)).exitCode()).isEqualTo(exitCode);
+  }
+
+  private static Answer answer(String letters) {
+    boolean isComplete = !letters.endsWith("?");
+    var verdict =
+        new Verdict(
+            isComplete ? List.of() : List.of(new Verdict.Missing("smelt", "unreachable", "")),
+            Map.of("acme", 1L),
+            new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0),
+            JsonNodeFactory.instance.objectNode());
+    return new Answer(
+        List.of("X"),
+        letters
+            .replace("?", "")
+            .chars()
+            .mapToObj(c -> List.<Object>of(Character.toString(c)))
+            .toList(),
+        isComplete ? new Outcome.Complete(verdict) : new Outcome.Incomplete(verdict));
+  }
+}
