@@ -88,6 +88,7 @@ class FirstAuditIT {
     Verdict.Stats stats = answer.requireComplete().stats();
     assertThat(answer.rows()).hasSameSizeAs(expected);
     assertThat(Set.copyOf(answer.rows())).isEqualTo(Set.copyOf(expected));
+    System.out.println("A hub of 10,000 assemblies: " + stats);
     int peers = 13;
     int hops = 3;
     assertThat(stats.tuplesShipped()).isGreaterThanOrEqualTo(10_000);

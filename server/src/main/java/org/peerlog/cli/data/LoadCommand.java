@@ -112,7 +112,7 @@ public final class LoadCommand implements Callable<Integer> {
         }
         return isStandardInput(file) ? System.in : Files.newInputStream(file);
       } catch (IOException e) {
-        throw new UncheckedIOException(e);
+        throw new UncheckedIOException(e.getMessage(), e);
       }
     };
   }
