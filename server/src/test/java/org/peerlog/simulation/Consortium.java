@@ -31,10 +31,10 @@ final class Consortium {
   /** Fixed before any query is asked, since a query may obey either side of a concurrent change. */
   private final Map<Peer, String> exports = new HashMap<>();
 
-  Consortium(Dice dice) {
+  Consortium(Dice dice, Workload workload) {
     this.dice = dice;
-    flaws = new Flaws(dice.chance(0.12), dice.chance(0.1), dice.chance(0.12));
-    workload = Workload.draw(dice.split(), flaws);
+    this.workload = workload;
+ flaws = workload.flaws();
     directory = place(workload.peers());
     double secrecy =
         dice.chance(0.15) ? 1.0 / dice.magnitude(4, 10L * directory.peers().size()) : 0;

@@ -2,6 +2,7 @@ package org.peerlog.simulation;
 
 import static org.peerlog.simulation.Scheduler.MICROSECOND;
 import static org.peerlog.simulation.Scheduler.MILLISECOND;
+import static org.peerlog.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,7 +17,10 @@ import org.peerlog.transport.Links;
  * reorders frames, which must never change an answer.
  */
 final class Network {
-  private record Ends(int from, int to) {}
+  /** Later than a node remembers that a query is over. */
+ static final long LATEST_ECHO = 8 * SECOND;
+
+ private record Ends(int from, int to) {}
 
   /** One direction between two nodes. */
   final class Link {
@@ -54,16 +58,16 @@ final class Network {
       lastArrival = reorders ? arrival : Math.max(arrival, lastArrival);
       carry(frame, passage, lastArrival - scheduler.now());
       if (dice.chance(duplicateRate)) {
-        carry(frame, passage, lastArrival - scheduler.now() + dice.magnitude(1, 200 * MILLISECOND));
+        carry(frame, passage, lastArrival - scheduler.now() + echo());
       }
     }
 
     private void carry(byte[] frame, Wiretap.Passage passage, long delay) {
       int sender = from.incarnation();
       int receiver = to.incarnation();
-      scheduler.after(
-          delay,
-          () -> {
+ carried++;
+ scheduler.after(delay, () -> {
+ carried--;
             if (cuts == 0 && to.isUp() && to.incarnation() == receiver) {
               // A connection has two ends, so the receiver can find out if the sender is gone.
               Link back = link(to.id, from.id);
@@ -154,6 +158,7 @@ final class Network {
   private final double stragglerRate;
   private final double promptness;
   private final long patience;
+ private int carried;
 
   Network(Scheduler scheduler, Wiretap wiretap, Dice dice) {
     this.scheduler = scheduler;
@@ -190,7 +195,11 @@ final class Network {
     }
   }
 
-  private long delay() {
+  boolean isQuiet() { return carried == 0; }
+
+ private long echo() { return dice.chance(0.02) ? dice.below(LATEST_ECHO) : dice.magnitude(1, 200 * MILLISECOND); }
+
+ private long delay() {
     return dice.chance(stragglerRate)
         ? dice.magnitude(latency, 30 * latency)
         : latency / 2 + dice.below(latency);

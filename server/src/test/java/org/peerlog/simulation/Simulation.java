@@ -8,10 +8,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
 import org.peerlog.language.Query;
 import org.peerlog.simulation.workload.Dice;
+import org.peerlog.simulation.workload.Workload;
 
 /**
  * One seed's run: a consortium is drawn, several queries are asked amid writes and faults, each
@@ -27,10 +29,10 @@ final class Simulation {
   private final Judge judge;
   private final List<Audit> audits = new ArrayList<>();
 
-  private Simulation(long seed, boolean tracing) {
+  private Simulation(long seed, Function<Dice, Workload> workloads, boolean tracing) {
     dice = new Dice(seed);
     scheduler = new Scheduler(tracing);
-    consortium = new Consortium(dice.split());
+    consortium = new Consortium(dice.split(), workloads.apply(dice.split()));
     wiretap = new Wiretap(scheduler);
     network = new Network(scheduler, wiretap, dice.split());
     Tuning tuning = Tuning.draw(dice.split());
@@ -51,8 +53,13 @@ final class Simulation {
    * @throws AssertionError if a promise is broken
    */
   static Coverage run(long seed, boolean tracing) {
-    return new Simulation(seed, tracing).run();
-  }
+    return new Simulation(seed, Workload::draw, tracing).run();
+}
+
+/** The seed chooses everything but the rules, facts and queries. */
+static Coverage run(long seed, Workload workload) {
+return new Simulation(seed, _ -> workload, false).run();
+}
 
   private Coverage run() {
     // A query takes some tens of hops. Most windows are about as long, so that faults meet it.
@@ -125,6 +132,7 @@ final class Simulation {
   /** At once if nothing went wrong. Otherwise a site that was never told waits for its deadline. */
   private void checkThatAllIsFreed() {
     nemesis.healAll();
+ scheduler.runUntil(scheduler.now() + Network.LATEST_ECHO, network::isQuiet);
     long limit =
         scheduler.now() + (nemesis.weather == Nemesis.Weather.FAIR ? 0 : 2 * Judge.TIME_ENOUGH);
     do {

@@ -60,7 +60,10 @@ final class RandomPrograms implements Workload {
   }
 
   @Override
-  public List<String> peers() {
+ public Flaws flaws() { return flaws; }
+
+@Override
+ public List<String> peers() {
     return peers;
   }
 

@@ -192,8 +192,9 @@ final class RuleWriter {
   private String assignment() {
     String x = known(INT);
     String y = known(INT);
-    String expression =
-        programs.flaws.hazards() && dice.chance(0.5)
+    boolean divides = dice.chance(programs.flaws.hazards() ? 0.5 : 0.15);
+ String guard = divides && !programs.flaws.hazards() ? x + dice.pick(" != 2, ", " + 1 != 3, ") : "";
+ String expression = divides
             ? "6 / (" + x + " - 2)"
             : dice.pick(
                 x,
@@ -203,7 +204,7 @@ final class RuleWriter {
                 "(" + x + " - 3) / 2",
                 "-" + x + " + 4");
     String result = fresh(INT);
-    return (dice.chance(0.8) ? result + " = " + expression : expression + " = " + result)
+    return guard + (dice.chance(0.8) ? result + " = " + expression : expression + " = " + result)
         + ", %s >= -1, %1$s <= 6".formatted(result);
   }
 

@@ -141,7 +141,10 @@ final class SupplyChains implements Workload {
   }
 
   @Override
-  public List<String> peers() {
+ public Flaws flaws() { return flaws; }
+
+@Override
+ public List<String> peers() {
     return peers;
   }
 

@@ -23,7 +23,8 @@ public interface Workload {
    */
   record Flaws(boolean strangers, boolean hazards, boolean paradoxes) {}
 
-  static Workload draw(Dice dice, Flaws flaws) {
+  static Workload draw(Dice dice) {
+ var flaws = new Flaws(dice.chance(0.12), dice.chance(0.1), dice.chance(0.12));
     if (dice.chance(0.5)) {
       return new RandomPrograms(dice, names(dice.pick(2, 2, 3, 3, 4, 5)), flaws);
     }
@@ -34,6 +35,8 @@ public interface Workload {
   private static List<String> names(int count) {
     return IntStream.range(0, count).mapToObj(i -> "m" + i).toList();
   }
+
+  Flaws flaws();
 
   List<String> peers();
 
