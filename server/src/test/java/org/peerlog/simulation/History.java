@@ -46,8 +46,13 @@ final class History {
   }
 
   PeerState at(long version) {
+ return at(version, latest());
+}
+
+/** For a query that was asked when the newest version was {@code since}. */
+PeerState at(long version, long since) {
     Version wanted = versions.get((int) version);
-    return new PeerState(wanted.program(), program(), wanted.rows());
+    return new PeerState(wanted.program(), versions.stream().skip(since).map(Version::program).toList(), wanted.rows());
   }
 
   /**
@@ -66,7 +71,7 @@ final class History {
 
     @Override
     public Program currentProgram() {
-      return state.current();
+      return state.current().getLast();
     }
 
     @Override

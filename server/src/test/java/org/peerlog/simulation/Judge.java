@@ -15,7 +15,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.language.Export;
+
 import org.peerlog.language.Program;
 import org.peerlog.simulation.oracle.Dependencies;
 import org.peerlog.simulation.oracle.NaiveFixpoint;
@@ -65,7 +65,7 @@ record Judge(
                 : version.equals(asked),
             "a version is not the one asked for, or lacks an acknowledged write",
             name);
-        states.put(peer.name(), consortium.history(peer).at(version));
+        states.put(peer.name(), consortium.history(peer).at(version, audit.acknowledged.getOrDefault(name, 0L)));
         scheduler.trace(() -> consortium.describe(peer, version));
       }
     }
@@ -93,7 +93,7 @@ record Judge(
       return missing.reason() == Missing.Reason.UNKNOWN_PEER && consortium.flaws.strangers();
     }
     History history = consortium.history(peer);
-    PeerState latest = history.at(history.latest());
+    PeerState latest = history.at(history.latest(), audit.acknowledged.getOrDefault(missing.peer(), 0L));
     // A query that outgrows its memory ends there and then, and names whoever was missing so far.
     boolean cutShort =
         requireNonNull(audit.verdict).missing().stream()
@@ -121,7 +121,7 @@ record Judge(
       case DENIED ->
           dependencies(audit).calls().stream()
               .filter(call -> latest.program().relation(call.relation()) != null || call.remote())
-              .anyMatch(call -> !(latest.export(call.relation()) instanceof Export.Public));
+              .anyMatch(call -> latest.mayDeny(call.relation()));
       case NOT_STRATIFIED -> !dependencies(audit).isStratified();
       case EVALUATION_ERROR -> consortium.flaws.hazards();
       case LIMIT -> tuning.isShortOfMemory();

@@ -204,7 +204,7 @@ public final class NaiveFixpoint {
         return false;
       }
       return (target.equals(peer) && (askedByOwner || !isQueryText))
-          || state.export(atom.relation()).admits(origin, peer);
+          || state.mayAdmit(atom.relation(), origin, peer);
     }
 
     @Override

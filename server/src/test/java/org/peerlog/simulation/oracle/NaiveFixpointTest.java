@@ -46,8 +46,8 @@ class NaiveFixpointTest {
   void answersAsWorkedByHand(String text, String expected) {
     var peers =
         Map.of(
-            Value.of("a"), new PeerState(A, A, Map.of()),
-            Value.of("b"), new PeerState(B, B, Map.of()));
+            Value.of("a"), new PeerState(A, List.of(A), Map.of()),
+            Value.of("b"), new PeerState(B, List.of(B), Map.of()));
     assertThat(
             NaiveFixpoint.solve(peers, Value.of("a"), false, Query.parse(text, A)).stream()
                 .map(rows -> rows.stream().map(List::toString).sorted().toList().toString())
