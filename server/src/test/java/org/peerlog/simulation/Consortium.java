@@ -3,7 +3,6 @@ package org.peerlog.simulation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,29 +27,22 @@ final class Consortium {
   private final Dice dice;
   private final Map<Peer, History> histories = new LinkedHashMap<>();
 
-  /** Fixed before any query is asked, since a query may obey either side of a concurrent change. */
-  private final Map<Peer, String> exports = new HashMap<>();
+  /** The share of relations that are not open to all. */
+  private final double secrecy;
 
   Consortium(Dice dice, Workload workload) {
     this.dice = dice;
     this.workload = workload;
- flaws = workload.flaws();
+    flaws = workload.flaws();
     directory = place(workload.peers());
-    double secrecy =
-        dice.chance(0.15) ? 1.0 / dice.magnitude(4, 10L * directory.peers().size()) : 0;
+    secrecy = dice.chance(0.15) ? 1.0 / dice.magnitude(4, 10L * directory.peers().size()) : 0;
     for (Peer peer : directory.peers()) {
       var history = new History();
       histories.put(peer, history);
       boolean blank = flaws.strangers() && peer.id() > 0 && dice.chance(0.05);
       if (!blank) {
-        String rules = workload.rules(name(peer));
-        List<Fact> facts = workload.facts(name(peer));
-        if (secrecy > 0 && dice.chance(0.5)) {
-          history.write(Program.parse(rules + drawExports(secrecy)), facts);
-        }
-        exports.put(peer, drawExports(secrecy));
-        history.write(Program.parse(rules + exports.get(peer)), facts);
-        while (dice.chance(0.2)) {
+        history.write(drawProgram(peer), workload.facts(name(peer)));
+        while (dice.chance(0.25)) {
           write(peer);
         }
       }
@@ -76,8 +68,8 @@ final class Consortium {
         peers);
   }
 
-  private String drawExports(double secrecy) {
-    var text = new StringBuilder("\n");
+  private Program drawProgram(Peer peer) {
+    var text = new StringBuilder(workload.rules(name(peer))).append('\n');
     for (String relation : workload.relations()) {
       if (!dice.chance(secrecy)) {
         text.append(".export ").append(relation).append(". ");
@@ -87,10 +79,10 @@ final class Consortium {
         text.append(".export ").append(relation).append(" to ").append(some).append(". ");
       }
     }
-    return text.toString();
+    return Program.parse(text.toString());
   }
 
-  /** Removes some facts and adds others, and now and then changes the rules. */
+  /** Removes some facts and adds others, and now and then changes the rules and exports. */
   void write(Peer peer) {
     History history = history(peer);
     if (history.latest() == 0) {
@@ -99,11 +91,7 @@ final class Consortium {
     List<Fact> facts = new ArrayList<>(history.facts());
     facts.removeIf(_ -> dice.chance(0.15));
     workload.facts(name(peer)).stream().filter(_ -> dice.chance(0.25)).forEach(facts::add);
-    history.write(
-        dice.chance(0.25)
-            ? Program.parse(workload.rules(name(peer)) + exports.get(peer))
-            : history.program(),
-        facts);
+    history.write(dice.chance(0.3) ? drawProgram(peer) : history.program(), facts);
   }
 
   History history(Peer peer) {

@@ -46,13 +46,16 @@ final class History {
   }
 
   PeerState at(long version) {
- return at(version, latest());
-}
+    return at(version, latest());
+  }
 
-/** For a query that was asked when the newest version was {@code since}. */
-PeerState at(long version, long since) {
+  /** For a query that was asked when the newest version was {@code since}. */
+  PeerState at(long version, long since) {
     Version wanted = versions.get((int) version);
-    return new PeerState(wanted.program(), versions.stream().skip(since).map(Version::program).toList(), wanted.rows());
+    return new PeerState(
+        wanted.program(),
+        versions.stream().skip(since).map(Version::program).toList(),
+        wanted.rows());
   }
 
   /**

@@ -15,7 +15,6 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
-
 import org.peerlog.language.Program;
 import org.peerlog.simulation.oracle.Dependencies;
 import org.peerlog.simulation.oracle.NaiveFixpoint;
@@ -65,7 +64,9 @@ record Judge(
                 : version.equals(asked),
             "a version is not the one asked for, or lacks an acknowledged write",
             name);
-        states.put(peer.name(), consortium.history(peer).at(version, audit.acknowledged.getOrDefault(name, 0L)));
+        states.put(
+            peer.name(),
+            consortium.history(peer).at(version, audit.acknowledged.getOrDefault(name, 0L)));
         scheduler.trace(() -> consortium.describe(peer, version));
       }
     }
@@ -93,7 +94,8 @@ record Judge(
       return missing.reason() == Missing.Reason.UNKNOWN_PEER && consortium.flaws.strangers();
     }
     History history = consortium.history(peer);
-    PeerState latest = history.at(history.latest(), audit.acknowledged.getOrDefault(missing.peer(), 0L));
+    PeerState latest =
+        history.at(history.latest(), audit.acknowledged.getOrDefault(missing.peer(), 0L));
     // A query that outgrows its memory ends there and then, and names whoever was missing so far.
     boolean cutShort =
         requireNonNull(audit.verdict).missing().stream()

@@ -59,8 +59,13 @@ final class Nemesis {
         left--) {
       Fault fault = passingFault();
       long start = begin(fault, window);
+      // The shortest are the most treacherous: a node is back before anyone has missed it.
+      long length =
+          dice.chance(0.3)
+              ? dice.below(3 * network.latency)
+              : dice.magnitude(MILLISECOND / 10, LONGEST_FAULT);
       scheduler.after(
-          start + dice.magnitude(MILLISECOND / 10, LONGEST_FAULT),
+          start + length,
           () -> {
             scheduler.trace(() -> "HEALED " + fault.name());
             fault.end().run();

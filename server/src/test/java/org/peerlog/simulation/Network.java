@@ -18,14 +18,15 @@ import org.peerlog.transport.Links;
  */
 final class Network {
   /** Later than a node remembers that a query is over. */
- static final long LATEST_ECHO = 8 * SECOND;
+  static final long LATEST_ECHO = 8 * SECOND;
 
- private record Ends(int from, int to) {}
+  private record Ends(int from, int to) {}
 
   /** One direction between two nodes. */
   final class Link {
     private final SimulatedNode from;
     private final SimulatedNode to;
+    private final int slowness = dice.chance(slowShare) ? dice.between(2, 8) : 1;
 
     /** How many faults now cut or congest it. */
     int cuts;
@@ -54,7 +55,7 @@ final class Network {
         drop();
         return;
       }
-      long arrival = scheduler.now() + delay();
+      long arrival = scheduler.now() + slowness * delay();
       lastArrival = reorders ? arrival : Math.max(arrival, lastArrival);
       carry(frame, passage, lastArrival - scheduler.now());
       if (dice.chance(duplicateRate)) {
@@ -65,9 +66,11 @@ final class Network {
     private void carry(byte[] frame, Wiretap.Passage passage, long delay) {
       int sender = from.incarnation();
       int receiver = to.incarnation();
- carried++;
- scheduler.after(delay, () -> {
- carried--;
+      carried++;
+      scheduler.after(
+          delay,
+          () -> {
+            carried--;
             if (cuts == 0 && to.isUp() && to.incarnation() == receiver) {
               // A connection has two ends, so the receiver can find out if the sender is gone.
               Link back = link(to.id, from.id);
@@ -156,9 +159,10 @@ final class Network {
   private final boolean reorders;
   private final double duplicateRate;
   private final double stragglerRate;
+  private final double slowShare;
   private final double promptness;
   private final long patience;
- private int carried;
+  private int carried;
 
   Network(Scheduler scheduler, Wiretap wiretap, Dice dice) {
     this.scheduler = scheduler;
@@ -168,6 +172,7 @@ final class Network {
     reorders = dice.chance(0.7);
     duplicateRate = dice.pick(0, 0, 2, 10, 40) / 100.0;
     stragglerRate = dice.pick(0, 0, 1, 5) / 100.0;
+    slowShare = dice.pick(0, 10, 30) / 100.0;
     promptness = dice.pick(0, 30, 100) / 100.0;
     patience = dice.magnitude(20 * MILLISECOND, 800 * MILLISECOND);
   }
@@ -195,11 +200,15 @@ final class Network {
     }
   }
 
-  boolean isQuiet() { return carried == 0; }
+  boolean isQuiet() {
+    return carried == 0;
+  }
 
- private long echo() { return dice.chance(0.02) ? dice.below(LATEST_ECHO) : dice.magnitude(1, 200 * MILLISECOND); }
+  private long echo() {
+    return dice.chance(0.02) ? dice.below(LATEST_ECHO) : dice.magnitude(1, 200 * MILLISECOND);
+  }
 
- private long delay() {
+  private long delay() {
     return dice.chance(stragglerRate)
         ? dice.magnitude(latency, 30 * latency)
         : latency / 2 + dice.below(latency);

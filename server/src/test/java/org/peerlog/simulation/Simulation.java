@@ -54,12 +54,12 @@ final class Simulation {
    */
   static Coverage run(long seed, boolean tracing) {
     return new Simulation(seed, Workload::draw, tracing).run();
-}
+  }
 
-/** The seed chooses everything but the rules, facts and queries. */
-static Coverage run(long seed, Workload workload) {
-return new Simulation(seed, _ -> workload, false).run();
-}
+  /** The seed chooses everything but the rules, facts and queries. */
+  static Coverage run(long seed, Workload workload) {
+    return new Simulation(seed, _ -> workload, false).run();
+  }
 
   private Coverage run() {
     // A query takes some tens of hops. Most windows are about as long, so that faults meet it.
@@ -132,7 +132,7 @@ return new Simulation(seed, _ -> workload, false).run();
   /** At once if nothing went wrong. Otherwise a site that was never told waits for its deadline. */
   private void checkThatAllIsFreed() {
     nemesis.healAll();
- scheduler.runUntil(scheduler.now() + Network.LATEST_ECHO, network::isQuiet);
+    scheduler.runUntil(scheduler.now() + Network.LATEST_ECHO, network::isQuiet);
     long limit =
         scheduler.now() + (nemesis.weather == Nemesis.Weather.FAIR ? 0 : 2 * Judge.TIME_ENOUGH);
     do {

@@ -12,10 +12,11 @@ import org.peerlog.value.Value;
 /**
  * One peer at one version.
  *
- * @param current all the rules that were the newest at some time during the query. It may have met the
- *     exports of any of them.
+ * @param current all the rules that were the newest at some time during the query. It may have met
+ *     the exports of any of them.
  */
-public record PeerState(Program program, List<Program> current, Map<String, List<List<Value>>> facts) {
+public record PeerState(
+    Program program, List<Program> current, Map<String, List<List<Value>>> facts) {
   public boolean has(String name, int arity) {
     Relation relation = program.relation(name);
     return relation != null && relation.arity() == arity;

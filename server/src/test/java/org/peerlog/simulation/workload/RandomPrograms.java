@@ -60,10 +60,12 @@ final class RandomPrograms implements Workload {
   }
 
   @Override
- public Flaws flaws() { return flaws; }
+  public Flaws flaws() {
+    return flaws;
+  }
 
-@Override
- public List<String> peers() {
+  @Override
+  public List<String> peers() {
     return peers;
   }
 

@@ -193,8 +193,10 @@ final class RuleWriter {
     String x = known(INT);
     String y = known(INT);
     boolean divides = dice.chance(programs.flaws.hazards() ? 0.5 : 0.15);
- String guard = divides && !programs.flaws.hazards() ? x + dice.pick(" != 2, ", " + 1 != 3, ") : "";
- String expression = divides
+    String guard =
+        divides && !programs.flaws.hazards() ? x + dice.pick(" != 2, ", " + 1 != 3, ") : "";
+    String expression =
+        divides
             ? "6 / (" + x + " - 2)"
             : dice.pick(
                 x,
@@ -204,7 +206,8 @@ final class RuleWriter {
                 "(" + x + " - 3) / 2",
                 "-" + x + " + 4");
     String result = fresh(INT);
-    return guard + (dice.chance(0.8) ? result + " = " + expression : expression + " = " + result)
+    return guard
+        + (dice.chance(0.8) ? result + " = " + expression : expression + " = " + result)
         + ", %s >= -1, %1$s <= 6".formatted(result);
   }
 

@@ -13,6 +13,12 @@ final class SupplyChains implements Workload {
   /** With more parts than this, nothing is written or asked that costs their number cubed. */
   private static final int SMALL = 24;
 
+  private static final String EXPORTED =
+      """
+      part bad bom source reach turned status tainted clean breadth safe depth twice flagged quiet
+      spread win
+      """;
+
   private static final String COMMON =
       """
       .decl part(id: int). .decl bad(id: int). .decl bom(whole: int, part: int, maker: text).
@@ -27,6 +33,9 @@ final class SupplyChains implements Workload {
       depth(P, X, 1) :- bom(P, X, _).
       depth(P, X, D) :- bom(P, C, S), depth@S(C, X, E), E < 4, D = E + 1.
       twice(P, X, X) :- bom(P, X, _).
+      flagged(P) :- bom(P, C, S), bad@S(C).
+      quiet(P, X) :- source(P, X, M), not flagged@M(X).
+      spread(P, X, N) :- source(P, X, M), N = count { C : bom@M(X, C, S), part@S(C) }.
       win(P) :- bom(P, C, S), not win@S(C).
       """;
 
@@ -64,6 +73,7 @@ final class SupplyChains implements Workload {
               "breadth(P, N) :- part(P), N = sum { 1, X : reach(P, X) }."),
           List.of(
               "safe(P, X) :- bom(P, C, S), not bad@S(C), safe@S(C, X).",
+              "safe(P, X) :- bom(P, C, S), not flagged@S(C), safe@S(C, X).",
               "safe(P, X) :- bom(P, C, S), safe@S(C, X), status@S(C, good)."));
 
   /** A and B stand for parts, and a and b for their makers. */
@@ -83,6 +93,8 @@ final class SupplyChains implements Workload {
           "?- twice@$a($A, X, Y).",
           "?- twice@$a($A, $B, Y).",
           "?- clean@$a($A).",
+          "?- quiet@$a($A, X).",
+          "?- spread@$a($A, X, N).",
           "?- safe@$a($A, X).",
           "?- breadth@$a($A, N).",
           "?- depth@$a($A, X, D).",
@@ -109,6 +121,7 @@ final class SupplyChains implements Workload {
           "$seeds ?- seed(P, S), reach@S(P, P).",
           "$seeds ?- seed(P, S), tainted@S(P).",
           "$seeds ?- seed(P, S), clean@S(P).",
+          "$seeds ?- seed(P, S), quiet@S(P, X).",
           "$seeds ?- seed(P, S), not reach@S(P, $B).",
           "$seeds ?- seed(P, S), N = count { X : reach@S(P, X) }.",
           "$seeds ?- N = count { P : seed(P, S), not clean@S(P) }.",
@@ -141,18 +154,18 @@ final class SupplyChains implements Workload {
   }
 
   @Override
- public Flaws flaws() { return flaws; }
+  public Flaws flaws() {
+    return flaws;
+  }
 
-@Override
- public List<String> peers() {
+  @Override
+  public List<String> peers() {
     return peers;
   }
 
   @Override
   public List<String> relations() {
-    return List.of(
-        "part bad bom source reach turned status tainted clean breadth safe depth twice win"
-            .split(" "));
+    return List.of(EXPORTED.split("\\s+"));
   }
 
   @Override

@@ -24,7 +24,7 @@ public interface Workload {
   record Flaws(boolean strangers, boolean hazards, boolean paradoxes) {}
 
   static Workload draw(Dice dice) {
- var flaws = new Flaws(dice.chance(0.12), dice.chance(0.1), dice.chance(0.12));
+    var flaws = new Flaws(dice.chance(0.12), dice.chance(0.1), dice.chance(0.12));
     if (dice.chance(0.5)) {
       return new RandomPrograms(dice, names(dice.pick(2, 2, 3, 3, 4, 5)), flaws);
     }
