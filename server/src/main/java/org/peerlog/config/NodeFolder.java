@@ -59,6 +59,12 @@ public final class NodeFolder implements Supplier<Directory> {
     } catch (TrustException e) {
       throw new ConfigException(root.resolve(CERTIFICATE) + ": " + e.getMessage(), e);
     }
+    if (!isHttps() && !Endpoint.isLoopback(listenHost())) {
+      throw new ConfigException(
+          ("%s: listen = %s would expose plain HTTP, since this node is listed at %s. Remove the"
+                  + " line, or move the node to a real host with `peerlog member request --host`.")
+              .formatted(root.resolve(CONFIGURATION), listenHost(), address.url()));
+    }
   }
 
   /**

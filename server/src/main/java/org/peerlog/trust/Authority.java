@@ -55,9 +55,10 @@ public record Authority(KeyPair keys, X509Certificate certificate) {
 
   /** A certificate for both ends of a link, and for HTTPS under the node's host name. */
   public X509Certificate issue(JoinRequest request, Instant now, Duration lifetime) {
-    Endpoint at = request.endpoint();
+    String host = request.endpoint().host();
     GeneralName[] names = {
-      new GeneralName(at.isIpAddress() ? GeneralName.iPAddress : GeneralName.dNSName, at.host()),
+      new GeneralName(
+          Endpoint.isIpAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host),
       JoinRequest.uri(request.claims().uri())
     };
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};

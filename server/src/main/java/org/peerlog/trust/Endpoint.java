@@ -33,14 +33,14 @@ public record Endpoint(String host, int httpPort, int linkPort) {
   }
 
   /** Decided from the text alone: a name that resolves to loopback here may not do so elsewhere. */
-  public boolean isLoopback() {
+  public static boolean isLoopback(String host) {
     return host.equalsIgnoreCase("localhost")
-        || (isIpAddress() && InetAddress.ofLiteral(host).isLoopbackAddress());
+        || (isIpAddress(host) && InetAddress.ofLiteral(host).isLoopbackAddress());
   }
 
   /** Off loopback there is only TLS. */
   public String url() {
-    return (isLoopback() ? "http://" : "https://") + bracketed(host) + ":" + httpPort;
+    return (isLoopback(host) ? "http://" : "https://") + bracketed(host) + ":" + httpPort;
   }
 
   /** Whether the node uses one of these ports on this host. */
@@ -53,7 +53,7 @@ public record Endpoint(String host, int httpPort, int linkPort) {
     return port == httpPort || port == linkPort;
   }
 
-  boolean isIpAddress() {
+  static boolean isIpAddress(String host) {
     try {
       return InetAddress.ofLiteral(host) != null && (host.contains(".") || host.contains(":"));
     } catch (IllegalArgumentException aName) {

@@ -47,6 +47,7 @@ class NodeFolderTest {
           links.threads = 1.5   | :2: links.threads must be a whole number from 0 to 64
           links.port = 70000    | :2: links.port must be a whole number from 0 to 65535
           links = 3             | :2: there is no setting links.
+          listen = "0.0.0.0"    | would expose plain HTTP
           links.port 80 }       | Each line should read: name = value
           """)
   void aMistakeIsPointedAt(String line, String message) throws IOException {
