@@ -3,6 +3,7 @@ package org.peerlog.engine;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.HexFormat;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +24,7 @@ class DamagedFramesTest {
   }
 
   @Test
+  @Tag("long")
   void noOneByteOfTheFirstFramesCanReachABug() {
     for (byte frame = 0; frame < 8; frame++) {
       for (byte place = 0; place < 80; place++) {

@@ -36,7 +36,7 @@ public final class DetectionTrial {
   /** Says when it listens, starts spinning at the first byte of input, and ends with the input. */
   private static void beTheSubject(Path home) throws IOException {
     new Running(home).mesh.start();
-    System.err.println("listening");
+    System.out.println("listening");
     for (int i = System.in.read() < 0 ? SPINNING_THREADS : 0; i < SPINNING_THREADS; i++) {
       Thread.ofPlatform().daemon().start(DetectionTrial::spin);
     }
@@ -102,8 +102,8 @@ public final class DetectionTrial {
     String classes = System.getProperty("java.class.path");
     var command = new ArrayList<>(List.of("taskset", "-c", core, java, "-cp", classes));
     command.addAll(List.of(DetectionTrial.class.getName(), home.toString()));
-    Process subject = new ProcessBuilder(command).redirectOutput(Redirect.DISCARD).start();
-    var _ = subject.errorReader().lines().anyMatch("listening"::equals);
+    Process subject = new ProcessBuilder(command).redirectError(Redirect.DISCARD).start();
+    var _ = subject.inputReader().lines().anyMatch("listening"::equals);
     return subject;
   }
 
