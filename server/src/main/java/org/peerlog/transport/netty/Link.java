@@ -121,7 +121,12 @@ final class Link implements Connection.Owner, IoThread.Watched {
     if (outbox.hasOverflowed()) {
       lose("more waits to be sent than links.backlog allows");
     } else if (current != null) {
-      current.attend();
+      try {
+        current.attend();
+      } catch (OutOfMemoryError noBuffer) {
+        // Direct memory, whose shortage does not end the process. The other links must go on.
+        lose("there is no memory for its buffers");
+      }
     } else if (isNeeded() && !down) {
       dial();
     } else if (isNeeded() && neededSince == null) {

@@ -119,7 +119,7 @@ final class Lobby {
             .channelFactory(stack.clients())
             .handler(greeter(link))
             .register();
-    if (registered.isSuccess()) {
+    if (registered.isSuccess() && registered.channel().isOpen()) {
       Channel channel = registered.channel();
       channel
           .connect(address)

@@ -1,9 +1,12 @@
 package org.peerlog.transport.netty;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class Mesh implements AutoCloseable {
   private static final int CORES_FOR_EACH_THREAD = 4;
   private static final int MOST_THREADS = 4;
+  private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
   private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
 
   private final NodeFolder folder;
@@ -67,7 +71,7 @@ public final class Mesh implements AutoCloseable {
   /**
    * @throws org.peerlog.config.ConfigException if the port cannot be had
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // Both run until the housekeeper is shut down.
+  @SuppressWarnings("FutureReturnValueIgnored") // They run until the housekeeper is shut down.
   public void start() {
     lobby.open();
     LOG.info("Links on {} port {}, with {}", folder.listenHost(), folder.linkPort(), stack);
@@ -81,6 +85,7 @@ public final class Mesh implements AutoCloseable {
         });
     housekeeper.scheduleWithFixedDelay(this::refreshFolder, 1, 1, SECONDS);
     housekeeper.scheduleWithFixedDelay(this::reviewLinks, 10, 10, MINUTES);
+    housekeeper.scheduleWithFixedDelay(this::warnOfExpiry, 0, 1, DAYS);
     flushers.forEach(Flusher::start);
     if (folder.get(Settings.LINKS_PREDIAL)) {
       predialler.beginRound();
@@ -110,6 +115,13 @@ public final class Mesh implements AutoCloseable {
       folder.refresh();
     } catch (RuntimeException e) {
       LOG.error("A change in {} could not be applied", folder.root(), e);
+    }
+  }
+
+  private void warnOfExpiry() {
+    Instant expiry = folder.credentials().certificate().getNotAfter().toInstant();
+    if (Instant.now().plus(EXPIRY_NOTICE).isAfter(expiry)) {
+      LOG.warn("This node's certificate expires at {}; see `peerlog member request`", expiry);
     }
   }
 
