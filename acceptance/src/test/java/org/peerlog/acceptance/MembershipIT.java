@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,8 +23,14 @@ import org.peerlog.client.Changes;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
+import org.peerlog.config.TextFiles;
+import org.peerlog.membership.AuthorityFolder;
+import org.peerlog.membership.MemberFolder;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.JoinRequest;
 
-/** The steps of docs/membership.md, by the command line, while the founders are being audited. */
+/** The steps of docs/membership.md, while the founders are being audited. */
 @Tag("long")
 class MembershipIT {
   private static final SupplyRing RING = new SupplyRing(LocalCluster.peers(6));
@@ -77,6 +84,49 @@ class MembershipIT {
       first.kill();
       second.kill();
     }
+  }
+
+  @Test
+  void aMachineIsReplacedAndACopyMovedWithoutAWrongAnswer() throws Exception {
+    var heir = new LocalNode(scratch.resolve("heir"));
+    try (var cluster = LocalCluster.start(scratch, RING.peers(), 3);
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      RING.install(cluster);
+      var admin = AuthorityFolder.open(cluster.folder().resolve("authority"));
+      int port = Ports.free(2);
+      var heirsUrl = List.of(URI.create("http://127.0.0.1:" + port));
+      Function<String, PeerClient> atHeir =
+          peer ->
+              new PeerClient(http, heirsUrl, peer, cluster.description().peer(peer).ownerToken());
+      try (var auditors = new Auditors(cluster, RING)) {
+        // Node n2 holds p1, p2, p4 and p5. Its heir has an empty disk, and will take p0 as well.
+        cluster.node(2).kill();
+        var member = new MemberFolder(heir.folder());
+        var claims = Claims.of("n2", List.of("p0", "p1", "p2", "p4", "p5"));
+        Path request = member.request(claims, new Endpoint("127.0.0.1", port, port + 1), false);
+        admin.admit(
+            List.of(TextFiles.parse(request, JoinRequest::read)), true, Duration.ofDays(99));
+        member.install(
+            List.of(admin.certificateFile(), admin.directoryFile(), admin.issuedFile("n2")));
+        heir.start();
+        await("the heir serves", () -> isServing(atHeir.apply("p2")));
+        assertHoldsItsFacts(atHeir.apply("p2"));
+        auditors.awaitAnswers("with the new machine");
+
+        admin.place("p0", "n0", "n2");
+        member.install(List.of(admin.directoryFile()));
+        await("the moved copy serves", () -> isServing(atHeir.apply("p0")));
+        assertHoldsItsFacts(atHeir.apply("p0"));
+        auditors.awaitAnswers("with the copy moved");
+      }
+    } finally {
+      heir.kill();
+    }
+  }
+
+  private static void assertHoldsItsFacts(PeerClient copy) throws IOException {
+    assertThat(copy.ask(SupplyRing.audit(copy.peer())).rows())
+        .containsExactlyInAnyOrderElementsOf(RING.answer());
   }
 
   /** No founder is told anything: the newcomer's nodes bring the directory with them. */
