@@ -25,7 +25,10 @@ public final class Limits {
   /** In one statement. */
   public static final int TOKENS = 100_000;
 
-  /** In one program or query. */
+  /** In a whole query. Any auditor may send one, and a token takes some 60 bytes once parsed. */
+  public static final int QUERY_TOKENS = 1_000_000;
+
+  /** In one program. */
   public static final int STATEMENTS = 1_000_000;
 
   /** Copied while adding up several {@code .export … to} of the same relations. */

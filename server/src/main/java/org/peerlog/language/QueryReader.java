@@ -40,6 +40,13 @@ final class QueryReader {
   }
 
   private void statement(StatementContext statement) {
+    if (statement.getStop().getTokenIndex() >= Limits.QUERY_TOKENS) {
+      throw Limits.exceeded(
+          Tokens.span(statement),
+          Limits.QUERY_TOKENS,
+          "tokens in this query",
+          "ask about fewer things at a time");
+    }
     if (goal != null) {
       throw new InvalidException(
           "misplaced",

@@ -2,6 +2,7 @@ package org.peerlog.language;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.function.IntFunction;
@@ -54,6 +55,15 @@ class LimitsTest {
     String chain = list(50_000, "\n", i -> "p" + i + "() :- p" + (i + 1) + "().");
     assertThat(Program.parse(chain + "p50000() :- p0().").relations()).hasSize(50_001);
     assertThat(refusal(chain + "p50000() :- not p0().")).isEqualTo("not_stratified");
+  }
+
+  @Test
+  void aQueryMayListManyValuesButNotFillTheHeap() {
+    int most = Limits.QUERY_TOKENS / 5 - 2;
+    assertThat(Query.parse("p(1).".repeat(most) + "?- p(X).", Program.EMPTY).relations())
+        .hasSize(1);
+    assertThatThrownBy(() -> Query.parse("p(1).".repeat(most + 1) + "?- p(X).", Program.EMPTY))
+        .hasMessageContaining("tokens in this query");
   }
 
   private static String refusal(String text) {
