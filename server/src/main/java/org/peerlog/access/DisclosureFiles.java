@@ -33,6 +33,7 @@ final class DisclosureFiles implements AutoCloseable {
   private final Path folder;
   private final long budgetBytes;
   private @Nullable FileChannel open;
+  private long openBytes;
 
   DisclosureFiles(Path folder, long budgetBytes) {
     this.folder = folder;
@@ -42,14 +43,15 @@ final class DisclosureFiles implements AutoCloseable {
   void append(ByteBuffer block) throws IOException {
     if (open == null) {
       open = beginSegment();
+      openBytes = 0;
     }
     FileChannel segment = open;
     boolean goesOn = false;
     try {
       while (block.hasRemaining()) {
-        segment.write(block);
+        openBytes += segment.write(block);
       }
-      goesOn = segment.position() < Math.min(MAX_SEGMENT_BYTES, budgetBytes / 4);
+      goesOn = openBytes < Math.min(MAX_SEGMENT_BYTES, budgetBytes / 4);
     } finally {
       if (!goesOn) {
         close();
