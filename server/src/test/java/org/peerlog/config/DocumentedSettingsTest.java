@@ -1,0 +1,24 @@
+package org.peerlog.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class DocumentedSettingsTest {
+  @Test
+  void eachDocumentedSettingExistsWithThatDefault() throws IOException {
+    List<String> documented =
+        Pattern.compile("(?m)^\\| `([^`]+)` \\| `([^`]+)` \\|")
+            .matcher(Files.readString(Path.of("../docs/configuration.md")))
+            .results()
+            .map(row -> row.group(1) + " = " + row.group(2))
+            .toList();
+    assertThat(documented)
+        .isNotEmpty()
+        .isSubsetOf(Settings.all().stream().map(s -> s.key() + " = " + s.fallback()).toList());
+  }
+}
