@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class Keyrings implements Links.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keyrings.class);
   private static final Duration OFFER_AGAIN = Duration.ofSeconds(1);
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private final int node;
   private final Supplier<Directory> directory;

@@ -107,7 +107,7 @@ class AnswerStreamTest {
   @Test
   void aClientThatStopsReadingLosesItsQueryAndThenItsConnection() throws Exception {
     try (var api =
-            new TestApi(folder, new Limits(1, 100, 1 << 20, 1 << 30, 2, Duration.ofSeconds(1)));
+            new TestApi(folder, new Limits(1, 100, 1 << 20, 1 << 30, 2, Duration.ofSeconds(2)));
         var _ = api.connectAndQuery()) {
       TestApi.Asked asked = api.asked();
       produce(asked, 200_000);
