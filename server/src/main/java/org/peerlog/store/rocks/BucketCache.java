@@ -52,15 +52,13 @@ final class BucketCache {
     return image;
   }
 
-  /**
-   * Scans a large group's first page, and keeps it if that is all of it, and is its newest state.
-   */
+  /** Scans a large group's first page, and keeps it if that is all of it. */
   Scan loadLarge(StoredIndex index, byte[] slot, long version) {
     long ticket = region.ticket();
     Scan scan = Scan.of(database, index, slot, slot, version);
-    if (scan.resume() == null && scan.lastChange() <= version) {
-      var group = new ByteWriter(4096);
-      BucketImage.putGroup(group, scan.lastChange(), scan.facts(), slot.length - 1);
+    var group = new ByteWriter(256);
+    if (scan.resume() == null
+        && Group.put(group, scan.lastChange(), scan.history(), slot.length - 1)) {
       region.put(slot, group.toArray(), ticket);
     }
     return scan;

@@ -11,7 +11,7 @@ import org.peerlog.value.Value;
 
 /**
  * Reads one version. A lookup is served from its bucket's image; what an image can't give (a whole
- * relation, a large group, a group that has changed since this version) is scanned.
+ * relation, or a large group) is scanned.
  *
  * <p>Invariant: a page is returned only if the version was still retained <i>after</i> it was read.
  * Nothing pins a version, so that is what keeps compaction from making a page wrong.
@@ -73,7 +73,7 @@ final class RocksSnapshot implements Snapshot {
     return switch (group) {
       case BucketImage.EMPTY -> Page.EMPTY;
       case BucketImage.LARGE -> lookUpLarge(index, key);
-      default -> BucketImage.read(array, image + group, index, key, version);
+      default -> Group.read(array, image + group, index, key, version);
     };
   }
 
@@ -91,7 +91,7 @@ final class RocksSnapshot implements Snapshot {
     byte[] prefix = Events.prefix(index.id(), key);
     Cached hit = cache.find(prefix);
     if (hit != null) {
-      return BucketImage.read(hit.array(), hit.offset(), index, key, version);
+      return Group.read(hit.array(), hit.offset(), index, key, version);
     }
     return page(index, prefix, cache.loadLarge(index, prefix, version));
   }

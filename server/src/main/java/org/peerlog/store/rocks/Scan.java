@@ -12,12 +12,13 @@ import org.rocksdb.RocksDBException;
 /**
  * One page's worth of replaying events: the way to read any key at any version.
  *
- * @param facts an event of each fact that holds
+ * @param facts the event that added each fact that holds
  * @param resume the first fact not looked at; null if there is none
- * @param lastChange the newest version among the events seen, even if newer than the one read
+ * @param later the events seen that are newer than the version read
+ * @param lastChange the newest version among the other events seen
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Scan(List<byte[]> facts, byte @Nullable [] resume, long lastChange) {
+record Scan(List<byte[]> facts, byte @Nullable [] resume, List<byte[]> later, long lastChange) {
   /** Bounds the time that a page takes where most facts have been removed. */
   private static final int MOST_EVENTS = 16 * Snapshot.PAGE_ROWS;
 
@@ -28,25 +29,36 @@ record Scan(List<byte[]> facts, byte @Nullable [] resume, long lastChange) {
 
   private static Scan replay(EventCursor cursor, long version) throws RocksDBException {
     List<byte[]> facts = new ArrayList<>();
+    List<byte[]> later = new ArrayList<>();
     long lastChange = 0;
     int events = 0;
     byte[] event = cursor.next();
     while (event != null && facts.size() < Snapshot.PAGE_ROWS && events < MOST_EVENTS) {
       byte[] fact = event;
-      boolean holds = false;
+      byte[] holding = null;
       for (; event != null && Events.sameFact(event, fact); event = cursor.next(), events++) {
         long stamp = Events.stamp(event);
-        lastChange = Math.max(lastChange, Events.version(stamp));
         if (Events.version(stamp) <= version) {
-          holds = Events.added(stamp);
+          lastChange = Math.max(lastChange, Events.version(stamp));
+          holding = Events.added(stamp) ? event : null;
+        } else {
+          later.add(event);
         }
       }
-      if (holds) {
-        facts.add(fact);
+      if (holding != null) {
+        facts.add(holding);
       }
     }
     byte[] resume = event == null ? null : Arrays.copyOf(event, Events.factLength(event));
-    return new Scan(facts, resume, lastChange);
+    return new Scan(facts, resume, later, lastChange);
+  }
+
+  /** The events that the versions from {@link #lastChange} on depend on, in order. */
+  List<byte[]> history() {
+    List<byte[]> history = new ArrayList<>(facts);
+    history.addAll(later);
+    history.sort(Events.ORDER);
+    return history;
   }
 
   /** The facts one after another, each in declared order. */

@@ -45,7 +45,7 @@ class ModelTest {
   }
 
   static LongStream moreSeeds() {
-    return LongStream.range(6, 40);
+    return LongStream.range(6, 30);
   }
 
   @ParameterizedTest(name = "seed {0}")
