@@ -50,8 +50,21 @@ public final class Shell {
         BitSet rest = cores(line.substring(line.indexOf(':') + 1).strip());
         rest.andNot(cores(cpus));
         if (!rest.isEmpty()) {
-          String list = rest.toString().replaceAll("[{} ]", "");
-          run(List.of("taskset", "-a", "-p", "-c", list, "" + ProcessHandle.current().pid()));
+          moveTo(rest.toString().replaceAll("[{} ]", ""));
+        }
+      }
+    }
+  }
+
+  private static void moveTo(String cpus) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        run(List.of("taskset", "-a", "-p", "-c", cpus, "" + ProcessHandle.current().pid()));
+        return;
+      } catch (IOException e) {
+        // It gives up if one of our threads ends while it goes through them.
+        if (attempt == 20) {
+          throw e;
         }
       }
     }
