@@ -13,8 +13,15 @@ public final class Burst extends Shared {
   @Option(names = "--audits", description = "Over all shards. Default: 2000.")
   int audits = 2000;
 
+  @Option(names = "--cold", description = "Auditors connect as they ask, rather than beforehand.")
+  boolean cold;
+
   @Override
   void measure(Session session, Figures figures) throws IOException, InterruptedException {
-    figures.run(run(session, Schedule.burst(session.audits(Audits.Subjects.ZIPF), audits)));
+    Schedule schedule = Schedule.burst(session.audits(Audits.Subjects.ZIPF), audits);
+    if (!cold) {
+      session.connectFor(schedule.only(part()));
+    }
+    figures.put("cold", cold).run(run(session, schedule));
   }
 }

@@ -20,6 +20,7 @@ import org.peerlog.keelworks.Keelworks;
 /** A scenario's runs against one system. It counts wrong answers in all of them, warm-up too. */
 final class Session {
   private final Site site;
+  private final Target target;
   private final Driver driver;
   private final Driver.Conditions conditions;
   private final long stream;
@@ -28,6 +29,7 @@ final class Session {
 
   Session(Site site, Target target, Driver.Conditions conditions, long stream) {
     this.site = site;
+    this.target = target;
     this.conditions = conditions;
     this.stream = stream;
     driver = new Driver(site.world(), target, site.deployment()::processes);
@@ -51,6 +53,10 @@ final class Session {
 
   Expected expect(Ask ask) {
     return driver.checker().expect(ask);
+  }
+
+  void connectFor(Schedule schedule) throws IOException {
+    target.connectFor(schedule.questions().stream().map(Schedule.Due::ask).toList());
   }
 
   void warmUp(double rate, Duration length) throws IOException, InterruptedException {

@@ -26,7 +26,7 @@ public abstract class Shared extends Scenario {
     return startAt == null ? super.defaultStream() : startAt;
   }
 
-  final Result run(Session session, Schedule schedule) throws IOException, InterruptedException {
+  final Schedule.Shard part() {
     if (!shard.matches("\\d{1,6}/\\d{1,6}")) {
       throw new IllegalArgumentException("--shard is I/N, such as 0/4");
     }
@@ -35,6 +35,11 @@ public abstract class Shared extends Scenario {
     if (part.count() > 1 && startAt == null) {
       throw new IllegalArgumentException("shards need a common --start-at");
     }
+    return part;
+  }
+
+  final Result run(Session session, Schedule schedule) throws IOException, InterruptedException {
+    Schedule.Shard part = part();
     Instant start = startAt == null ? null : Instant.ofEpochSecond(startAt);
     Result result =
         session.run(schedule, new Driver.Conditions(writes, seconds(deadline), part, start));

@@ -48,7 +48,8 @@ public record Schedule(List<Due> questions, Duration length) {
     return new Schedule(asks.stream().map(ask -> new Due(0, ask)).toList(), Duration.ZERO);
   }
 
-  Schedule only(Shard shard) {
+  /** One driver's part of the schedule. */
+  public Schedule only(Shard shard) {
     return new Schedule(
         IntStream.range(0, questions.size()).filter(shard::has).mapToObj(questions::get).toList(),
         length);

@@ -2,6 +2,7 @@ package org.peerlog.bench.drive;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Writes;
 
@@ -9,6 +10,9 @@ import org.peerlog.keelworks.Writes;
 public interface Target extends AutoCloseable {
   /** Returns not much later than the deadline, whatever happens. */
   Reply ask(Ask ask, Duration deadline);
+
+  /** Opens the connections that these questions would need if they were all asked at once. */
+  default void connectFor(List<Ask> asks) throws IOException {}
 
   /** How many writes a peer has taken since it was loaded. */
   int writesTaken(int peer) throws IOException;

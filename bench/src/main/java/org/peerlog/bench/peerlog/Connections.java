@@ -23,11 +23,13 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,11 +69,7 @@ final class Connections implements AutoCloseable {
   int send(Post post, Duration timeout, Body body) throws IOException {
     long end = System.nanoTime() + timeout.toNanos();
     SimpleChannelPool pool = pools.computeIfAbsent(post.node, this::pool);
-    var acquired = pool.acquire().awaitUninterruptibly();
-    if (!acquired.isSuccess()) {
-      throw new IOException("can't connect", acquired.cause());
-    }
-    Channel channel = acquired.getNow();
+    Channel channel = acquire(pool);
     var request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1, HttpMethod.POST, post.path, Unpooled.wrappedBuffer(post.json));
@@ -107,9 +105,32 @@ final class Connections implements AutoCloseable {
     }
   }
 
+  /** Leaves at least this many connections to a node open and idle, their handshakes done. */
+  void open(URI node, long count) throws IOException {
+    SimpleChannelPool pool = pools.computeIfAbsent(node, this::pool);
+    var held = new ArrayList<Channel>();
+    while (held.size() < count) {
+      Channel channel = acquire(pool);
+      held.add(channel);
+      SslHandler handshake = channel.pipeline().get(SslHandler.class);
+      if (handshake != null) {
+        handshake.handshakeFuture().awaitUninterruptibly();
+      }
+    }
+    held.forEach(channel -> pool.release(channel).awaitUninterruptibly());
+  }
+
   @Override
   public void close() {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static Channel acquire(SimpleChannelPool pool) throws IOException {
+    var acquired = pool.acquire().awaitUninterruptibly();
+    if (!acquired.isSuccess()) {
+      throw new IOException("can't connect", acquired.cause());
+    }
+    return acquired.getNow();
   }
 
   private SimpleChannelPool pool(URI node) {

@@ -1,5 +1,6 @@
 package org.peerlog.bench.peerlog;
 
+import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -74,6 +75,19 @@ public final class PeerlogTarget implements Target {
             && left.toMillis() > 0
         ? askAt(origin.replica(), ask, left)
         : reply;
+  }
+
+  @Override
+  public void connectFor(List<Ask> asks) throws IOException {
+    var counts =
+        asks.stream().collect(groupingBy(ask -> peers.get(ask.origin()).primary(), counting()));
+    Parallel.sum(
+        List.copyOf(counts.entrySet()),
+        16,
+        each -> {
+          connections.open(each.getKey().url(), each.getValue());
+          return each.getValue();
+        });
   }
 
   @Override
