@@ -6,7 +6,7 @@
  *   <li>What is on disk: {@code Events} and {@code Bucket} for facts, {@code Catalog} for rules,
  *       {@code Log} for entries.
  *   <li>Writing: {@code FactWriter}; and {@code Retention}, which forgets.
- *   <li>Reading: {@code RocksSnapshot}, from a {@code BucketImage} or by a {@code Scan}.
+ *   <li>Reading: {@code RocksSnapshot}, from the {@code BucketCache} or by a {@code Scan}.
  * </ul>
  */
 package org.peerlog.store.rocks;
