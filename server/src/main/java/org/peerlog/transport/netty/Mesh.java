@@ -99,7 +99,8 @@ public final class Mesh implements AutoCloseable {
     flushers.forEach(Flusher::flush);
     lobby.thread().stop();
     flushers.forEach(flusher -> flusher.thread().stop());
-    housekeeper.shutdown();
+    // Waits, so that no directory is saved or announced once this has returned.
+    housekeeper.close();
   }
 
   private void admit(Candidate candidate) {
