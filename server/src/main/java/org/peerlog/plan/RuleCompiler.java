@@ -264,8 +264,10 @@ final class RuleCompiler {
     return Variables.in(answer).map(names::indexOf).toList();
   }
 
+  /** A proof shows the whole head, even the columns that the caller ignores. */
   private Stream<String> neededLater() {
-    return Stream.concat(rest.stream().flatMap(Variables::in), Variables.in(answer));
+    List<Term> shown = context.evidence() == Evidence.NONE ? answer : conclusion.arguments();
+    return Stream.concat(rest.stream().flatMap(Variables::in), Variables.in(shown));
   }
 
   /**

@@ -18,6 +18,7 @@ class DamagedFramesTest {
     "one return address both traced and untraced, 460196462b",
     "a return address that leads back to no table, d812000000ff3d55ffff01",
     "a return address that leads back to a table of another width, 4612000003f6887b1001250000",
+    "a proof of a goal with a column that nobody wants, 1301e25d01",
   })
   void aDamagedQueryHarmsNothingElse(String finding, String edits) {
     MessageFuzzer.fuzzerTestOneInput(HexFormat.of().parseHex(edits));
