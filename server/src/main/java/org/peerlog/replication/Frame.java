@@ -91,10 +91,13 @@ record Frame(int peer, long meeting, Message message) {
   }
 
   private int capacity() {
+    int bytes = HEADER_BYTES;
     if (message instanceof Entries(List<Entry> entries)) {
-      return HEADER_BYTES + entries.stream().mapToInt(e -> HEADER_BYTES + e.payload().length).sum();
+      for (Entry entry : entries) {
+        bytes += HEADER_BYTES + entry.payload().length;
+      }
     }
-    return HEADER_BYTES;
+    return bytes;
   }
 
   private static ByteWriter put(ByteWriter out, boolean flag) {

@@ -36,8 +36,10 @@ final class Replica extends Replicator {
     }
     switch (message) {
       case Message.Entries(List<Entry> entries) when current.phase == Phase.OPEN -> {
-        if (entries.stream().anyMatch(entry -> entry.epoch() != current.epoch)) {
-          throw new MalformedException("a write came from another epoch");
+        for (Entry entry : entries) {
+          if (entry.epoch() != current.epoch) {
+            throw new MalformedException("a write came from another epoch");
+          }
         }
         current.intake.take(entries);
       }
