@@ -9,8 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -37,10 +36,11 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   /** These threads mostly wait for the disk, so their number does not follow the cores. */
   private static final int THREADS = 16;
 
+  private static final int IDLE_THREAD_SECONDS = 10;
   private static final Reading NOT_HERE = new Reading.Unavailable();
 
   private final Path dataFolder;
-  private final ForkJoinPool pool;
+  private final ThreadPoolExecutor pool;
   private final ScheduledThreadPoolExecutor timer;
   private final Facilities facilities;
 
@@ -63,7 +63,15 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
       MeterRegistry registry,
       Limits limits) {
     this.dataFolder = dataFolder;
-    pool = new ForkJoinPool(THREADS, Copies::newThread, null, true);
+    pool =
+        new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            IDLE_THREAD_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(), // At most one task for each copy.
+            Thread.ofPlatform().name("replication-", 0).daemon().factory());
+    pool.allowCoreThreadTimeOut(true);
     timer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("replication-timer").daemon().factory());
@@ -163,12 +171,6 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
         copy.start(folder, vacating.getOrDefault(folder, CompletableFuture.completedFuture(null)));
       }
     }
-  }
-
-  private static ForkJoinWorkerThread newThread(ForkJoinPool pool) {
-    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-    thread.setName("replication");
-    return thread;
   }
 
   private Path folderOf(Peer peer) {
