@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.origin.Health;
@@ -13,6 +14,8 @@ import org.peerlog.engine.origin.Office;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
 
 /**
  * Runs queries on one node: as their origin, and as a site for anybody's. A node may have several
@@ -114,10 +117,21 @@ public final class Engine {
       case Message.Release release -> sites.receive(node, release);
       case Message.Check check -> sites.check(node, check);
       case Message.Finish finish -> sites.finish(node, finish);
+      case Message.Poll poll -> answer(node, poll);
+      case Message.Serving serving -> advance(serving.query(), inquiry -> inquiry.receive(serving));
       case Message.Report report ->
           toInquiry(node, report, inquiry -> inquiry.receive(node, report, bytes));
       case Message.Trouble trouble ->
           toInquiry(node, trouble, inquiry -> inquiry.receive(node, trouble));
+    }
+  }
+
+  private void answer(int node, Message.Poll poll) {
+    Peer peer = office.directory().peer(poll.peer());
+    if (peer != null
+        && peer.livesOn(surroundings.node())
+        && surroundings.snapshots().open(peer, new Pin.Latest()) instanceof Reading.Ready) {
+      office.send(node, new Message.Serving(poll.query(), poll.attempt()));
     }
   }
 

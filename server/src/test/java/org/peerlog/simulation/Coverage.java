@@ -28,6 +28,7 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     count("queries", 1);
     count("rows", audit.rows.size());
     Verdict verdict = audit.verdict;
+    count("attempts", verdict == null ? 0 : verdict.stats().attempts());
     if (verdict == null) {
       count("queries cancelled, or lost with their origin", 1);
     } else if (verdict.isComplete()) {

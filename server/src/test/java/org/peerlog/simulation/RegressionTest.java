@@ -61,11 +61,23 @@ class RegressionTest {
     simulate(new Script(REACH, List.of("reach"), "?- reach@m0(0, X), reach@m2(2, X)."));
   }
 
+  @Test
+  void aQueryIsNotRunAgainAndAgainWhileItWaitsForACopyToServe() {
+    var counts = simulate(new Script(REACH, List.of("reach"), "?- reach@m0(0, X)."), 200).counts();
+    assertThat(counts).containsKey("incomplete: unreachable");
+    assertThat(counts.get("attempts")).isLessThan(3 * counts.getOrDefault("queries", 0L));
+  }
+
   private static void simulate(Script script) {
+    simulate(script, SEEDS);
+  }
+
+  private static Coverage simulate(Script script, int seeds) {
     Coverage coverage =
-        LongStream.range(0, SEEDS)
+        LongStream.range(0, seeds)
             .mapToObj(seed -> Simulation.run(seed, script))
             .reduce(Coverage.NONE, Coverage::plus);
-    assertThat(coverage.counts().get("complete with rows")).isGreaterThan(SEEDS);
+    assertThat(coverage.counts().get("complete with rows")).isGreaterThan(seeds);
+    return coverage;
   }
 }

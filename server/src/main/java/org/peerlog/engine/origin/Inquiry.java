@@ -31,6 +31,7 @@ public final class Inquiry {
 
   private static final long BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 1000;
+  private static final long POLL_MILLIS = 200;
 
   private final Office office;
   private final long query;
@@ -149,6 +150,14 @@ public final class Inquiry {
     }
   }
 
+  public void receive(Message.Serving serving) {
+    if (awaitsReturn && serving.attempt() == attempts) {
+      awaitsReturn = false;
+      detours.forgive();
+      start();
+    }
+  }
+
   public void lost(int node) {
     if (attempt != null && attempt.involves(node)) {
       retry();
@@ -161,12 +170,10 @@ public final class Inquiry {
       end(lastMissing.isEmpty() ? missingAtDeadline() : lastMissing);
     } else if (attempt != null) {
       attempt.checkIfStalled();
-    } else if (now >= retryAt
-        && (!awaitsReturn || lastMissing.stream().anyMatch(this::mayBeBack))) {
-      if (awaitsReturn) {
-        detours.forgive();
-      }
-      awaitsReturn = false;
+    } else if (now >= retryAt && awaitsReturn) {
+      lastMissing.forEach(this::poll);
+      retryAt = now + POLL_MILLIS;
+    } else if (now >= retryAt) {
       start();
     }
   }
@@ -189,10 +196,19 @@ public final class Inquiry {
     retryAt = office.nowMillis() + backoffMillis();
   }
 
-  private boolean mayBeBack(Missing missing) {
-    return missing.reason() == Missing.Reason.UNREACHABLE
-        && office.directory().peer(Value.of(missing.peer())) instanceof Peer peer
-        && !office.health().isDown(peer);
+  /**
+   * A node may be up long before its copy serves, and a whole attempt is a dear way to find out.
+   */
+  private void poll(Missing missing) {
+    if (missing.reason() == Missing.Reason.UNREACHABLE
+        && office.directory().peer(Value.of(missing.peer())) instanceof Peer peer) {
+      for (int node : List.of(peer.primary(), peer.replica())) {
+        if (!office.health().isDown(node)) {
+          int bytes = office.send(node, new Message.Poll(query, attempts, peer.id()));
+          tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
+        }
+      }
+    }
   }
 
   private void retry() {

@@ -26,6 +26,8 @@ public final class Codec {
   private static final int TROUBLE = 4;
   private static final int CHECK = 5;
   private static final int FINISH = 6;
+  private static final int POLL = 7;
+  private static final int SERVING = 8;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
   private static final List<Message.Trouble.Cause> CAUSES = List.of(Message.Trouble.Cause.values());
@@ -60,6 +62,8 @@ public final class Codec {
               .putVarint(trouble.subject());
       case Message.Check _ -> out.putByte(CHECK);
       case Message.Finish _ -> out.putByte(FINISH);
+      case Message.Poll poll -> out.putByte(POLL).putVarint(poll.peer());
+      case Message.Serving _ -> out.putByte(SERVING);
     }
     return out.toArray();
   }
@@ -83,6 +87,8 @@ public final class Codec {
               query, attempt, CAUSES.get(in.getInt(CAUSES.size() - 1)), in.getInt());
       case CHECK -> new Message.Check(query, attempt);
       case FINISH -> new Message.Finish(query, attempt);
+      case POLL -> new Message.Poll(query, attempt, in.getInt());
+      case SERVING -> new Message.Serving(query, attempt);
       default -> throw new MalformedException("unknown kind of message");
     };
   }

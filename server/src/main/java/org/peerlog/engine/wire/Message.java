@@ -77,6 +77,12 @@ public sealed interface Message {
   /** From the origin: drop this attempt's state. */
   record Finish(long query, int attempt) implements Message {}
 
+  /** From the origin, between attempts: is your copy of this peer serving? Silence means no. */
+  record Poll(long query, int attempt, int peer) implements Message {}
+
+  /** To the origin, in reply to a {@link Poll}: it is. */
+  record Serving(long query, int attempt) implements Message {}
+
   /**
    * A message that a site has sent. Work left over counts as one to itself.
    *
