@@ -1,0 +1,86 @@
+# Simulating the engine
+
+A wrong or silently partial answer is the worst thing that Peerlog can give, and the ways to one are races: a release that overtakes a subquery, a
+node that restarts between two hops. Real processes meet few of these and never the same one twice. So the engine runs in one thread on a seeded
+network, and every verdict is judged. [docs/simulation.md](../docs/simulation.md) says what is drawn and what is asserted.
+
+## Judging an answer that has no single truth
+
+For a complete answer the oracle is plain: a bottom-up fixpoint at the verdict's versions. It was written before its author read the engine's
+evaluator. The hard part is "the rows of an incomplete answer are true", when a relation is private, a division fails, or an atom depends on its own
+negation. Two ways were considered, and only the second built.
+
+- *Three-valued evaluation.* Exact, but "possibly true" has no finite extension for a relation that nobody can read, and aggregates over it need
+  sets of possible values. The oracle would be as intricate as the engine.
+- *Two guesses.* Evaluate once as if nothing unknowable held, and once as if all of it did. A row must be in both results, and a complete answer
+  must equal both. This never blames a right answer. It can miss a wrong one that happens to hold under both guesses.
+
+A peer that the verdict does not list is unknowable too. That checks `versions` for free, and keeps a 400-peer seed cheap, since only the peers
+that took part are evaluated.
+
+Liveness is checked through blame: each entry of `missing` needs a cause in the seed, so a query that meets none must be complete.
+
+## What it found
+
+| finding | seen as | fixed in |
+|---|---|---|
+| A duplicate frame gave a site a turn with nothing to do, and it sent an empty report, which could outlive the query | "done while messages were in flight", seed 11 | a22f254 |
+| A negation inside an aggregate had the same name in the chain of negations as the aggregate | a false `not_stratified`, seed 25 | cb91aba |
+| When a bound column was generalized, its value was not kept with the parked frame | an exception, seed 6 | 302e132 |
+| A node that restarted within one hop was sent a forwarded call with its old self's return address | an internal error where a retry was due, seed 369 | 395aa06, for the frame fuzzer, which found the same path |
+| While a copy on a live node was not serving, the origin ran the whole query twice a second to see if it was back | seed 492 passed, but took 18,248,592 frames; 361,930 after | 37241a9 |
+
+Seeds are those of the generator at the time. All but the fourth have a test in `RegressionTest`, which was seen to fail with the fix undone. No
+wrong row was found. The last finding broke no assertion, and showed only because the runner prints slow seeds.
+
+## Where the simulation itself was wrong
+
+- It held `unreachable` and `deadline` to the nanosecond, and the engine's clock counts milliseconds. The judge now allows one.
+- It refused `unreachable` before the deadline even in a verdict that `limit` had ended early. Such a verdict should name who was missing so far,
+  provided that both copies had really been in trouble.
+- Its links were one-way, so an origin that had only ever received from a node could not learn that the node had restarted. A real connection has
+  two ends.
+- Seed 36477 reported false rows, the one such report in 32,333 seeds. clingo agreed with the engine. A concurrent write had dropped a relation,
+  and the oracle applied only the exports in force at the verdict. It now allows those of any moment in the query (1de6f3f); that seed then passed
+  unchanged, and writes now change exports on purpose.
+
+## Planted bugs
+
+Each is a one-line edit of the engine at b8a768c, run on the 300 seeds of `mvn verify`.
+
+| planted | seeds that fail | first | mostly as |
+|---|---|---|---|
+| Early "done": the ledger is settled with one message left | 257 | 1 | messages in flight |
+| Early "done": work left over is not counted | 65 | 4 | rows missing |
+| Reports are applied before their causes | 102 | 1 | unjust blame |
+| Early negation: released with deeper messages outstanding | 145 | 1 | false rows |
+| Early negation: released over a deeper failure | 34 | 1 | false rows |
+| Early negation: a release also covers waits parked after it was sent | 3 | 78 | false rows |
+| A duplicate message is not dropped | 72 | 1 | unjust blame |
+| A duplicate answer is not dropped | 50 | 22 | exceptions, false rows |
+| A new attempt does not pin the old versions | 49 | 10 | unjust blame |
+| Sites are not told to finish | 73 | 3 | state left behind |
+| `to` is checked against the caller alone | 2 | 45 | false rows |
+| A stalled site does not probe its links | 11 | 1 | unjust blame |
+| The ledger ignores a second site id from one node | **0** | | |
+
+Planting was worth more than running longer. The late release was at first caught by one seed in 2,500: it needs a negation over a short remote
+call, at a node other than the origin, while answers are still streaming in. Rules of that shape, and links of unequal speed, brought it to one in
+100 (74e2e44).
+
+The last bug survives, as it did 2,500 seeds of an earlier generator. I believe that the check only saves time: what the lost tables consumed is never reported, so the ledger
+can't settle, and a probe finds the restart. That is an argument, not a proof, and the simulation does not time failovers.
+
+## Runs
+
+| commit | seeds | queries | frames | complete | of those, after a failover | failed seeds | time, 4 threads |
+|---|---|---|---|---|---|---|---|
+| 74e2e44 | 0 to 99,999 | 415,051 | 143,698,673 | 312,783 | 59,728 | 0 | 971 s |
+| 37241a9 | 55,246 from 100,000 | 227,794 | 39,858,892 | 171,707 | 33,077 | 0 | 301 s |
+
+The command is `tools/simulate FIRST COUNT --threads 4`; the machine was busy. Of the first run's seeds, 3,296 had 100 peers or more, and each of the
+nine reasons for an incomplete answer came up at least 2,700 times.
+
+## Not covered
+
+Proofs, admission, a directory that changes in mid-query, and whether `missing` names every peer that it could.
