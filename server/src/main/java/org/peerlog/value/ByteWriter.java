@@ -60,11 +60,11 @@ public final class ByteWriter {
   }
 
   public ByteWriter putValue(Value value) {
-    return switch (value) {
-      case Text text ->
-          putVarint(text.utf8().length + 1L).putRaw(text.utf8(), 0, text.utf8().length);
-      case Int(long number) -> putByte(INT_TAG).putVarint((number << 1) ^ (number >> 63));
-    };
+    if (value instanceof Text text) {
+      return putVarint(text.utf8().length + 1L).putRaw(text.utf8(), 0, text.utf8().length);
+    }
+    long number = ((Int) value).value();
+    return putByte(INT_TAG).putVarint((number << 1) ^ (number >> 63));
   }
 
   public int size() {

@@ -18,9 +18,11 @@ public sealed interface Value extends Comparable<Value> permits Int, Text {
 
   @Override
   default int compareTo(Value other) {
-    return switch (this) {
-      case Int a -> other instanceof Int b ? Long.compare(a.value(), b.value()) : -1;
-      case Text a -> other instanceof Text b ? Arrays.compareUnsigned(a.utf8(), b.utf8()) : 1;
-    };
+    if (this instanceof Int(long a)) {
+      return other instanceof Int(long b) ? Long.compare(a, b) : -1;
+    }
+    return other instanceof Text text
+        ? Arrays.compareUnsigned(((Text) this).utf8(), text.utf8())
+        : 1;
   }
 }

@@ -1,30 +1,35 @@
 package org.peerlog.store.cache;
 
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
-/** A Bloom filter that keeps each key's bits in one word. Safe for any thread. */
+/**
+ * A Bloom filter that keeps each key's bits in one word. Safe for any thread. It is a bare array,
+ * since a probe's cost is the pointers followed to reach it.
+ */
 public final class KeyFilter {
   private static final int KEYS_PER_WORD = 4;
+  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
-  private final AtomicLongArray words;
+  private KeyFilter() {}
 
-  public KeyFilter(long expectedKeys) {
-    words = new AtomicLongArray(Math.clamp(expectedKeys / KEYS_PER_WORD, 64, 1 << 26));
+  public static long[] create(long expectedKeys) {
+    return new long[Math.clamp(expectedKeys / KEYS_PER_WORD, 64, 1 << 26)];
   }
 
   /** Adds the first {@code length} bytes of an array. */
-  public void add(byte[] key, int length) {
+  public static void add(long[] filter, byte[] key, int length) {
     long hash = Hashes.of(0, key, length);
-    words.getAndAccumulate(word(hash), bits(hash), (word, bits) -> word | bits);
+    WORDS.getAndBitwiseOr(filter, word(filter, hash), bits(hash));
   }
 
-  public boolean mayContain(byte[] key) {
+  public static boolean mayContain(long[] filter, byte[] key) {
     long hash = Hashes.of(0, key, key.length);
-    return (~words.get(word(hash)) & bits(hash)) == 0;
+    return (~(long) WORDS.getVolatile(filter, word(filter, hash)) & bits(hash)) == 0;
   }
 
-  private int word(long hash) {
-    return (int) (((hash >>> 32) * words.length()) >>> 32);
+  private static int word(long[] filter, long hash) {
+    return (int) (((hash >>> 32) * filter.length) >>> 32);
   }
 
   /** A shift uses only the low six bits of its distance. */

@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +35,8 @@ final class Shard {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Slab(int number, byte[] bytes) {}
-
-  /** By number, modulo its length, which is a power of two. */
-  private final @Nullable Slab[] ring;
+  /** By number, modulo its length, which is a power of two. A slab starts with its own number. */
+  private final AtomicReferenceArray<byte @Nullable []> ring;
 
   private final int slabBytes;
   private final int mostSlabs;
@@ -46,7 +44,8 @@ final class Shard {
 
   private volatile AtomicLongArray table = new AtomicLongArray(16 * WAYS);
 
-  private Slab newest = new Slab(0, new byte[0]);
+  private byte[] newest = {};
+  private int newestNumber;
   private int used;
   private int pointers;
   private long slabsStarted;
@@ -55,7 +54,7 @@ final class Shard {
     long slabBudget = budgetBytes - budgetBytes / 8;
     slabBytes = Math.clamp(slabBudget / 8, 1024, LARGEST_SLAB);
     mostSlabs = Math.clamp(slabBudget / slabBytes, 2, 1 << (NUMBER_BITS - 3));
-    ring = new Slab[2 * Integer.highestOneBit(mostSlabs)];
+    ring = new AtomicReferenceArray<>(2 * Integer.highestOneBit(mostSlabs));
     mostPointers = budgetBytes / 8 / Long.BYTES;
   }
 
@@ -64,9 +63,8 @@ final class Shard {
     int set = set(table, hash);
     for (int way = set; way < set + WAYS; way++) {
       long pointer = table.getAcquire(way);
-      Slab slab = sameTag(pointer, hash) ? slab(pointer) : null;
-      if (slab != null) {
-        byte[] bytes = slab.bytes();
+      byte[] bytes = sameTag(pointer, hash) ? slab(pointer) : null;
+      if (bytes != null) {
         int at = (int) pointer & ((1 << OFFSET_BITS) - 1);
         int from = at + HEADER_BYTES;
         if ((int) INTS.get(bytes, at) == region
@@ -92,10 +90,10 @@ final class Shard {
     if (length > slabBytes / 2 || !current.getAsBoolean()) {
       return;
     }
-    if (used + length > newest.bytes().length) {
+    if (used + length > newest.length) {
       startSlab();
     }
-    byte[] bytes = newest.bytes();
+    byte[] bytes = newest;
     INTS.set(bytes, used, region);
     INTS.set(bytes, used + Integer.BYTES, key.length);
     System.arraycopy(key, 0, bytes, used + HEADER_BYTES, key.length);
@@ -104,18 +102,20 @@ final class Shard {
       rebuild(2 * table.length());
     }
     remove(hash);
-    link(table, hash >>> TAG_SHIFT << TAG_SHIFT | (long) newest.number() << OFFSET_BITS | used);
+    link(table, hash >>> TAG_SHIFT << TAG_SHIFT | (long) newestNumber << OFFSET_BITS | used);
     used += length;
   }
 
   private void startSlab() {
-    int number = (newest.number() + 1) & NUMBER_MASK;
-    ring[(number - mostSlabs) & (ring.length - 1)] = null;
-    newest = new Slab(number, new byte[slabBytes]);
-    ring[number & (ring.length - 1)] = newest;
-    used = 0;
+    int number = (newestNumber + 1) & NUMBER_MASK;
+    ring.set((number - mostSlabs) & (ring.length() - 1), null);
+    newest = new byte[slabBytes];
+    newestNumber = number;
+    INTS.set(newest, 0, number);
+    ring.set(number & (ring.length() - 1), newest);
+    used = Integer.BYTES;
     slabsStarted++;
-    if (number % ring.length == 0) {
+    if (number % ring.length() == 0) {
       // Numbers wrap around, so pointers to dropped slabs must not stay for ever.
       rebuild(table.length());
     }
@@ -163,13 +163,13 @@ final class Shard {
   }
 
   /** Null if the pointer is empty, or its slab has been dropped. */
-  private @Nullable Slab slab(long pointer) {
-    Slab slab = ring[number(pointer) & (ring.length - 1)];
-    return pointer != 0 && slab != null && slab.number() == number(pointer) ? slab : null;
+  private byte @Nullable [] slab(long pointer) {
+    byte[] slab = ring.getAcquire(number(pointer) & (ring.length() - 1));
+    return pointer != 0 && slab != null && (int) INTS.get(slab, 0) == number(pointer) ? slab : null;
   }
 
   private int age(long pointer) {
-    return (newest.number() - number(pointer)) & NUMBER_MASK;
+    return (newestNumber - number(pointer)) & NUMBER_MASK;
   }
 
   private static int number(long pointer) {

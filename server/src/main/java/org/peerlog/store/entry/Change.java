@@ -51,7 +51,7 @@ public sealed interface Change {
 
   private static Rules decodeRules(ByteReader in) {
     try {
-      return new Rules(Program.parse(in.getString()));
+      return new Rules(Programs.parse(in.getString()));
     } catch (InvalidException e) {
       throw new MalformedException("a log entry has bad rules: " + e.getMessage());
     }

@@ -51,7 +51,7 @@ public final class Preparer {
     Program program = last == null ? synced.program() : last.program();
     Change change =
         switch (write) {
-          case Write.Rules(var source) -> checkRules(Program.parse(source), program, synced);
+          case Write.Rules(var source) -> checkRules(Programs.parse(source), program, synced);
           case Write.Facts facts -> checkFacts(facts, program, version);
         };
     byte[] payload = change.encode();

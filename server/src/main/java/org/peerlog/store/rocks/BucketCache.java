@@ -36,11 +36,12 @@ final class BucketCache {
 
   /** The image of a bucket that was not found. */
   byte[] load(StoredIndex index, byte[] bucket) {
-    IndexWarmer warmer = warmers.get(index.id());
+    IndexWarmer warmer = index.warmer;
     if (warmer == null) {
       warmer =
           warmers.computeIfAbsent(
               index.id(), _ -> new IndexWarmer(database, index, shared, region, background));
+      index.warmer = warmer;
     }
     if (warmer.isAbsent(bucket)) {
       return BucketImage.NO_EVENTS;

@@ -49,15 +49,13 @@ final class Events {
 
   /** The bucket of a leading value, with room for more bytes after it. */
   static byte[] bucket(int indexId, Value lead, int room) {
-    return switch (lead) {
-      case Text text -> textBucket(indexId, text.utf8(), room);
-      case Int(long number) -> {
-        var key = new byte[LEAD + 1 + Long.BYTES + room];
-        INTS.set(key, 0, indexId);
-        LONGS.set(key, LEAD + 1, number & ~SLOT_MASK);
-        yield key;
-      }
-    };
+    if (lead instanceof Text text) {
+      return textBucket(indexId, text.utf8(), room);
+    }
+    var key = new byte[LEAD + 1 + Long.BYTES + room];
+    INTS.set(key, 0, indexId);
+    LONGS.set(key, LEAD + 1, ((Int) lead).value() & ~SLOT_MASK);
+    return key;
   }
 
   private static byte[] textBucket(int indexId, byte[] utf8, int room) {
@@ -76,11 +74,10 @@ final class Events {
   }
 
   static int slot(Value lead) {
-    return switch (lead) {
-      case Text text ->
-          text.utf8().length == 0 ? 0 : text.utf8()[text.utf8().length - 1] & SLOT_MASK;
-      case Int(long number) -> (int) number & SLOT_MASK;
-    };
+    if (lead instanceof Text text) {
+      return text.utf8().length == 0 ? 0 : text.utf8()[text.utf8().length - 1] & SLOT_MASK;
+    }
+    return (int) ((Int) lead).value() & SLOT_MASK;
   }
 
   /** What the events of the facts that match a key start with. */

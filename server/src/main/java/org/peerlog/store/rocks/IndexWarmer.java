@@ -33,15 +33,16 @@ final class IndexWarmer {
   /** A write voids the slice that is being read. */
   private static final int SLICE_BUCKETS = 256;
 
-  private record Filter(KeyFilter keys, boolean complete) {}
-
   private final Database database;
   private final StoredIndex index;
   private final FactCache shared;
   private final FactCache.Region region;
   private final Executor background;
   private final AtomicLong misses = new AtomicLong();
-  private volatile @Nullable Filter filter;
+  private volatile long @Nullable [] filter;
+
+  /** The filter, once its scan has ended. */
+  private volatile long @Nullable [] believed;
 
   /** Background thread only. A second scan is less likely to pay, and waits for more misses. */
   private long bytesPerMiss = BYTES_PER_MISS;
@@ -60,15 +61,15 @@ final class IndexWarmer {
   }
 
   boolean isAbsent(byte[] bucket) {
-    Filter known = filter;
-    return known != null && known.complete() && !known.keys().mayContain(bucket);
+    long[] known = believed;
+    return known != null && !KeyFilter.mayContain(known, bucket);
   }
 
   /** The bucket that is the first {@code length} bytes of an event has been written. */
   void created(byte[] event, int length) {
-    Filter known = filter;
+    long[] known = filter;
     if (known != null) {
-      known.keys().add(event, length);
+      KeyFilter.add(known, event, length);
     }
   }
 
@@ -87,7 +88,7 @@ final class IndexWarmer {
     try {
       long bytes = database.bytesBetween(Keys.space(index.id()), Keys.space(index.id() + 1));
       if (misses.get() * bytesPerMiss >= bytes && EXPANSION * bytes <= shared.freeBytes()) {
-        warm(new KeyFilter(bytes / LEAST_BUCKET_BYTES));
+        warm(KeyFilter.create(bytes / LEAST_BUCKET_BYTES));
         misses.set(0);
         bytesPerMiss = BYTES_PER_MISS / 16;
       }
@@ -96,8 +97,9 @@ final class IndexWarmer {
     }
   }
 
-  private void warm(KeyFilter keys) {
-    filter = new Filter(keys, false);
+  private void warm(long[] keys) {
+    believed = null;
+    filter = keys;
     for (byte[] next = Keys.space(index.id()); next != null; ) {
       if (shared.freeBytes() == 0) {
         filter = null;
@@ -107,12 +109,12 @@ final class IndexWarmer {
       long ticket = region.ticket();
       next = database.<byte @Nullable []>iterateOnce(it -> warmSlice(it, from, keys, ticket));
     }
-    filter = new Filter(keys, true);
+    believed = keys;
   }
 
   /** Returns where the next slice starts. */
-  private byte @Nullable [] warmSlice(
-      RocksIterator iterator, byte[] from, KeyFilter keys, long ticket) throws RocksDBException {
+  private byte @Nullable [] warmSlice(RocksIterator iterator, byte[] from, long[] keys, long ticket)
+      throws RocksDBException {
     byte[] space = Keys.space(index.id());
     iterator.seek(from);
     for (int buckets = 0; Database.isValid(iterator); buckets++) {
@@ -130,7 +132,7 @@ final class IndexWarmer {
         iterator.seek(pastSpills);
         continue;
       }
-      keys.add(key, key.length);
+      KeyFilter.add(keys, key, key.length);
       if (region.find(key) == null) {
         region.put(
             key, BucketImage.of(key, iterator.value(), index, BucketImage.ALL_SLOTS), ticket);

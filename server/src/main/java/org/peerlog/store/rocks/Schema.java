@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.peerlog.language.Index;
 import org.peerlog.language.Program;
+import org.peerlog.store.entry.Programs;
 import org.peerlog.store.entry.Rows;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -56,7 +57,7 @@ final class Schema {
 
   static Schema decode(long version, byte[] bytes) {
     var in = new ByteReader(bytes);
-    Program program = Program.parse(in.getString());
+    Program program = Programs.parse(in.getString());
     int nextId = in.getInt();
     List<StoredIndex> indexes = new ArrayList<>();
     for (Index index : program.indexes()) {

@@ -2,6 +2,7 @@ package org.peerlog.store.rocks;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.store.entry.Rows;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.Type;
@@ -13,6 +14,9 @@ final class StoredIndex {
   private final String relation;
   private final int[] columns;
   private final List<Type> types;
+
+  /** Kept here by {@link BucketCache}, to spare most lookups a walk through a map. */
+  volatile @Nullable IndexWarmer warmer;
 
   /**
    * @param types in declared order

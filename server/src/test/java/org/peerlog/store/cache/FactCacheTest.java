@@ -57,10 +57,13 @@ class FactCacheTest {
 
   @Test
   void aFilterHasEveryKeyAddedAndFewOthers() {
-    var filter = new KeyFilter(10_000);
-    IntStream.range(10_000, 20_000).forEach(i -> filter.add(bytes(i + "!"), 5));
-    assertThat(IntStream.range(10_000, 20_000)).allMatch(i -> filter.mayContain(bytes("" + i)));
-    assertThat(IntStream.range(20_000, 30_000).filter(i -> filter.mayContain(bytes("" + i))))
+    var filter = KeyFilter.create(10_000);
+    IntStream.range(10_000, 20_000).forEach(i -> KeyFilter.add(filter, bytes(i + "!"), 5));
+    assertThat(IntStream.range(10_000, 20_000))
+        .allMatch(i -> KeyFilter.mayContain(filter, bytes("" + i)));
+    assertThat(
+            IntStream.range(20_000, 30_000)
+                .filter(i -> KeyFilter.mayContain(filter, bytes("" + i))))
         .hasSizeLessThan(200);
   }
 }
