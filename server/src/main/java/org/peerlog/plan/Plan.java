@@ -8,6 +8,7 @@ public final class Plan {
   private final Goal goal;
   private final Source source;
   private final boolean selfContained;
+  private final boolean isPublic;
   private final StepTree tree;
 
   /**
@@ -28,7 +29,8 @@ public final class Plan {
     }
   }
 
-  Plan(Goal goal, Source source, boolean selfContained, StepTree tree) {
+  Plan(Goal goal, Source source, boolean selfContained, boolean isPublic, StepTree tree) {
+    this.isPublic = isPublic;
     this.goal = goal;
     this.source = source;
     this.selfContained = selfContained;
@@ -51,6 +53,11 @@ public final class Plan {
   /** Whether some rule ends in a {@link Step.Forward}. Such a goal keeps no answers of its own. */
   public boolean forwards() {
     return tree.forwards();
+  }
+
+  /** Whether the program that it was made from exports its relation to all. */
+  public boolean isPublic() {
+    return isPublic;
   }
 
   public Branch[] roots() {

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Export;
 import org.peerlog.language.Literal;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
@@ -103,6 +104,7 @@ public final class Planner {
         goal,
         context.source(),
         scope.isSelfContained(relation),
+        relation.export() instanceof Export.Public,
         StepTree.of(rules, adornment.given()));
   }
 
@@ -142,6 +144,7 @@ public final class Planner {
         new Goal(context.relation(), adornment, context.evidence()),
         context.source(),
         context.scope().isSelfContained(body),
+        false,
         StepTree.of(List.of(steps), inputs.size()));
   }
 }

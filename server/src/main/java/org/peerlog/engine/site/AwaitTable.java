@@ -56,7 +56,7 @@ final class AwaitTable extends CallTable {
             ? null
             : new Subquery(
                 step.target().callee().goal(),
-                addressOf(this, step.target().traced(), true),
+                addressOf(this, step.target().traced(), true, null),
                 negated,
                 false);
   }

@@ -6,6 +6,7 @@ import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Sequel;
 import org.peerlog.plan.Target;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
@@ -57,14 +58,16 @@ abstract sealed class CallTable implements Inbox permits JoinTable, AwaitTable {
     caller.site.switchboard.call(caller, target.callee(), subquery, 2L * seed, arguments);
   }
 
-  final ReturnAddress addressOf(Inbox inbox, boolean traced, boolean awaits) {
+  final ReturnAddress addressOf(
+      Inbox inbox, boolean traced, boolean awaits, @Nullable Sequel sequel) {
     return new ReturnAddress(
         caller.site.node,
         caller.visit.peer.id(),
         caller.site.switchboard.register(inbox),
         level,
         traced,
-        awaits);
+        awaits,
+        sequel);
   }
 
   @Override

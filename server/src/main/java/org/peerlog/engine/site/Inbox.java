@@ -1,5 +1,6 @@
 package org.peerlog.engine.site;
 
+import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
 
 /**
@@ -12,7 +13,9 @@ interface Inbox {
 
   void answer(long tag, Value[] cells, int from);
 
-  void edge(long parent, long child);
+  default void edge(long parent, long child) {
+    throw new MalformedException("an edge of a call that is not traced");
+  }
 
-  void complete(long tag);
+  default void complete(long tag) {}
 }

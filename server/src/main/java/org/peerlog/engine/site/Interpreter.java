@@ -47,30 +47,26 @@ final class Interpreter {
   }
 
   void run(Branch[] branches, Value[] frame, Subgoal subgoal) {
+    // Not a switch on types, which is several times slower until the JVM has compiled it fully.
     for (Branch branch : branches) {
-      switch (branch.step()) {
-        case Step.Emit emit -> subgoal.accept(Operand.row(emit.answer(), frame));
-        case Step.Lookup lookup -> {
-          agenda.spend(LOOKUP_FUEL);
-          Page page = subgoal.table.visit.read(lookup.index(), Operand.row(lookup.key(), frame));
-          join(branch, lookup.match(), lookup.negated(), page, 0, frame, subgoal);
-        }
-        case Step.Call call -> call(branch, call, frame, subgoal);
-        case Step.Await await -> await(branch, await, frame, subgoal);
-        case Step.Forward(var target) ->
-            subgoal
-                .table
-                .callSite(branch, target)
-                .forward((Subgoal.Forwarding) subgoal, Operand.row(target.arguments(), frame));
-        case Step.Cite cite -> {
-          frame[cite.slot()] = Citations.cite(cite, subgoal.table, frame);
-          run(branch.next(), frame, subgoal);
-        }
-        case Step.Test _, Step.Assign _ -> {
-          if (compute(branch.step(), frame, subgoal)) {
-            run(branch.next(), frame, subgoal);
-          }
-        }
+      Step step = branch.step();
+      if (step instanceof Step.Emit emit) {
+        subgoal.accept(Operand.row(emit.answer(), frame));
+      } else if (step instanceof Step.Lookup lookup) {
+        agenda.spend(LOOKUP_FUEL);
+        Page page = subgoal.table.visit.read(lookup.index(), Operand.row(lookup.key(), frame));
+        join(branch, lookup.match(), lookup.negated(), page, 0, frame, subgoal);
+      } else if (step instanceof Step.Forward(Target target)) {
+        subgoal
+            .table
+            .callSite(branch, target)
+            .forward((Subgoal.Forwarding) subgoal, Operand.row(target.arguments(), frame));
+      } else if (step instanceof Step.Call call) {
+        call(branch, call, frame, subgoal);
+      } else if (step instanceof Step.Await await) {
+        await(branch, await, frame, subgoal);
+      } else if (compute(step, frame, subgoal)) {
+        run(branch.next(), frame, subgoal);
       }
     }
   }
@@ -212,6 +208,10 @@ final class Interpreter {
     try {
       if (step instanceof Step.Assign(int slot, Operand value)) {
         frame[slot] = value.in(frame);
+        return true;
+      }
+      if (step instanceof Step.Cite cite) {
+        frame[cite.slot()] = Citations.cite(cite, subgoal.table, frame);
         return true;
       }
       return ((Step.Test) step).holds(frame);

@@ -6,6 +6,7 @@ import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Plan;
+import org.peerlog.plan.Sequel;
 import org.peerlog.plan.Step;
 import org.peerlog.value.Value;
 
@@ -26,12 +27,16 @@ final class JoinTable extends CallTable {
     this.step = step;
     this.probeKeys = new RowSet(step.probes(), caller.site.meter);
     Inbox inbox = step.refinement() == null ? this : new Refinery(step.refinement());
+    Sequel sequel = branch.callSite() == 0 ? Sequel.in(caller.plan) : null;
     this.subquery =
         new Subquery(
             step.target().callee().goal(),
-            addressOf(inbox, step.target().traced(), false),
+            addressOf(inbox, step.target().traced(), false, sequel),
             caller.negated,
             false);
+    if (sequel != null) {
+      caller.site.switchboard.register(new Sequels(sequel));
+    }
   }
 
   @Override
@@ -54,9 +59,6 @@ final class JoinTable extends CallTable {
     answersByKey.add(key);
     joinFrames(parked.newest(key), answer);
   }
-
-  @Override
-  public void complete(long tag) {}
 
   private int key(int seed, Value[] probes, int from) {
     return RowSet.numberOf(probeKeys.add(seed, probes, from));
@@ -118,7 +120,10 @@ final class JoinTable extends CallTable {
       table = caller.visit.table(refinement, caller.negated);
       refine =
           new Subquery(
-              refinement.goal(), addressOf(JoinTable.this, true, false), caller.negated, false);
+              refinement.goal(),
+              addressOf(JoinTable.this, true, false, null),
+              caller.negated,
+              false);
     }
 
     @Override
@@ -136,8 +141,37 @@ final class JoinTable extends CallTable {
     public void edge(long parent, long child) {
       JoinTable.this.edge(parent, child);
     }
+  }
+
+  /**
+   * Takes answers whose {@link Sequel} was taken on the way, and so skips a step. The call has but
+   * one frame, the query's first.
+   */
+  private final class Sequels implements Inbox {
+    private final Branch second = branch.next()[0];
+    private final int width;
+
+    Sequels(Sequel sequel) {
+      width = sequel.width() + sequel.goal().answerWidth();
+    }
 
     @Override
-    public void complete(long tag) {}
+    public int width() {
+      return width;
+    }
+
+    @Override
+    public void answer(long tag, Value[] cells, int from) {
+      caller.site.agenda.add(
+          caller.level,
+          () -> {
+            Value[] frame = parked.frame(0);
+            if (step.match().apply(cells, from, frame)
+                && (!(second.step() instanceof Step.Call call)
+                    || call.match().apply(cells, from + step.match().width(), frame))) {
+              caller.site.interpreter.run(second.next(), frame, parked.subgoal(0));
+            }
+          });
+    }
   }
 }

@@ -98,6 +98,10 @@ abstract sealed class Subgoal {
   /** Evaluated to its end in one go. */
   static final class OnTheSpot extends Subgoal {
     final long deadlineFuel;
+
+    /** There is seldom more than one answer, and then no set is needed. */
+    private Value @Nullable [] first;
+
     private @Nullable RowSet answers;
 
     OnTheSpot(SubgoalTable table, long deadlineFuel) {
@@ -107,14 +111,22 @@ abstract sealed class Subgoal {
 
     @Override
     void accept(Value[] answer) {
+      if (first == null) {
+        first = answer;
+        return;
+      }
       if (answers == null) {
         answers = table.newAnswerSet();
+        answers.add(0, first, 0);
       }
       answers.add(0, answer, 0);
     }
 
     Page answers() {
-      return answers == null ? Page.EMPTY : new Page(answers.cells(), answers.size(), null);
+      if (answers != null) {
+        return new Page(answers.cells(), answers.size(), null);
+      }
+      return first == null ? Page.EMPTY : new Page(first, 1, null);
     }
   }
 

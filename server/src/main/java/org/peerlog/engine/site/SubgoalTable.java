@@ -37,9 +37,9 @@ final class SubgoalTable {
   /**
    * Made when first needed, like the rest: most tables see only a binding or two, and only one way.
    */
-  private @Nullable Memo<Page> finished;
+  private @Nullable SpotMemo finished;
 
-  private @Nullable Memo<Subgoal.Tabled> tabled;
+  private @Nullable Memo tabled;
   private @Nullable RowSet served;
   private @Nullable LongArrayList vertices;
 
@@ -52,7 +52,7 @@ final class SubgoalTable {
 
   long tuplesToOthers;
 
-  private record Memo<T>(RowSet bindings, List<T> results) {}
+  private record Memo(RowSet bindings, List<Subgoal.Tabled> results) {}
 
   SubgoalTable(Visit visit, Plan plan, LongList negated, @Nullable SubgoalTable atOtherLevel) {
     this.site = visit.site;
@@ -97,7 +97,7 @@ final class SubgoalTable {
     }
     long vertex = tags.getLong(RowSet.numberOf(added));
     if (vertex != BARREN) {
-      site.switchboard.reply(visit, address, true).edge(address.inbox(), tag, vertex);
+      site.switchboard.edge(visit, address, tag, vertex);
     }
   }
 
@@ -110,7 +110,7 @@ final class SubgoalTable {
         answer(address, tag, answers.cells(), row * answerWidth());
       }
       if (saysComplete) {
-        site.switchboard.reply(visit, address, false).complete(address.inbox(), tag);
+        site.switchboard.complete(visit, address, tag);
       }
       return answers.rows() > 0;
     }
@@ -120,7 +120,7 @@ final class SubgoalTable {
       return !subgoal.isBarren();
     }
     if (tabled == null) {
-      tabled = new Memo<>(newBindingSet(), new ArrayList<>());
+      tabled = new Memo(newBindingSet(), new ArrayList<>());
     }
     int added = tabled.bindings.add(0, binding, 0);
     if (RowSet.isNew(added)) {
@@ -144,12 +144,12 @@ final class SubgoalTable {
       return null;
     }
     if (finished == null) {
-      finished = new Memo<>(newBindingSet(), new ArrayList<>(2));
+      finished = new SpotMemo(plan.goal().adornment().given(), site.meter);
     }
-    int added = finished.bindings.add(0, binding, 0);
-    if (!RowSet.isNew(added)) {
-      return finished.results.get(RowSet.numberOf(added));
+    if (finished.get(binding) instanceof Page known) {
+      return known;
     }
+    long before = site.agenda.spent();
     var subgoal = new Subgoal.OnTheSpot(this, deadlineFuel);
     try {
       site.interpreter.start(subgoal, binding);
@@ -158,7 +158,7 @@ final class SubgoalTable {
       return null;
     }
     Page answers = subgoal.answers();
-    finished.results.add(answers);
+    finished.put(binding, answers, site.agenda.spent() - before);
     return answers;
   }
 
@@ -166,13 +166,8 @@ final class SubgoalTable {
     site.agenda.spend(1);
     if (address.peer() != visit.peer.id()) {
       tuplesToOthers++;
-      if (address.node() == site.node) {
-        site.outbox.countBytes(cells, from, answerWidth());
-      }
     }
-    site.switchboard
-        .reply(visit, address, true)
-        .answer(address.inbox(), tag, cells, from, answerWidth());
+    site.switchboard.answer(visit, address, tag, cells, from, answerWidth());
   }
 
   CallSite callSite(Branch branch, Target target) {

@@ -3,6 +3,7 @@ package org.peerlog.engine.site;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.peerlog.plan.Callee;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
 import org.peerlog.plan.Plan;
+import org.peerlog.plan.Sequel;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
 
@@ -51,7 +53,12 @@ final class Switchboard {
     if (name.equals(from.name())) {
       Plan plan = ownPlan(caller, callee, missing -> site.outbox.fail(level, missing));
       if (plan != null) {
-        schedule(caller.visit.table(plan, subquery.negated()), subquery, tag, arguments);
+        boolean isEntry = !subquery.forwarded();
+        schedule(
+            caller.visit.table(plan, subquery.negated()),
+            isEntry ? admitted(subquery, caller.visit, plan) : subquery,
+            tag,
+            arguments);
       }
       return;
     }
@@ -67,20 +74,66 @@ final class Switchboard {
     } else if (node == Route.NOWHERE) {
       site.outbox.fail(level, Missing.unreachable(to));
     } else {
-      caller.visit.countTuple();
-      batchFor(node, from.id(), to.id(), level).call(subquery, from.id(), to.id(), tag, arguments);
+      tupleFor(node, caller.visit, to.id(), level, arguments, 0, arguments.length - 1)
+          .call(subquery, from.id(), to.id(), tag, arguments);
     }
   }
 
-  /** Where to put one entry for this address. */
-  Batch reply(Visit from, ReturnAddress address, boolean isTuple) {
-    if (address.peer() == from.peer.id() && address.node() == site.node) {
-      return local;
+  /**
+   * Sends one answer towards its return address: by way of the peer that its sequel names, if that
+   * can be reached.
+   */
+  void answer(Visit from, ReturnAddress address, long tag, Value[] cells, int offset, int width) {
+    Sequel sequel = address.sequel();
+    if (sequel != null) {
+      Value[] answer =
+          cells.length == width ? cells : Arrays.copyOfRange(cells, offset, offset + width);
+      Value name = sequel.peerIn(answer);
+      if (name.equals(from.peer.name())) {
+        offer(from, address, sequel, tag, answer);
+        return;
+      }
+      Peer to = site.directory.peer(name);
+      int node = to == null ? Route.NOWHERE : site.terms.route().nodeOf(to);
+      if (to != null && node != Route.NOWHERE) {
+        tupleFor(node, from, to.id(), address.level(), answer, 0, width)
+            .offer(address, to.id(), tag, answer);
+        return;
+      }
     }
-    if (isTuple) {
-      from.countTuple();
-    }
-    return batchFor(address.node(), from.peer.id(), address.peer(), address.level());
+    answer(from, address, address.inbox(), tag, cells, offset, width);
+  }
+
+  /** Sends one answer straight to an inbox at its return address. */
+  void answer(
+      Visit from,
+      ReturnAddress address,
+      int inbox,
+      long tag,
+      Value[] cells,
+      int offset,
+      int width) {
+    Batch batch =
+        isOwn(from, address)
+            ? local
+            : tupleFor(address.node(), from, address.peer(), address.level(), cells, offset, width);
+    batch.answer(inbox, tag, cells, offset, width);
+  }
+
+  void edge(Visit from, ReturnAddress address, long parent, long child) {
+    Batch batch =
+        isOwn(from, address)
+            ? local
+            : tupleFor(address.node(), from, address.peer(), address.level(), Value.NONE, 0, 0);
+    batch.edge(address.inbox(), parent, child);
+  }
+
+  void complete(Visit from, ReturnAddress address, long tag) {
+    Batch batch =
+        isOwn(from, address)
+            ? local
+            : batchFor(address.node(), from.peer.id(), address.peer(), address.level());
+    batch.complete(address.inbox(), tag);
   }
 
   void receive(int node, byte[] batch) {
@@ -109,11 +162,13 @@ final class Switchboard {
    */
   private static @Nullable Plan plan(
       Visit visit, Goal goal, @Nullable Peer outsider, Consumer<Missing> refused) {
-    if (outsider != null && visit.refusal(goal.relation(), outsider) instanceof Missing refusal) {
+    Plan plan = visit.planner.plan(goal);
+    if (outsider != null
+        && !(plan != null && visit.isPublic(plan))
+        && visit.refusal(goal.relation(), outsider) instanceof Missing refusal) {
       refused.accept(refusal);
       return null;
     }
-    Plan plan = visit.planner.plan(goal);
     if (plan == null) {
       refused.accept(
           visit.missing(
@@ -122,6 +177,37 @@ final class Switchboard {
                   .formatted(goal.relation(), goal.adornment().arity())));
     }
     return plan;
+  }
+
+  /**
+   * A sequel shows answers to third peers, so it goes no further than a relation that not all may
+   * read.
+   */
+  private static Subquery admitted(Subquery subquery, Visit visit, Plan plan) {
+    return subquery.address().sequel() == null || visit.isPublic(plan)
+        ? subquery
+        : subquery.withoutSequel();
+  }
+
+  private boolean isOwn(Visit from, ReturnAddress address) {
+    return address.peer() == from.peer.id() && address.node() == site.node;
+  }
+
+  /**
+   * The batch for one tuple between two peers, which is counted whether or not it leaves this node.
+   */
+  private Batch tupleFor(
+      int node, Visit from, int toPeer, int level, Value[] cells, int offset, int width) {
+    from.countTuple();
+    if (node == site.node) {
+      site.outbox.countBytes(cells, offset, width);
+    }
+    return batchFor(node, from.peer.id(), toPeer, level);
+  }
+
+  private void offer(Visit visit, ReturnAddress address, Sequel sequel, long tag, Value[] answer) {
+    Shortcut shortcut = visit.shortcut(address, sequel);
+    site.agenda.add(address.level(), () -> shortcut.offer(tag, answer));
   }
 
   private Batch batchFor(int node, int fromPeer, int toPeer, int level) {
@@ -153,9 +239,7 @@ final class Switchboard {
         throw new MalformedException("a node spoke for a peer that is not its own");
       }
       int level = subquery.address().level();
-      if (isLocal) {
-        site.outbox.countBytes(binding, 0, subquery.goal().adornment().given());
-      }
+
       Goal goal = subquery.goal();
       if (goal.evidence() == Evidence.DIRECT
           && (callerId != site.origin.id() || subquery.address().peer() != callerId)) {
@@ -169,7 +253,17 @@ final class Switchboard {
       if (visit != null && plan != null) {
         SubgoalTable table = visit.table(plan, subquery.negated());
         table.bindingsFromOthers++;
-        schedule(table, subquery, tag, binding);
+        schedule(table, admitted(subquery, visit, plan), tag, binding);
+      }
+    }
+
+    @Override
+    public void offer(ReturnAddress address, int callee, long tag, Value[] answer) {
+      if (address.node() != site.originNode() || address.peer() != site.origin.id()) {
+        throw new MalformedException("only the origin's own query has a sequel");
+      }
+      if (site.visit(callee, address.level()) instanceof Visit visit) {
+        Switchboard.this.offer(visit, address, requireNonNull(address.sequel()), tag, answer);
       }
     }
 

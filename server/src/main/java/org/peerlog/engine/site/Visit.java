@@ -1,7 +1,7 @@
 package org.peerlog.engine.site;
 
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.objects.Reference2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Reference2ObjectArrayMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.language.Export;
 import org.peerlog.language.Index;
 import org.peerlog.language.Relation;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Planner;
+import org.peerlog.plan.Sequel;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
@@ -26,7 +29,10 @@ final class Visit {
   final Planner planner;
 
   /** For each plan, its table at each level. */
-  private final Map<Plan, SubgoalTable> tables = new Reference2ObjectLinkedOpenHashMap<>(4);
+  private final Map<Plan, SubgoalTable> tables = new Reference2ObjectArrayMap<>(6);
+
+  private final boolean hasCurrentRules;
+  private @Nullable Shortcut shortcut;
 
   private boolean reported = true;
   private long factsRead;
@@ -37,6 +43,7 @@ final class Visit {
     this.peer = peer;
     this.snapshot = snapshot;
     this.planner = planner;
+    this.hasCurrentRules = snapshot.program().equals(snapshot.currentProgram());
     touch();
   }
 
@@ -71,6 +78,23 @@ final class Visit {
             Missing.Reason.DENIED,
             "it does not export %s to a call from %s in a query asked at %s"
                 .formatted(relation, caller.name(), site.origin.name()));
+  }
+
+  /** Whether anybody may read what the plan gives. */
+  boolean isPublic(Plan plan) {
+    if (hasCurrentRules || plan.source().isQueryText()) {
+      return plan.isPublic();
+    }
+    return snapshot.currentProgram().relation(plan.goal().relation()) instanceof Relation current
+        && current.export() instanceof Export.Public;
+  }
+
+  /** An honest query has only one. */
+  Shortcut shortcut(ReturnAddress address, Sequel sequel) {
+    if (shortcut == null || !shortcut.serves(address)) {
+      shortcut = new Shortcut(this, address, sequel);
+    }
+    return shortcut;
   }
 
   Missing missing(Missing.Reason reason, String detail) {

@@ -8,23 +8,31 @@ import org.peerlog.value.Value;
 
 /**
  * A set of rows of one width, each with a tag that is part of its identity, numbered in order of
- * arrival. Most sets stay tiny, so a hash index is built only once a set has grown.
+ * arrival.
+ *
+ * <p>Its cost is the cache lines that it touches. So a row's hash sits beside its number, and a new
+ * row is known to be new from one line; and since most sets stay tiny, those are plain lists.
  */
 public final class RowSet {
-  private static final int MAX_UNINDEXED = 8;
+  private static final int MAX_LISTED = 8;
   private static final int ROW_OVERHEAD_BYTES = 40;
-  private static final long[] NO_TAGS = {};
-  private static final int[] NO_HASHES = {};
+  private static final long[] NO_ENTRIES = {};
 
   private final int width;
   private final int keyWidth;
   private final Meter meter;
   private Value[] cells = Value.NONE;
-  private long[] tags = NO_TAGS;
-  private int[] hashes = NO_HASHES;
 
-  /** Open addressing. An entry is a row's number plus one; 0 is free. */
-  private int @Nullable [] index;
+  /** Null for as long as all rows have the first one's tag. */
+  private long @Nullable [] tags;
+
+  private long firstTag;
+
+  /**
+   * Each is a hash, then a row's number plus one; 0 is free. A list at first, and then a table with
+   * open addressing.
+   */
+  private long[] entries = NO_ENTRIES;
 
   private int size;
 
@@ -57,28 +65,19 @@ public final class RowSet {
    * of its number if not.
    */
   public int add(long tag, Value[] row, int from) {
+    if (isFull()) {
+      grow();
+    }
     int hash = hash(tag, row, from);
-    int[] slots = index;
-    if (slots == null) {
-      for (int i = 0; i < size; i++) {
-        if (holds(i, hash, tag, row, from)) {
-          return ~i;
-        }
+    int slot = firstSlot(hash);
+    for (long entry; (entry = entries[slot]) != 0; slot = (slot + 1) & (entries.length - 1)) {
+      int number = (int) entry - 1;
+      if ((int) (entry >> Integer.SIZE) == hash && holds(number, tag, row, from)) {
+        return ~number;
       }
-    } else {
-      int mask = slots.length - 1;
-      int slot = hash & mask;
-      for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-        if (holds(slots[slot] - 1, hash, tag, row, from)) {
-          return ~(slots[slot] - 1);
-        }
-      }
-      slots[slot] = size + 1;
     }
-    append(hash, tag, row, from);
-    if (slots == null ? size > MAX_UNINDEXED : 2 * size > slots.length) {
-      reindex();
-    }
+    append(tag, row, from);
+    entries[slot] = (long) hash << Integer.SIZE | size;
     return size - 1;
   }
 
@@ -98,6 +97,14 @@ public final class RowSet {
     return cells;
   }
 
+  private boolean isFull() {
+    return entries.length <= MAX_LISTED ? size == entries.length : 2 * size >= entries.length;
+  }
+
+  private int firstSlot(int hash) {
+    return entries.length <= MAX_LISTED ? 0 : hash & (entries.length - 1);
+  }
+
   private int hash(long tag, Value[] row, int from) {
     long hash = tag;
     for (int i = 0; i < keyWidth; i++) {
@@ -106,8 +113,8 @@ public final class RowSet {
     return (int) HashCommon.mix(hash);
   }
 
-  private boolean holds(int number, int hash, long tag, Value[] row, int from) {
-    if (hashes[number] != hash || tags[number] != tag) {
+  private boolean holds(int number, long tag, Value[] row, int from) {
+    if ((tags == null ? firstTag : tags[number]) != tag) {
       return false;
     }
     for (int i = 0; i < keyWidth; i++) {
@@ -118,12 +125,15 @@ public final class RowSet {
     return true;
   }
 
-  private void append(int hash, long tag, Value[] row, int from) {
-    if (size == hashes.length) {
-      int capacity = Math.max(2, size < 1024 ? 4 * size : 2 * size);
-      cells = Arrays.copyOf(cells, Math.multiplyExact(capacity, width));
-      tags = Arrays.copyOf(tags, capacity);
-      hashes = Arrays.copyOf(hashes, capacity);
+  private void append(long tag, Value[] row, int from) {
+    if (size == 0) {
+      firstTag = tag;
+    } else if (tags == null && tag != firstTag) {
+      tags = new long[capacity()];
+      Arrays.fill(tags, 0, size, firstTag);
+    }
+    if (tags != null) {
+      tags[size] = tag;
     }
     long bytes = ROW_OVERHEAD_BYTES;
     for (int i = 0; i < width; i++) {
@@ -131,21 +141,39 @@ public final class RowSet {
       cells[size * width + i] = value;
       bytes += Integer.BYTES + (value instanceof Text text ? text.utf8().length : Long.BYTES);
     }
-    tags[size] = tag;
-    hashes[size++] = hash;
+    size++;
     meter.charge(bytes);
   }
 
-  private void reindex() {
-    var slots = new int[Integer.highestOneBit(size) * (size < 4096 ? 8 : 4)];
-    int mask = slots.length - 1;
-    for (int number = 0; number < size; number++) {
-      int slot = hashes[number] & mask;
-      while (slots[slot] != 0) {
-        slot = (slot + 1) & mask;
+  private int capacity() {
+    return entries.length <= MAX_LISTED ? entries.length : entries.length / 2;
+  }
+
+  private void grow() {
+    long[] old = entries;
+    entries =
+        new long
+            [old.length == 0
+                ? MAX_LISTED / 2
+                : old.length < MAX_LISTED
+                    ? MAX_LISTED
+                    : old.length == MAX_LISTED
+                        ? 64
+                        : old.length < 1 << 14 ? 4 * old.length : 2 * old.length];
+    for (long entry : old) {
+      if (entry != 0) {
+        int slot = firstSlot((int) (entry >> Integer.SIZE));
+        while (entries[slot] != 0) {
+          slot = (slot + 1) & (entries.length - 1);
+        }
+        entries[slot] = entry;
       }
-      slots[slot] = number + 1;
     }
-    index = slots;
+    var roomier = new Value[Math.multiplyExact(capacity(), width)];
+    System.arraycopy(cells, 0, roomier, 0, size * width);
+    cells = roomier;
+    if (tags != null) {
+      tags = Arrays.copyOf(tags, capacity());
+    }
   }
 }

@@ -10,6 +10,12 @@ public interface Batch {
   /** The binding is the first cells of the array, which the receiver may keep. */
   void call(Subquery subquery, int caller, int callee, long tag, Value[] binding);
 
+  /**
+   * An answer on its way to the return address, by way of the peer that its sequel is for. The
+   * receiver may keep the array.
+   */
+  void offer(ReturnAddress address, int callee, long tag, Value[] answer);
+
   void answer(int inbox, long tag, Value[] cells, int from, int width);
 
   /** Every answer tagged {@code child} also belongs to {@code parent}. */

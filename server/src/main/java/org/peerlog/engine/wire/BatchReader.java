@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.plan.Adornment;
 import org.peerlog.plan.Goal;
+import org.peerlog.plan.Sequel;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
@@ -19,7 +20,8 @@ public final class BatchReader {
    */
   public static void read(byte[] batch, Batch receiver) {
     var in = new ByteReader(batch);
-    List<Subquery> subqueries = new ArrayList<>();
+    List<Subquery> subqueries = new ArrayList<>(2);
+    ReturnAddress offered = null;
     while (in.remaining() > 0) {
       int start = in.getInt();
       int subject = start >> BatchWriter.KIND_BITS;
@@ -36,7 +38,7 @@ public final class BatchReader {
               subquery,
               in.getInt(),
               in.getInt(),
-              subquery.address().traced() ? in.getVarint() : in.getInt(ReturnAddress.TAG_LIMIT - 1),
+              tag(in, subquery.address()),
               values(in, subquery.goal().adornment().given()));
         }
         case BatchWriter.ANSWER -> {
@@ -45,33 +47,56 @@ public final class BatchReader {
           receiver.answer(subject, tag, values(in, width), 0, width);
         }
         case BatchWriter.EDGE -> receiver.edge(subject, in.getVarint(), in.getVarint());
-        default -> receiver.complete(subject, in.getVarint());
+        case BatchWriter.COMPLETE -> receiver.complete(subject, in.getVarint());
+        case BatchWriter.OFFER -> {
+          offered = subject == 0 ? offered : address(in);
+          if (offered == null || offered.sequel() == null) {
+            throw new MalformedException("an offer of no sequel");
+          }
+          receiver.offer(
+              offered, in.getInt(), tag(in, offered), values(in, offered.sequel().width()));
+        }
+        default -> throw new MalformedException("unknown kind of entry");
       }
     }
   }
 
   private static Subquery subquery(ByteReader in) {
-    String relation = in.getString();
-    Adornment adornment = Adornment.readFrom(in);
+    var goal =
+        new Goal(
+            in.getString(),
+            Adornment.readFrom(in),
+            BatchWriter.EVIDENCE.get(in.getInt(BatchWriter.EVIDENCE.size() - 1)));
+    boolean forwarded = in.getByte() != 0;
+    ReturnAddress address = address(in);
+    if (address.sequel() != null && address.sequel().width() != goal.answerWidth()) {
+      throw new MalformedException("a sequel of the wrong width");
+    }
+    LongList negated = address.level() == 0 ? LongList.of() : new LongArrayList();
+    while (negated.size() < address.level()) {
+      negated.add(in.getVarint());
+    }
+    return new Subquery(goal, address, negated, forwarded);
+  }
+
+  private static ReturnAddress address(ByteReader in) {
     int node = in.getInt(Codec.MAX_NODE);
     int peer = in.getInt();
     int inbox = in.getInt(ReturnAddress.MAX_INBOX);
-    int flags = in.getByte();
-    var goal =
-        new Goal(
-            relation,
-            adornment,
-            BatchWriter.EVIDENCE.get(in.getInt(BatchWriter.EVIDENCE.size() - 1)));
     int level = in.getInt(Codec.MAX_LEVEL);
-    LongList negated = new LongArrayList();
-    while (negated.size() < level) {
-      negated.add(in.getVarint());
-    }
-    return new Subquery(
-        goal,
-        new ReturnAddress(node, peer, inbox, level, (flags & 1) != 0, (flags & 2) != 0),
-        negated,
-        (flags & 4) != 0);
+    int flags = in.getByte();
+    return new ReturnAddress(
+        node,
+        peer,
+        inbox,
+        level,
+        (flags & BatchWriter.TRACED) != 0,
+        (flags & BatchWriter.AWAITS) != 0,
+        (flags & BatchWriter.HAS_SEQUEL) != 0 ? Sequel.readFrom(in) : null);
+  }
+
+  private static long tag(ByteReader in, ReturnAddress address) {
+    return address.traced() ? in.getVarint() : in.getInt(ReturnAddress.TAG_LIMIT - 1);
   }
 
   private static Value[] values(ByteReader in, int width) {

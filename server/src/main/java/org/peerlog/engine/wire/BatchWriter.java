@@ -2,6 +2,7 @@ package org.peerlog.engine.wire;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Evidence;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Value;
@@ -20,7 +21,12 @@ public final class BatchWriter implements Batch {
   static final int ANSWER = 1;
   static final int EDGE = 2;
   static final int COMPLETE = 3;
-  static final int KIND_BITS = 2;
+  static final int OFFER = 4;
+  static final int KIND_BITS = 3;
+
+  static final int TRACED = 1;
+  static final int AWAITS = 2;
+  static final int HAS_SEQUEL = 4;
 
   static final List<Evidence> EVIDENCE = List.of(Evidence.values());
 
@@ -28,7 +34,8 @@ public final class BatchWriter implements Batch {
   private static final int RECENT = 16;
 
   private final ByteWriter out = new ByteWriter(128);
-  private final List<Subquery> subqueries = new ArrayList<>();
+  private final List<Subquery> subqueries = new ArrayList<>(2);
+  private @Nullable ReturnAddress lastOffered;
 
   @Override
   public void call(Subquery subquery, int caller, int callee, long tag, Value[] binding) {
@@ -39,6 +46,18 @@ public final class BatchWriter implements Batch {
     }
     out.putVarint(caller).putVarint(callee).putVarint(tag);
     values(binding, 0, subquery.goal().adornment().given());
+  }
+
+  @Override
+  public void offer(ReturnAddress address, int callee, long tag, Value[] answer) {
+    boolean repeats = address.equals(lastOffered);
+    start(OFFER, repeats ? 0 : 1);
+    if (!repeats) {
+      define(address);
+    }
+    lastOffered = address;
+    out.putVarint(callee).putVarint(tag);
+    values(answer, 0, answer.length);
   }
 
   @Override
@@ -76,16 +95,26 @@ public final class BatchWriter implements Batch {
 
   private void define(Subquery subquery) {
     subqueries.add(subquery);
-    ReturnAddress address = subquery.address();
     out.putString(subquery.goal().relation());
     subquery.goal().adornment().writeTo(out);
-    out.putVarint(address.node()).putVarint(address.peer()).putVarint(address.inbox());
-    out.putByte(
-        (address.traced() ? 1 : 0) | (address.awaits() ? 2 : 0) | (subquery.forwarded() ? 4 : 0));
-    out.putVarint(EVIDENCE.indexOf(subquery.goal().evidence()));
-    out.putVarint(address.level());
-    for (int level = 0; level < address.level(); level++) {
+    out.putByte(EVIDENCE.indexOf(subquery.goal().evidence())).putByte(subquery.forwarded() ? 1 : 0);
+    define(subquery.address());
+    for (int level = 0; level < subquery.address().level(); level++) {
       out.putVarint(subquery.negated().getLong(level));
+    }
+  }
+
+  private void define(ReturnAddress address) {
+    out.putVarint(address.node())
+        .putVarint(address.peer())
+        .putVarint(address.inbox())
+        .putVarint(address.level());
+    out.putByte(
+        (address.traced() ? TRACED : 0)
+            | (address.awaits() ? AWAITS : 0)
+            | (address.sequel() != null ? HAS_SEQUEL : 0));
+    if (address.sequel() != null) {
+      address.sequel().writeTo(out);
     }
   }
 

@@ -1,5 +1,8 @@
 package org.peerlog.engine.wire;
 
+import org.jspecify.annotations.Nullable;
+import org.peerlog.plan.Sequel;
+
 /**
  * The call table that a subquery's answers go to. Each answer carries a tag that only that table
  * can read.
@@ -8,9 +11,17 @@ package org.peerlog.engine.wire;
  * @param level how many negations and aggregates lie above the call
  * @param traced see {@link org.peerlog.plan.Target#traced}
  * @param awaits whether the caller would like to hear that a binding is complete
+ * @param sequel what the caller will do next with each answer, if the peer that it names may do
+ *     that instead
  */
 public record ReturnAddress(
-    int node, int peer, int inbox, int level, boolean traced, boolean awaits) {
+    int node,
+    int peer,
+    int inbox,
+    int level,
+    boolean traced,
+    boolean awaits,
+    @Nullable Sequel sequel) {
   public static final int MAX_INBOX = (1 << 20) - 1;
 
   /** Untraced tags are below this, and it stands for all traced ones. */
@@ -19,5 +30,16 @@ public record ReturnAddress(
   /** A number for this address and an untraced tag, unique within an attempt. */
   public long key(long tag) {
     return (long) node << 48 | (long) inbox << 28 | (traced ? TAG_LIMIT : tag);
+  }
+
+  /** Where an answer goes once its sequel has been taken. */
+  public int sequelInbox() {
+    return inbox + 1;
+  }
+
+  public ReturnAddress withoutSequel() {
+    return sequel == null
+        ? this
+        : new ReturnAddress(node, peer, inbox, level, traced, awaits, null);
   }
 }

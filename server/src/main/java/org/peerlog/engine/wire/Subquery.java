@@ -10,4 +10,10 @@ import org.peerlog.plan.Goal;
  *     level; a relation that finds itself here is not stratified
  * @param forwarded whether the sender is passing on somebody else's return address
  */
-public record Subquery(Goal goal, ReturnAddress address, LongList negated, boolean forwarded) {}
+public record Subquery(Goal goal, ReturnAddress address, LongList negated, boolean forwarded) {
+  public Subquery withoutSequel() {
+    return address.sequel() == null
+        ? this
+        : new Subquery(goal, address.withoutSequel(), negated, forwarded);
+  }
+}
