@@ -18,7 +18,7 @@ public final class Launcher {
   /**
    * Tests are short, and several nodes share few cores, so start-up matters more than peak speed.
    */
-  private static final String QUICK_START =
+  public static final String QUICK_START =
       "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx768m -XX:ActiveProcessorCount=2";
 
   private static final long TIMEOUT_MINUTES = 5;

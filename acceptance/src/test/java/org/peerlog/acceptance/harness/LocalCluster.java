@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.peerlog.client.Cluster;
@@ -45,6 +46,12 @@ public final class LocalCluster implements AutoCloseable {
   /** Makes the folders and starts nothing, so that a test can first change their configuration. */
   public static LocalCluster init(Path scratch, List<String> peers, int nodes)
       throws IOException, InterruptedException {
+    return init(scratch, peers, Collections.nCopies(nodes, "127.0.0.1"));
+  }
+
+  /** One node for each host, all of which must be on loopback. */
+  public static LocalCluster init(Path scratch, List<String> peers, List<String> hosts)
+      throws IOException, InterruptedException {
     Path folder = scratch.resolve("cluster");
     Path names = Files.write(scratch.resolve("peers.txt"), peers);
     Launcher.run(
@@ -53,10 +60,10 @@ public final class LocalCluster implements AutoCloseable {
             folder,
             "--peers",
             names,
-            "--nodes",
-            nodes,
+            "--hosts",
+            String.join(",", hosts),
             "--base-port",
-            Ports.free(4 * nodes))
+            Ports.free(4 * hosts.size()))
         .expect(0);
     return new LocalCluster(folder);
   }

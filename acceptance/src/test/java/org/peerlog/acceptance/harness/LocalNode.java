@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalNode {
   private final Path folder;
   private volatile @Nullable Process process;
+  private String javaOptions = Launcher.QUICK_START;
 
   public LocalNode(Path folder) {
     this.folder = folder;
@@ -28,6 +29,11 @@ public final class LocalNode {
 
   public Path data() {
     return folder.resolve("data");
+  }
+
+  /** For each start from now on, in place of {@link Launcher#QUICK_START}. */
+  public void useJavaOptions(String options) {
+    javaOptions = options;
   }
 
   public String log() throws IOException {
@@ -48,8 +54,10 @@ public final class LocalNode {
   /** Returns at once; {@link LocalCluster#awaitServing} waits. */
   public void start() throws IOException {
     assertThat(isRunning()).as("%s is already running", folder).isFalse();
+    ProcessBuilder command = Launcher.command("node", folder, "--until-input-ends");
+    command.environment().put("PEERLOG_JAVA_OPTS", javaOptions);
     process =
-        Launcher.command("node", folder, "--until-input-ends")
+        command
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(folder.resolve("node.log").toFile()))
             .start();

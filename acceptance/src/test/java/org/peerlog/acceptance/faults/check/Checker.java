@@ -1,0 +1,215 @@
+package org.peerlog.acceptance.faults.check;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.peerlog.acceptance.faults.history.History;
+import org.peerlog.acceptance.faults.history.Read;
+import org.peerlog.acceptance.faults.history.Read.Ending;
+import org.peerlog.acceptance.faults.history.Span;
+import org.peerlog.acceptance.faults.history.Write;
+import org.peerlog.acceptance.faults.model.Fixpoint;
+import org.peerlog.acceptance.faults.model.PeerState;
+import org.peerlog.client.Cluster;
+import org.peerlog.client.Verdict;
+
+/** Holds a history to the promises that do not depend on the machine's speed. */
+public final class Checker {
+  /** Nodes count whole milliseconds. */
+  private static final Duration ROUNDING = Duration.ofMillis(2);
+
+  /** A peer that is back for less than this before a deadline may still be named. */
+  private static final Duration TIME_TO_NOTICE = Duration.ofSeconds(5);
+
+  private final History history;
+  private final Findings findings = new Findings();
+  private final Map<String, Lineage> lineages = new HashMap<>();
+
+  /** Makes the checks that need no knowledge of the faults. */
+  public Checker(History history) {
+    this.history = history;
+    history.starts.forEach(
+        (peer, start) -> lineages.put(peer, new Lineage(peer, start, history, findings)));
+    history.holdings.forEach(held -> lineage(held.peer()).check(held));
+    checkSightings();
+    List.copyOf(history.reads).parallelStream().forEach(this::checkAnswer);
+    findings.check(
+        Promise.RECOVERS,
+        history.stalls.isEmpty() && history.holdings.size() == 2 * lineages.size(),
+        () -> "the run was cut short: " + history.stalls);
+  }
+
+  public Findings findings() {
+    return findings;
+  }
+
+  /** For a history that lists every fault, so that nothing else may go wrong. */
+  public void checkAgainstFaults(Cluster cluster) {
+    history.reads.forEach(read -> checkExcuses(read, cluster));
+    for (History.Absence absence : history.absences) {
+      for (Write write : history.writes) {
+        if (write.peer().equals(absence.peer()) && absence.span().contains(write.span())) {
+          findings.check(
+              Promise.BOTH_COPIES,
+              !(write.result() instanceof Write.Acknowledged),
+              write::toString);
+        }
+      }
+      if (!absence.readable()) {
+        checkUnread(absence);
+      }
+    }
+  }
+
+  private void checkSightings() {
+    var highest = new HashMap<List<String>, History.Sighting>();
+    for (History.Sighting seen : history.sightings) {
+      checkFresh(seen.peer(), seen.version(), seen.span(), seen);
+      List<String> copy = List.of(seen.peer(), seen.node());
+      History.Sighting high = highest.getOrDefault(copy, seen);
+      findings.check(
+          Promise.ONE_HISTORY,
+          seen.version() >= high.version() || !high.span().precedes(seen.span()),
+          () -> seen + " came after " + high);
+      highest.put(copy, seen.version() > high.version() ? seen : high);
+    }
+  }
+
+  private void checkFresh(String peer, long version, Span span, Object reader) {
+    long due = lineage(peer).acknowledgedBefore(span.from());
+    findings.check(
+        Promise.FRESH,
+        version >= due,
+        () -> "%s saw %s at %d, after %d was acknowledged".formatted(reader, peer, version, due));
+  }
+
+  private void checkAnswer(Read read) {
+    Set<String> rows = new HashSet<>(read.rows());
+    findings.check(Promise.NO_REPEATS, rows.size() == read.rows().size(), read::toString);
+    findings.check(Promise.AVAILABLE, read.ending() != Ending.REFUSED, read::toString);
+    if (!read.hasVerdict()) {
+      return;
+    }
+    read.versions().forEach((peer, version) -> checkVersion(read, peer, version));
+    var right = new Fixpoint(read.question(), statesOf(read));
+    if (read.ending() == Ending.COMPLETE) {
+      findings.check(
+          Promise.EXACT,
+          right.lacking().isEmpty() && rows.equals(right.rows()),
+          () ->
+              "%s lacks peers %s and rows %s, and wrongly has %s"
+                  .formatted(
+                      read,
+                      some(right.lacking(), Set.of()),
+                      some(right.rows(), rows),
+                      some(rows, right.rows())));
+      return;
+    }
+    findings.check(
+        Promise.TRUE_ROWS,
+        right.rows().containsAll(rows),
+        () -> read + " wrongly has " + some(rows, right.rows()));
+    findings.check(
+        Promise.NAMED,
+        !read.missing().isEmpty()
+            && read.span().length().plus(ROUNDING).compareTo(read.deadline()) >= 0,
+        () -> read + " gave up early, or named nobody: " + read.missing());
+  }
+
+  private void checkVersion(Read read, String peer, long version) {
+    if (read.asOf().get(peer) instanceof Long pinned) {
+      findings.check(
+          Promise.FRESH,
+          pinned == version,
+          () -> "%s saw %s at %d, not %d".formatted(read, peer, version, pinned));
+    } else {
+      checkFresh(peer, version, read.span(), read);
+    }
+    findings.check(
+        Promise.ONE_HISTORY,
+        lineage(peer).at(version, read.span()) != null,
+        () -> "%s saw %s at %d, which no write had made".formatted(read, peer, version));
+  }
+
+  private void checkExcuses(Read read, Cluster cluster) {
+    if (read.ending() == Ending.FAILED) {
+      findings.check(
+          Promise.AVAILABLE,
+          history.faults.stream()
+              .anyMatch(f -> f.nodes().contains(read.node()) && f.span().overlaps(read.span())),
+          read::toString);
+    }
+    var end = new Span(read.span().to().minus(TIME_TO_NOTICE), read.span().to());
+    for (Verdict.Missing missing : read.missing()) {
+      List<String> copies =
+          cluster.peer(missing.peer()).copies().stream().map(Cluster.Node::name).toList();
+      boolean unreachable = missing.reason().equals("unreachable");
+      findings.check(
+          Promise.AVAILABLE,
+          history.faults.stream()
+              .filter(fault -> fault.span().overlaps(end))
+              .map(History.Fault::nodes)
+              .anyMatch(
+                  nodes ->
+                      nodes.contains(read.node()) || (unreachable && nodes.containsAll(copies))),
+          () -> read + " blames " + missing);
+    }
+  }
+
+  private void checkUnread(History.Absence absence) {
+    String peer = absence.peer();
+    for (History.Sighting seen : history.sightings) {
+      if (seen.peer().equals(peer) && absence.span().contains(seen.span())) {
+        findings.check(Promise.CATCHES_UP_FIRST, false, seen::toString);
+      }
+    }
+    for (Read read : history.reads) {
+      if (read.hasVerdict() && absence.span().contains(read.span())) {
+        findings.check(
+            Promise.CATCHES_UP_FIRST,
+            !read.versions().containsKey(peer),
+            () -> read + " read " + peer);
+        if (new Fixpoint(read.question(), statesOf(read)).lacking().contains(peer)) {
+          findings.check(
+              Promise.NAMED,
+              unreachable(read).contains(peer),
+              () -> read + " needed " + peer + ", but names " + read.missing());
+        }
+      }
+    }
+  }
+
+  private Map<String, PeerState> statesOf(Read read) {
+    var states = new HashMap<String, PeerState>();
+    read.versions()
+        .forEach(
+            (peer, version) -> {
+              if (lineage(peer).at(version, read.span()) instanceof PeerState state) {
+                states.put(peer, state);
+              }
+            });
+    return states;
+  }
+
+  private Lineage lineage(String peer) {
+    return requireNonNull(lineages.get(peer), peer);
+  }
+
+  private static Set<String> unreachable(Read read) {
+    return read.missing().stream()
+        .filter(missing -> missing.reason().equals("unreachable"))
+        .map(Verdict.Missing::peer)
+        .collect(toSet());
+  }
+
+  private static List<String> some(Collection<String> these, Set<String> butNot) {
+    return these.stream().filter(each -> !butNot.contains(each)).sorted().limit(4).toList();
+  }
+}
