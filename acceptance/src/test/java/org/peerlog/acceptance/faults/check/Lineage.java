@@ -42,6 +42,7 @@ final class Lineage {
             .filter(write -> write.peer().equals(peer))
             .sorted(comparing(write -> write.span().to()))
             .toList();
+    acknowledged.put(first.acknowledgedAt(), start);
     writes.forEach(this::placeIfAcknowledged);
     placeTheUnclaimed(writes, history.unclaimed);
     makers.forEach(this::checkOrder);
@@ -54,7 +55,7 @@ final class Lineage {
   long acknowledgedBefore(Duration moment) {
     return acknowledged.lowerEntry(moment) instanceof Map.Entry<Duration, Long> last
         ? last.getValue()
-        : start;
+        : 0;
   }
 
   /** Null if no known write made that version, or it had not yet been sent. */
@@ -103,7 +104,7 @@ final class Lineage {
       Write rival = makers.put(version, write);
       findings.check(
           Promise.DURABLE, rival == null, () -> write + " was given the version of " + rival);
-      long highest = acknowledged.isEmpty() ? start : acknowledged.lastEntry().getValue();
+      long highest = acknowledged.lastEntry().getValue();
       acknowledged.put(write.span().to(), Math.max(highest, version));
     }
   }

@@ -11,7 +11,7 @@ import org.peerlog.acceptance.faults.model.PeerState;
 /** Everything that one run saw. Any thread may add to it. */
 public final class History {
   /** A peer once its data was set up. */
-  public record Start(long version, PeerState state) {}
+  public record Start(long version, PeerState state, Duration acknowledgedAt) {}
 
   /** A copy said that it was serving this version. */
   public record Sighting(String peer, String node, long version, Span span) {}

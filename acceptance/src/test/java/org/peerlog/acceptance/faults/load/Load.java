@@ -60,8 +60,7 @@ public final class Load {
     awaitServing();
     long seed = random.nextLong();
     Patience.forAll(
-        ring.peers(),
-        peer -> history.starts.put(peer, owner(peer).setUp(new Random(seed ^ peer.hashCode()))));
+        ring.peers(), peer -> owner(peer).setUp(history, new Random(seed ^ peer.hashCode())));
     for (Cluster.Node node : cluster.nodes()) {
       List<String> primaries =
           peersOn(node).stream().filter(peer -> cluster.peer(peer).primary().equals(node)).toList();

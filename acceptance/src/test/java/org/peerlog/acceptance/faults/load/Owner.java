@@ -33,7 +33,7 @@ final class Owner {
   }
 
   /** Replaces whatever an earlier run left. */
-  History.Start setUp(RandomGenerator random) throws IOException {
+  void setUp(History history, RandomGenerator random) throws IOException {
     PeerState state = ring.initial(peer, "w0", random);
     PeerClient client = recorder.primary(peer);
     client.installRules(state.rules().text());
@@ -45,7 +45,7 @@ final class Owner {
             .addAll("link", state.links().stream().map(Link::row).toList());
     state.approved().forEach(part -> changes.add("approved", part));
     acknowledged.set(client.write(changes));
-    return new History.Start(acknowledged.get(), state);
+    history.starts.put(peer, new History.Start(acknowledged.get(), state, history.now()));
   }
 
   long acknowledged() {
