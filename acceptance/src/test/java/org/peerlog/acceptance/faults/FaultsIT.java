@@ -34,6 +34,7 @@ class FaultsIT {
                   nemesis.kill(1, Disk.EMPTY);
                   nemesis.pause(2);
                   nemesis.cut(2, 3, Silence.OUTGOING);
+                  nemesis.cut(0, 2, Silence.OUTGOING);
                   nemesis.isolate(0, Silence.BOTH_WAYS);
                   nemesis.killBoth(1, 2, Disk.OLD);
                 });
@@ -61,6 +62,9 @@ class FaultsIT {
                   nemesis.cut(0, 1, Silence.BOTH_WAYS);
                   nemesis.cut(2, 3, Silence.INCOMING);
                   nemesis.cut(4, 1, Silence.OUTGOING);
+                  for (Silence silence : Silence.values()) {
+                    nemesis.cut(2, 4, silence); // On the way of queries asked at n0.
+                  }
                   nemesis.interruptCatchUp(2, Duration.ofMillis(300));
                   nemesis.killBoth(1, 0, Disk.OLD);
                   nemesis.killBoth(3, 4, Disk.EMPTY);
