@@ -25,6 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.http.exchange.Connections;
+import org.peerlog.http.exchange.Limits;
 import org.peerlog.trust.Credentials;
 
 /**

@@ -12,6 +12,9 @@ import org.peerlog.access.Keyring;
 import org.peerlog.copy.Copy;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Refusal;
 import org.peerlog.value.Value;
 
 /** The only way to a {@link Call}: decides who is asking, and whether they may, here and now. */

@@ -3,6 +3,7 @@ package org.peerlog.http;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpMethod;
 import org.peerlog.access.Role;
+import org.peerlog.http.exchange.Call;
 
 /** One operation on a peer, and what it asks of the caller and of the copy. */
 record Route(HttpMethod method, String path, Role role, Needs needs, Action action) {

@@ -20,6 +20,20 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.peerlog.access.Keyrings;
+import org.peerlog.http.exchange.Bodies;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Connections;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Json;
+import org.peerlog.http.exchange.Limits;
+import org.peerlog.http.exchange.Refusal;
+import org.peerlog.http.owner.AccessRoutes;
+import org.peerlog.http.owner.BackupRoute;
+import org.peerlog.http.owner.RulesRoutes;
+import org.peerlog.http.owner.StatusRoutes;
+import org.peerlog.http.owner.WriteRoutes;
+import org.peerlog.http.query.QueryRoutes;
 
 /** The whole API in one table. A test holds {@code openapi.json} to it. */
 final class Routes {
@@ -41,11 +55,14 @@ final class Routes {
     this.background = background;
     this.gate = new Gate(services);
     var bodies = new Bodies(limits.bodyBytes());
-    var queries = new QueryRoutes(services, bodies, limits);
+    var queries = new QueryRoutes(services.queries(), bodies, limits, services.metrics());
     var writes = new WriteRoutes(bodies, limits);
     var rules = new RulesRoutes(bodies);
-    var status = new StatusRoutes(services);
-    var access = new AccessRoutes(services.access(), bodies);
+    Keyrings keyrings = services.access().keyrings();
+    var status = new StatusRoutes(services.node().id(), services.directory(), keyrings);
+    var access =
+        new AccessRoutes(
+            keyrings, services.access().disclosures(), services.access().clock(), bodies);
     this.table =
         List.of(
             new Route(POST, "/query", AUDITOR, CURRENT_TOKENS, queries::query),

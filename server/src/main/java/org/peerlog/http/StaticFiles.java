@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Refusal;
 
 /**
  * The console and the API's description, from the class path and then from memory. Vert.x's own

@@ -3,7 +3,7 @@ package org.peerlog.node;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Setting;
 import org.peerlog.config.Settings;
-import org.peerlog.http.Limits;
+import org.peerlog.http.exchange.Limits;
 import org.peerlog.node.query.Workers;
 import org.peerlog.store.StoreSettings;
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.engine.api.Question;
+import org.peerlog.http.exchange.Limits;
 import org.peerlog.value.Invariants;
 import org.peerlog.value.Value;
 

@@ -19,6 +19,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.http.exchange.Limits;
 
 class HostileClientsTest {
   private Path folder;

@@ -40,6 +40,7 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.http.exchange.Limits;
 
 /** The real server on a real port, in front of a fake copy and an engine that the test plays. */
 final class TestApi implements AutoCloseable {

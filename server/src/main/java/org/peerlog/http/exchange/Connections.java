@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.exchange;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: strangers, who have shown no good token, never keep out anyone else. When there is
  * no room, the oldest of them makes it; and sending bytes slowly earns them no time.
  */
-final class Connections {
+public final class Connections {
   /** Longer than common clients keep an idle connection, so that they are the ones to close it. */
   private static final Duration KEEP_ALIVE = Duration.ofMinutes(5);
 
@@ -29,13 +29,13 @@ final class Connections {
   private final Map<HttpConnection, Client> open = new ConcurrentHashMap<>();
   private final SequencedSet<Client> strangers = new LinkedHashSet<>();
 
-  Connections(Limits limits, MeterRegistry metrics) {
+  public Connections(Limits limits, MeterRegistry metrics) {
     this.limits = limits;
     this.dropped = metrics.counter("peerlog.http.connections.dropped");
     Gauge.builder("peerlog.http.connections", open, Map::size).register(metrics);
   }
 
-  void opened(HttpConnection connection) {
+  public void opened(HttpConnection connection) {
     var client = new Client(connection);
     open.put(connection, client);
     connection.closeHandler(_ -> client.forget());
@@ -51,15 +51,15 @@ final class Connections {
   }
 
   /** Null once it has been dropped. */
-  @Nullable Client of(HttpServerRequest request) {
+  public @Nullable Client of(HttpServerRequest request) {
     return open.get(request.connection());
   }
 
-  void dropAll() {
+  public void dropAll() {
     open.values().forEach(Client::drop);
   }
 
-  void dropOverdue() {
+  public void dropOverdue() {
     long now = System.nanoTime();
     for (Client client : open.values()) {
       if (client.isAwaited && now - client.dueNanos > 0) {
@@ -69,7 +69,7 @@ final class Connections {
   }
 
   /** The far end of one connection. */
-  final class Client {
+  public final class Client {
     private final HttpConnection connection;
     private final Channel channel;
     private volatile boolean isAwaited;
@@ -93,7 +93,7 @@ final class Connections {
     }
 
     /** The client must send or read something soon. */
-    void awaitProgress() {
+    public void awaitProgress() {
       await(limits.patience());
     }
 
@@ -102,16 +102,16 @@ final class Connections {
     }
 
     /** It is the node's turn, for as long as that takes. */
-    void awaitNothing() {
+    public void awaitNothing() {
       isAwaited = false;
     }
 
-    boolean isReading() {
+    public boolean isReading() {
       return channel.isWritable();
     }
 
     /** Closes at once, whatever is unsent. Any thread may call. */
-    void drop() {
+    public void drop() {
       if (forget()) {
         dropped.increment();
         var first = channel.pipeline().firstContext();

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.query;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +14,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.http.exchange.Refusal;
 import org.peerlog.language.Literal;
 import org.peerlog.language.Query;
 import org.peerlog.language.Term;

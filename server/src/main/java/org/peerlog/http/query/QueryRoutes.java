@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,6 +13,12 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.http.exchange.Bodies;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Json;
+import org.peerlog.http.exchange.Limits;
+import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.http.format.ProofJson;
 import org.peerlog.http.format.QueryRequest;
@@ -29,7 +35,7 @@ import org.peerlog.value.Value;
  * Checks a query against its origin's rules, and then streams its answer, proves a row of it, or
  * explains it.
  */
-final class QueryRoutes {
+public final class QueryRoutes {
   /** A version from the other copy's verdict may be a moment from being readable at this one. */
   private static final Duration PIN_PATIENCE = Duration.ofMillis(500);
 
@@ -52,10 +58,9 @@ final class QueryRoutes {
     Future<?> serve(Call call, T checked);
   }
 
-  QueryRoutes(Services services, Bodies bodies, Limits limits) {
-    this.queries = services.queries();
+  public QueryRoutes(Queries queries, Bodies bodies, Limits limits, MeterRegistry metrics) {
+    this.queries = queries;
     this.bodies = bodies;
-    MeterRegistry metrics = services.metrics();
     this.streams =
         new AnswerStream.Shared(
             new Backlog(limits.backlogBytes(), metrics),
@@ -65,15 +70,15 @@ final class QueryRoutes {
             metrics.counter("peerlog.http.answers.cancelled"));
   }
 
-  Future<?> query(Call call) {
+  public Future<?> query(Call call) {
     return serve(call, this::run, QueryRoutes::versionGone);
   }
 
-  Future<?> why(Call call) {
+  public Future<?> why(Call call) {
     return serve(call, this::prove, QueryRoutes::refuseGone);
   }
 
-  Future<?> explain(Call call) {
+  public Future<?> explain(Call call) {
     return serve(call, QueryRoutes::describe, QueryRoutes::refuseGone);
   }
 

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.owner;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,55 +7,68 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.peerlog.access.Disclosed;
+import org.peerlog.access.DisclosureLog;
+import org.peerlog.access.Keyrings;
 import org.peerlog.access.Role;
 import org.peerlog.access.Token;
+import org.peerlog.http.exchange.Bodies;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Json;
+import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.TokenRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** An owner's say over who may ask, and its record of who did. */
-final class AccessRoutes {
+public final class AccessRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(AccessRoutes.class);
   private static final int DEFAULT_PAGE = 100;
   private static final int MAX_PAGE = 10_000;
 
-  private final Services.Access access;
+  private final Keyrings keyrings;
+  private final DisclosureLog disclosures;
+  private final InstantSource clock;
   private final Bodies bodies;
 
-  AccessRoutes(Services.Access access, Bodies bodies) {
-    this.access = access;
+  public AccessRoutes(
+      Keyrings keyrings, DisclosureLog disclosures, InstantSource clock, Bodies bodies) {
+    this.keyrings = keyrings;
+    this.disclosures = disclosures;
+    this.clock = clock;
     this.bodies = bodies;
   }
 
-  Future<?> listTokens(Call call) {
+  public Future<?> listTokens(Call call) {
     ObjectNode reply = Json.object();
     ArrayNode tokens = reply.putArray("tokens");
     tokens(call).forEach(token -> tokens.add(describe(token)));
     return call.exchange().reply(reply);
   }
 
-  Future<?> createToken(Call call) {
+  public Future<?> createToken(Call call) {
     return bodies.read(call.exchange(), TokenRequest::read, request -> create(call, request));
   }
 
   private Future<?> create(Call call, TokenRequest request) {
-    Instant expires = access.clock().instant().plus(request.lifetime());
+    Instant expires = clock.instant().plus(request.lifetime());
     Token.Minted minted = Token.mint(request.name(), request.role(), expires);
     log(call, "made", minted.token());
     call.exchange().response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     return replyOnceAtBothCopies(
         call,
-        access.keyrings().add(call.peer(), minted.token()),
+        keyrings.add(call.peer(), minted.token()),
         describe(minted.token()).put("token", minted.secret()),
         "the other copy is out of reach, so the new token's secret was thrown away; try again"
             + " later");
   }
 
-  Future<?> revokeToken(Call call) {
+  public Future<?> revokeToken(Call call) {
     String id = call.exchange().pathParameter("id");
     List<Token> tokens = tokens(call);
     Token token =
@@ -64,7 +77,7 @@ final class AccessRoutes {
             .findFirst()
             .orElseThrow(
                 () -> Refusal.notFound("there is no token with that id; list them to find it"));
-    long now = access.clock().millis();
+    long now = clock.millis();
     List<Token> owners =
         tokens.stream().filter(t -> t.role() == Role.OWNER && t.isLive(now)).toList();
     if (owners.equals(List.of(token))) {
@@ -73,18 +86,18 @@ final class AccessRoutes {
     log(call, "revoked", token);
     return replyOnceAtBothCopies(
         call,
-        access.keyrings().revoke(call.peer(), token),
+        keyrings.revoke(call.peer(), token),
         describe(token).put("revoked", true),
         "the token is revoked at this copy, but the other is out of reach and will learn of it when"
             + " they meet; if it is running, revoke the token there too");
   }
 
-  Future<?> disclosures(Call call) {
+  public Future<?> disclosures(Call call) {
     Exchange exchange = call.exchange();
     long before = parameter(exchange, "before", Long.MAX_VALUE, Long.MAX_VALUE);
     int limit = (int) parameter(exchange, "limit", DEFAULT_PAGE, MAX_PAGE);
     return exchange
-        .inBackground(() -> describe(access.disclosures().read(call.peer(), before, limit)))
+        .inBackground(() -> describe(disclosures.read(call.peer(), before, limit)))
         .compose(exchange::reply);
   }
 
@@ -102,7 +115,7 @@ final class AccessRoutes {
   }
 
   private List<Token> tokens(Call call) {
-    return requireNonNull(access.keyrings().of(call.peer())).tokens();
+    return requireNonNull(keyrings.of(call.peer())).tokens();
   }
 
   private static void log(Call call, String verb, Token token) {

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.query;
 
 import static java.util.Objects.requireNonNull;
 

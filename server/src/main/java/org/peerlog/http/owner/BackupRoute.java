@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.owner;
 
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
@@ -12,15 +12,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.peerlog.copy.Backup;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Refusal;
 
 /** Streams a copy's backup to its owner, no faster than the owner reads it. */
-final class BackupRoute {
+public final class BackupRoute {
   private static final int CHUNK_BYTES = 256 << 10;
 
   /** By peer id. A backup keeps old files on the disk, so a peer gets one at a time. */
   private final Set<Integer> underWay = ConcurrentHashMap.newKeySet();
 
-  Future<?> backUp(Call call) {
+  public Future<?> backUp(Call call) {
     Exchange exchange = call.exchange();
     int peer = call.peer().id();
     if (!underWay.add(peer)) {

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.exchange;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,7 +19,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 
 /** One request and its reply. Confined to the connection's event loop, unless a method says not. */
-final class Exchange {
+public final class Exchange {
   private final RoutingContext routing;
   private final Connections.Client client;
   private final Executor background;
@@ -29,7 +29,7 @@ final class Exchange {
   private boolean isAccepted;
   private boolean isBodyInvited;
 
-  Exchange(
+  public Exchange(
       RoutingContext routing,
       Connections.Client client,
       Executor background,
@@ -40,32 +40,32 @@ final class Exchange {
     this.metrics = metrics;
   }
 
-  HttpServerRequest request() {
+  public HttpServerRequest request() {
     return routing.request();
   }
 
-  HttpServerResponse response() {
+  public HttpServerResponse response() {
     return routing.response();
   }
 
-  Connections.Client client() {
+  public Connections.Client client() {
     return client;
   }
 
-  Context loop() {
+  public Context loop() {
     return loop;
   }
 
-  String pathParameter(String name) {
+  public String pathParameter(String name) {
     return requireNonNull(routing.pathParam(name));
   }
 
   /** Any thread may call. */
-  Duration sinceArrival() {
+  public Duration sinceArrival() {
     return Duration.ofNanos(System.nanoTime() - arrivalNanos);
   }
 
-  void authenticated() {
+  public void authenticated() {
     isAccepted = true;
     client.authenticated();
     client.awaitNothing();
@@ -80,7 +80,7 @@ final class Exchange {
   }
 
   /** Runs work that blocks or takes long, and comes back to the event loop with its result. */
-  <T> Future<T> inBackground(Callable<T> work) {
+  public <T> Future<T> inBackground(Callable<T> work) {
     var result = new CompletableFuture<T>();
     background.execute(
         () -> {
@@ -93,19 +93,19 @@ final class Exchange {
     return await(result);
   }
 
-  <T> Future<T> await(CompletionStage<T> result) {
+  public <T> Future<T> await(CompletionStage<T> result) {
     return Future.fromCompletionStage(result, loop);
   }
 
-  Future<?> reply(JsonNode body) {
+  public Future<?> reply(JsonNode body) {
     return sent(Json.send(response(), body));
   }
 
-  Future<?> reply(String contentType, Buffer body) {
+  public Future<?> reply(String contentType, Buffer body) {
     return sent(response().putHeader(HttpHeaders.CONTENT_TYPE, contentType).end(body));
   }
 
-  void refuse(Throwable failure) {
+  public void refuse(Throwable failure) {
     Refusal refusal = Refusal.of(failure);
     metrics
         .counter("peerlog.http.refusals", "status", Integer.toString(refusal.status()))
@@ -125,7 +125,7 @@ final class Exchange {
    * Follows a reply's last write. The rest of an unread body is thrown away, since many clients
    * read no reply until they have sent it all.
    */
-  Future<?> sent(Future<Void> lastWrite) {
+  public Future<?> sent(Future<Void> lastWrite) {
     client.awaitProgress();
     HttpServerRequest request = request();
     if (request.isEnded()) {

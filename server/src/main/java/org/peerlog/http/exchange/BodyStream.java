@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.exchange;
 
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
@@ -12,7 +12,7 @@ import java.util.concurrent.LinkedBlockingQueue;
  * A request's body as a stream, for one reader off the event loop. The socket is read only a little
  * ahead of that reader, so a fast client waits in TCP and not in memory.
  */
-final class BodyStream extends InputStream {
+public final class BodyStream extends InputStream {
   private static final int PARTS_AHEAD = 32;
   private static final int PARTS_PER_REQUEST = PARTS_AHEAD / 2;
   private static final Buffer END = Buffer.buffer(0);
@@ -26,7 +26,7 @@ final class BodyStream extends InputStream {
   private boolean ended;
 
   /** Make it on the event loop. */
-  BodyStream(Exchange exchange) {
+  public BodyStream(Exchange exchange) {
     this.exchange = exchange;
     HttpServerRequest request = exchange.request().pause();
     request.handler(parts::add).endHandler(_ -> parts.add(END));

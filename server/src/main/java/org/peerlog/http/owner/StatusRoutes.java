@@ -1,21 +1,30 @@
-package org.peerlog.http;
+package org.peerlog.http.owner;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
+import java.util.function.Supplier;
+import org.peerlog.access.Keyrings;
+import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Json;
 import org.peerlog.replication.State;
 import org.peerlog.replication.Status;
 
 /** How a peer's copies stand. */
-final class StatusRoutes {
-  private final Services services;
+public final class StatusRoutes {
+  private final int thisNode;
+  private final Supplier<Directory> directory;
+  private final Keyrings keyrings;
 
-  StatusRoutes(Services services) {
-    this.services = services;
+  public StatusRoutes(int thisNode, Supplier<Directory> directory, Keyrings keyrings) {
+    this.thisNode = thisNode;
+    this.directory = directory;
+    this.keyrings = keyrings;
   }
 
-  Future<?> status(Call call) {
+  public Future<?> status(Call call) {
     ObjectNode reply =
         thisCopy(call, call.copy().status()).put("peer", call.peer().name().toString());
     reply
@@ -25,9 +34,9 @@ final class StatusRoutes {
     return call.exchange().reply(reply);
   }
 
-  Future<?> copies(Call call) {
+  public Future<?> copies(Call call) {
     Status status = call.copy().status();
-    ObjectNode other = place(call.peer(), call.peer().partnerOf(services.node().id()));
+    ObjectNode other = place(call.peer(), call.peer().partnerOf(thisNode));
     Status.Partner partner = status.partner();
     if (partner == null) {
       other.put("state", "out_of_touch");
@@ -42,8 +51,8 @@ final class StatusRoutes {
   }
 
   private ObjectNode thisCopy(Call call, Status status) {
-    boolean lacksTokens = status.serving() && !services.access().keyrings().isCurrent(call.peer());
-    ObjectNode copy = place(call.peer(), services.node().id());
+    boolean lacksTokens = status.serving() && !keyrings.isCurrent(call.peer());
+    ObjectNode copy = place(call.peer(), thisNode);
     copy.put("state", (lacksTokens ? State.CATCHING_UP : status.state()).label());
     copy.put("version", status.version()).put("paired", status.paired());
     // A reason may name the disk's files, which are no business of an auditor's.
@@ -54,7 +63,7 @@ final class StatusRoutes {
 
   private ObjectNode place(Peer peer, int node) {
     ObjectNode copy = Json.object().put("role", node == peer.primary() ? "primary" : "replica");
-    NodeAddress address = services.directory().get().node(node);
+    NodeAddress address = directory.get().node(node);
     return address == null ? copy : copy.put("node", address.name()).put("url", address.url());
   }
 }

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.exchange;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A reply other than 200. Every failure in a route becomes one, so no client sees a stack trace.
  */
-final class Refusal extends RuntimeException {
+public final class Refusal extends RuntimeException {
   private static final Logger LOG = LoggerFactory.getLogger(Refusal.class);
 
   private final int status;
@@ -39,24 +39,24 @@ final class Refusal extends RuntimeException {
     error.put("code", code).put("message", message);
   }
 
-  static Refusal redirect(String location) {
+  public static Refusal redirect(String location) {
     return new Refusal(307, "redirect", "this is the replica; send writes to " + location)
         .header("Location", location);
   }
 
-  static Refusal invalid(String message) {
+  public static Refusal invalid(String message) {
     return new Refusal(400, "invalid", message);
   }
 
-  static Refusal unauthenticated(@Nullable String message) {
+  public static Refusal unauthenticated(@Nullable String message) {
     return new Refusal(401, "unauthenticated", message).header("WWW-Authenticate", "Bearer");
   }
 
-  static Refusal forbidden(String message) {
+  public static Refusal forbidden(String message) {
     return new Refusal(403, "forbidden", message);
   }
 
-  static Refusal notFound(String message) {
+  public static Refusal notFound(String message) {
     return new Refusal(404, "not_found", message);
   }
 
@@ -67,18 +67,18 @@ final class Refusal extends RuntimeException {
         "the body is over " + limitBytes + " bytes; split it, or send facts as CSV, of any size");
   }
 
-  static Refusal busy(Duration retryAfter) {
+  public static Refusal busy(Duration retryAfter) {
     long seconds = Math.max(1, Math.ceilDiv(retryAfter.toMillis(), 1000));
     return new Refusal(429, "busy", "too much is being asked; try again in " + seconds + " s")
         .header("Retry-After", Long.toString(seconds))
         .with("retry_after_ms", retryAfter.toMillis());
   }
 
-  static Refusal unavailable(@Nullable String message) {
+  public static Refusal unavailable(@Nullable String message) {
     return new Refusal(503, "unavailable", message).header("Retry-After", "1");
   }
 
-  static Refusal of(Throwable failure) {
+  public static Refusal of(Throwable failure) {
     return switch (failure) {
       case Refusal refusal -> refusal;
       case CompletionException e when e.getCause() != null -> of(requireNonNull(e.getCause()));
@@ -97,7 +97,7 @@ final class Refusal extends RuntimeException {
     };
   }
 
-  static Refusal stopping() {
+  public static Refusal stopping() {
     return unavailable("this node is shutting down; ask the peer's other copy");
   }
 
@@ -108,12 +108,12 @@ final class Refusal extends RuntimeException {
     return span == null ? refusal : refusal.with("line", span.line()).with("column", span.column());
   }
 
-  Refusal with(String field, long value) {
+  public Refusal with(String field, long value) {
     error.put(field, value);
     return this;
   }
 
-  int status() {
+  public int status() {
     return status;
   }
 

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.exchange;
 
 import org.peerlog.access.Caller;
 import org.peerlog.access.Role;
@@ -10,24 +10,24 @@ import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 
 /** A request to one peer's copy, from a caller who may make it. */
-record Call(Exchange exchange, Caller caller, Copy copy) {
-  Peer peer() {
+public record Call(Exchange exchange, Caller caller, Copy copy) {
+  public Peer peer() {
     return copy.peer();
   }
 
-  boolean isOwner() {
+  public boolean isOwner() {
     return caller.role() == Role.OWNER;
   }
 
   /** The newest version that is on both disks. */
-  Snapshot latest() {
+  public Snapshot latest() {
     if (copy.open(new Pin.Latest()) instanceof Reading.Ready(Snapshot snapshot)) {
       return snapshot;
     }
     throw notServing();
   }
 
-  Refusal notServing() {
+  public Refusal notServing() {
     Status status = copy.status();
     String why = !isOwner() || status.reason().isEmpty() ? "" : " (" + status.reason() + ")";
     return Refusal.unavailable(

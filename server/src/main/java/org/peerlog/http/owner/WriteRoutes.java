@@ -1,9 +1,16 @@
-package org.peerlog.http;
+package org.peerlog.http.owner;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
+import org.peerlog.http.exchange.Bodies;
+import org.peerlog.http.exchange.BodyStream;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Json;
+import org.peerlog.http.exchange.Limits;
+import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.CsvRows;
 import org.peerlog.http.format.FactsRequest;
 import org.peerlog.http.format.Utf8;
@@ -12,24 +19,24 @@ import org.peerlog.language.Relation;
 import org.peerlog.store.Write;
 
 /** An owner's changes of rules and facts. Each is answered once it is on both disks. */
-final class WriteRoutes {
+public final class WriteRoutes {
   private final Bodies bodies;
   private final Semaphore uploads;
 
-  WriteRoutes(Bodies bodies, Limits limits) {
+  public WriteRoutes(Bodies bodies, Limits limits) {
     this.bodies = bodies;
     this.uploads = new Semaphore(limits.uploads(), true);
   }
 
-  Future<?> putRules(Call call) {
+  public Future<?> putRules(Call call) {
     return bodies.read(call.exchange(), Utf8::decode, rules -> save(call, new Write.Rules(rules)));
   }
 
-  Future<?> changeFacts(Call call) {
+  public Future<?> changeFacts(Call call) {
     return bodies.read(call.exchange(), FactsRequest::read, facts -> save(call, facts));
   }
 
-  Future<?> loadCsv(Call call) {
+  public Future<?> loadCsv(Call call) {
     Exchange exchange = call.exchange();
     String name = exchange.pathParameter("relation");
     Relation relation = call.latest().program().relation(name);

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.query;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +23,7 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.http.exchange.Call;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.value.Value;

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.exchange;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -8,18 +8,18 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 
 /** Small replies. An answer's rows take a faster way. */
-final class Json {
+public final class Json {
   private Json() {}
 
-  static ObjectNode object() {
+  public static ObjectNode object() {
     return JsonNodeFactory.instance.objectNode();
   }
 
-  static Future<Void> send(HttpServerResponse response, JsonNode body) {
+  public static Future<Void> send(HttpServerResponse response, JsonNode body) {
     return send(response, body.toString());
   }
 
-  static Future<Void> send(HttpServerResponse response, String body) {
+  public static Future<Void> send(HttpServerResponse response, String body) {
     return response.putHeader(HttpHeaders.CONTENT_TYPE, "application/json").end(body + '\n');
   }
 }

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.owner;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -7,6 +7,10 @@ import io.vertx.core.buffer.Buffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.peerlog.http.exchange.Bodies;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Json;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.language.Declaration;
 import org.peerlog.language.Diagnostic;
@@ -21,19 +25,19 @@ import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
 /** What an owner can learn of its rules and relations without changing them. */
-final class RulesRoutes {
+public final class RulesRoutes {
   private final Bodies bodies;
 
-  RulesRoutes(Bodies bodies) {
+  public RulesRoutes(Bodies bodies) {
     this.bodies = bodies;
   }
 
-  Future<?> rules(Call call) {
+  public Future<?> rules(Call call) {
     String source = call.latest().program().source();
     return call.exchange().reply("text/plain; charset=utf-8", Buffer.buffer(source));
   }
 
-  Future<?> relations(Call call) {
+  public Future<?> relations(Call call) {
     Exchange exchange = call.exchange();
     Snapshot latest = call.latest();
     return exchange
@@ -43,7 +47,7 @@ final class RulesRoutes {
   }
 
   /** A dry run of installing rules. */
-  Future<?> check(Call call) {
+  public Future<?> check(Call call) {
     Exchange exchange = call.exchange();
     return bodies.read(
         exchange,

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.owner;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.peerlog.copy.Copy;
+import org.peerlog.http.exchange.Json;
+import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.CsvRows;
 import org.peerlog.store.Write;
 import org.peerlog.value.Value;

@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.exchange;
 
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** Reads whole bodies, within a limit for each and a budget for all of them together. */
-final class Bodies {
+public final class Bodies {
   /** Up to this size, parsing on the event loop is cheaper than handing over to another thread. */
   private static final int SMALL_BYTES = 8 << 10;
 
@@ -19,12 +19,13 @@ final class Bodies {
   private final int limitBytes;
   private final AtomicLong heldBytes = new AtomicLong();
 
-  Bodies(int limitBytes) {
+  public Bodies(int limitBytes) {
     this.limitBytes = limitBytes;
   }
 
   /** Parses the body, on another thread if it is large, and then uses it on the event loop. */
-  <T> Future<?> read(Exchange exchange, Function<byte[], T> parse, Function<T, Future<?>> use) {
+  public <T> Future<?> read(
+      Exchange exchange, Function<byte[], T> parse, Function<T, Future<?>> use) {
     var body = new Body(exchange);
     return body.receive()
         .compose(

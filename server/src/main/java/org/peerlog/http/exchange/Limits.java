@@ -1,4 +1,4 @@
-package org.peerlog.http;
+package org.peerlog.http.exchange;
 
 import java.time.Duration;
 
