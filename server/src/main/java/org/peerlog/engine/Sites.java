@@ -15,6 +15,7 @@ import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.site.TroubleException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Post;
+import org.peerlog.store.Lookahead;
 
 /**
  * The sites of all the queries that are passing through one worker: their births, turns and ends.
@@ -32,6 +33,7 @@ final class Sites {
   private final Surroundings surroundings;
   private final Host host;
   private final Post post;
+  private final Lookahead lookahead;
   private final RunQueue runQueue;
   private final Long2ObjectMap<Residence> living = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -46,6 +48,7 @@ final class Sites {
     this.surroundings = surroundings;
     this.host = host;
     this.post = post;
+    this.lookahead = surroundings.snapshots().lookahead();
     this.runQueue = new RunQueue(surroundings.limits().sliceFuel());
   }
 
@@ -191,7 +194,7 @@ final class Sites {
   }
 
   private Residence create(Message.Work first) {
-    var site = new Site(surroundings, first, host.randomLong());
+    var site = new Site(surroundings, lookahead, first, host.randomLong());
     if (living.get(first.query()) instanceof Residence earlier) {
       remove(earlier);
     }

@@ -1,5 +1,7 @@
 package org.peerlog.plan;
 
+import java.util.List;
+
 /**
  * How to evaluate one goal. A frame starts with the peer's name and then the binding. Equal only to
  * itself.
@@ -10,6 +12,7 @@ public final class Plan {
   private final boolean selfContained;
   private final boolean isPublic;
   private final StepTree tree;
+  private final List<Lead> leads;
 
   /**
    * Whose rules these are.
@@ -29,7 +32,14 @@ public final class Plan {
     }
   }
 
-  Plan(Goal goal, Source source, boolean selfContained, boolean isPublic, StepTree tree) {
+  Plan(
+      Goal goal,
+      Source source,
+      boolean selfContained,
+      boolean isPublic,
+      StepTree tree,
+      List<Lead> leads) {
+    this.leads = leads;
     this.isPublic = isPublic;
     this.goal = goal;
     this.source = source;
@@ -58,6 +68,10 @@ public final class Plan {
   /** Whether the program that it was made from exports its relation to all. */
   public boolean isPublic() {
     return isPublic;
+  }
+
+  public List<Lead> leads() {
+    return leads;
   }
 
   public Branch[] roots() {

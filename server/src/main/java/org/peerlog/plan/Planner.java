@@ -68,7 +68,8 @@ public final class Planner {
     if (plans.size() >= MAX_PLANS) {
       plans.clear();
     }
-    return plans.computeIfAbsent(goal, _ -> compile(relation, goal));
+    Plan compiled = compile(relation, goal); // Outside the map, since it may ask for other plans.
+    return plans.putIfAbsent(goal, compiled) instanceof Plan first ? first : compiled;
   }
 
   private Plan compile(Relation relation, Goal goal) {
@@ -100,12 +101,21 @@ public final class Planner {
         rules.add(new RuleCompiler(context, rule.head().arguments(), adornment).body(rule.body()));
       }
     }
+    StepTree tree = StepTree.of(rules, adornment.given());
     return new Plan(
         goal,
         context.source(),
         scope.isSelfContained(relation),
         relation.export() instanceof Export.Public,
-        StepTree.of(rules, adornment.given()));
+        tree,
+        Lead.of(tree.roots(), adornment.given(), this::selfContainedPlan));
+  }
+
+  private @Nullable Plan selfContainedPlan(Goal goal) {
+    return scope.own(goal.relation()) instanceof Relation relation
+            && scope.isSelfContained(relation)
+        ? plan(goal)
+        : null;
   }
 
   /**
@@ -145,6 +155,7 @@ public final class Planner {
         context.source(),
         context.scope().isSelfContained(body),
         false,
-        StepTree.of(List.of(steps), inputs.size()));
+        StepTree.of(List.of(steps), inputs.size()),
+        List.of());
   }
 }

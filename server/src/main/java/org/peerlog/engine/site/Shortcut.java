@@ -17,6 +17,7 @@ import org.peerlog.value.Value;
  */
 final class Shortcut {
   private final Visit visit;
+  private final ReturnAddress address;
   private final ReturnAddress plain;
   private final Sequel sequel;
   private final RowSet offered;
@@ -24,6 +25,7 @@ final class Shortcut {
 
   Shortcut(Visit visit, ReturnAddress address, Sequel sequel) {
     this.visit = visit;
+    this.address = address;
     this.plain = address.withoutSequel();
     this.sequel = sequel;
     this.offered = new RowSet(sequel.width(), visit.site.meter);
@@ -34,20 +36,28 @@ final class Shortcut {
             : null;
   }
 
-  boolean serves(ReturnAddress address) {
-    return address.key(0) == plain.key(0) && sequel.equals(address.sequel());
+  boolean serves(ReturnAddress other) {
+    return address.equals(other);
   }
 
   void offer(long tag, Value[] first) {
     if (!RowSet.isNew(offered.add(tag, first, 0))) {
       return;
     }
+    visit.site.agenda.add(
+        plain.level(),
+        new Request(table, Operand.row(sequel.arguments(), first)) {
+          @Override
+          public void run() {
+            take(tag, first, binding);
+          }
+        });
+  }
+
+  private void take(long tag, Value[] first, Value[] binding) {
     Site site = visit.site;
     Page second =
-        table == null
-            ? null
-            : table.onTheSpot(
-                Operand.row(sequel.arguments(), first), site.interpreter.newSpotDeadline());
+        table == null ? null : table.onTheSpot(binding, site.interpreter.newSpotDeadline());
     if (table == null || second == null) {
       site.switchboard.answer(visit, plain, plain.inbox(), tag, first, 0, first.length);
       return;

@@ -23,6 +23,7 @@ import org.peerlog.engine.wire.Terms;
 import org.peerlog.engine.wire.Trail;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Planner;
+import org.peerlog.store.Lookahead;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.value.MalformedException;
@@ -44,7 +45,7 @@ public final class Site {
   final Peer origin;
   final Limits limits;
   final Meter meter = new Meter();
-  final Agenda agenda = new Agenda();
+  final Agenda agenda;
   final Waits waits = new Waits();
   final Interpreter interpreter;
   final Switchboard switchboard;
@@ -71,7 +72,8 @@ public final class Site {
    * @param id fresh and random
    * @throws MalformedException if the terms are
    */
-  public Site(Surroundings surroundings, Message.Work first, long id) {
+  public Site(Surroundings surroundings, Lookahead lookahead, Message.Work first, long id) {
+    agenda = new Agenda(lookahead);
     this.surroundings = surroundings;
     query = first.query();
     attempt = first.attempt();

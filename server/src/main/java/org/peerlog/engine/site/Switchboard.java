@@ -29,6 +29,7 @@ import org.peerlog.value.Value;
 final class Switchboard {
   private final Site site;
   private final List<Inbox> inboxes = new ArrayList<>();
+  private final BatchReader reader = new BatchReader();
   private final Batch local = new Delivery(-1);
 
   Switchboard(Site site) {
@@ -137,7 +138,7 @@ final class Switchboard {
   }
 
   void receive(int node, byte[] batch) {
-    BatchReader.read(batch, new Delivery(node));
+    reader.read(batch, new Delivery(node));
   }
 
   /**
@@ -206,8 +207,7 @@ final class Switchboard {
   }
 
   private void offer(Visit visit, ReturnAddress address, Sequel sequel, long tag, Value[] answer) {
-    Shortcut shortcut = visit.shortcut(address, sequel);
-    site.agenda.add(address.level(), () -> shortcut.offer(tag, answer));
+    visit.shortcut(address, sequel).offer(tag, answer);
   }
 
   private Batch batchFor(int node, int fromPeer, int toPeer, int level) {
@@ -216,7 +216,14 @@ final class Switchboard {
   }
 
   private void schedule(SubgoalTable table, Subquery subquery, long tag, Value[] binding) {
-    site.agenda.add(table.level, () -> table.serve(subquery, tag, binding));
+    site.agenda.add(
+        table.level,
+        new Request(table, binding) {
+          @Override
+          public void run() {
+            table.serve(subquery, tag, binding);
+          }
+        });
   }
 
   /** Takes in what one node sent, or what one peer here has for another. */

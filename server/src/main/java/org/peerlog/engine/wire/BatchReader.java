@@ -3,22 +3,32 @@ package org.peerlog.engine.wire;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.peerlog.plan.Adornment;
 import org.peerlog.plan.Goal;
 import org.peerlog.plan.Sequel;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
-/** Unpacks what {@link BatchWriter} packed. */
+/**
+ * Unpacks what {@link BatchWriter} packed, for one site. A header that comes again gives the same
+ * object, which is cheap to compare.
+ */
 public final class BatchReader {
-  private BatchReader() {}
+  private static final int MOST_REMEMBERED = 4096;
+
+  private final Map<Text, Subquery> knownSubqueries = new HashMap<>(4);
+  private final Map<Text, ReturnAddress> knownAddresses = new HashMap<>(4);
 
   /**
    * @throws MalformedException perhaps after some entries were given
    */
-  public static void read(byte[] batch, Batch receiver) {
+  public void read(byte[] batch, Batch receiver) {
     var in = new ByteReader(batch);
     List<Subquery> subqueries = new ArrayList<>(2);
     ReturnAddress offered = null;
@@ -31,7 +41,7 @@ public final class BatchReader {
             throw new MalformedException("a binding for no subquery");
           }
           if (subject == subqueries.size()) {
-            subqueries.add(subquery(in));
+            subqueries.add(header(in, knownSubqueries, this::subquery));
           }
           Subquery subquery = subqueries.get(subject);
           receiver.call(
@@ -49,7 +59,7 @@ public final class BatchReader {
         case BatchWriter.EDGE -> receiver.edge(subject, in.getVarint(), in.getVarint());
         case BatchWriter.COMPLETE -> receiver.complete(subject, in.getVarint());
         case BatchWriter.OFFER -> {
-          offered = subject == 0 ? offered : address(in);
+          offered = subject == 0 ? offered : header(in, knownAddresses, BatchReader::address);
           if (offered == null || offered.sequel() == null) {
             throw new MalformedException("an offer of no sequel");
           }
@@ -61,14 +71,22 @@ public final class BatchReader {
     }
   }
 
-  private static Subquery subquery(ByteReader in) {
+  private static <T> T header(ByteReader in, Map<Text, T> known, Function<ByteReader, T> decode) {
+    if (known.size() > MOST_REMEMBERED) {
+      known.clear();
+    }
+    return known.computeIfAbsent(
+        new Text(in.getBytes()), bytes -> decode.apply(new ByteReader(bytes.utf8())));
+  }
+
+  private Subquery subquery(ByteReader in) {
     var goal =
         new Goal(
             in.getString(),
             Adornment.readFrom(in),
             BatchWriter.EVIDENCE.get(in.getInt(BatchWriter.EVIDENCE.size() - 1)));
     boolean forwarded = in.getByte() != 0;
-    ReturnAddress address = address(in);
+    ReturnAddress address = header(in, knownAddresses, BatchReader::address);
     if (address.sequel() != null && address.sequel().width() != goal.answerWidth()) {
       throw new MalformedException("a sequel of the wrong width");
     }

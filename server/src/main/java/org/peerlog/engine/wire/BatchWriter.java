@@ -33,7 +33,7 @@ public final class BatchWriter implements Batch {
   /** How far back to look for a subquery before spelling it out again. */
   private static final int RECENT = 16;
 
-  private final ByteWriter out = new ByteWriter(128);
+  private final ByteWriter out = new ByteWriter(256);
   private final List<Subquery> subqueries = new ArrayList<>(2);
   private @Nullable ReturnAddress lastOffered;
 
@@ -53,7 +53,7 @@ public final class BatchWriter implements Batch {
     boolean repeats = address.equals(lastOffered);
     start(OFFER, repeats ? 0 : 1);
     if (!repeats) {
-      define(address);
+      out.putBytes(encode(address));
     }
     lastOffered = address;
     out.putVarint(callee).putVarint(tag);
@@ -95,20 +95,25 @@ public final class BatchWriter implements Batch {
 
   private void define(Subquery subquery) {
     subqueries.add(subquery);
-    out.putString(subquery.goal().relation());
-    subquery.goal().adornment().writeTo(out);
-    out.putByte(EVIDENCE.indexOf(subquery.goal().evidence())).putByte(subquery.forwarded() ? 1 : 0);
-    define(subquery.address());
+    var header = new ByteWriter(96).putString(subquery.goal().relation());
+    subquery.goal().adornment().writeTo(header);
+    header
+        .putByte(EVIDENCE.indexOf(subquery.goal().evidence()))
+        .putByte(subquery.forwarded() ? 1 : 0)
+        .putBytes(encode(subquery.address()));
     for (int level = 0; level < subquery.address().level(); level++) {
-      out.putVarint(subquery.negated().getLong(level));
+      header.putVarint(subquery.negated().getLong(level));
     }
+    out.putVarint(header.size()).putRaw(header.array(), 0, header.size());
   }
 
-  private void define(ReturnAddress address) {
-    out.putVarint(address.node())
-        .putVarint(address.peer())
-        .putVarint(address.inbox())
-        .putVarint(address.level());
+  private static byte[] encode(ReturnAddress address) {
+    var out =
+        new ByteWriter(48)
+            .putVarint(address.node())
+            .putVarint(address.peer())
+            .putVarint(address.inbox())
+            .putVarint(address.level());
     out.putByte(
         (address.traced() ? TRACED : 0)
             | (address.awaits() ? AWAITS : 0)
@@ -116,6 +121,7 @@ public final class BatchWriter implements Batch {
     if (address.sequel() != null) {
       address.sequel().writeTo(out);
     }
+    return out.toArray();
   }
 
   private ByteWriter start(int kind, int subject) {

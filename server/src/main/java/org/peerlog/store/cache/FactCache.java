@@ -47,6 +47,11 @@ public final class FactCache {
       return shard(hash).find(hash, id, key);
     }
 
+    public void expect(byte[] key, Prefetcher prefetcher) {
+      long hash = hash(key, key.length);
+      prefetcher.add(shard(hash), hash);
+    }
+
     /** To be taken before reading the disk, and shown when keeping what was read. */
     public long ticket() {
       return invalidations.get();

@@ -19,16 +19,20 @@ public final class KeyFilter {
 
   /** Adds the first {@code length} bytes of an array. */
   public static void add(long[] filter, byte[] key, int length) {
-    long hash = Hashes.of(0, key, length);
+    long hash = hash(key, length);
     WORDS.getAndBitwiseOr(filter, word(filter, hash), bits(hash));
   }
 
   public static boolean mayContain(long[] filter, byte[] key) {
-    long hash = Hashes.of(0, key, key.length);
+    long hash = hash(key, key.length);
     return (~(long) WORDS.getVolatile(filter, word(filter, hash)) & bits(hash)) == 0;
   }
 
-  private static int word(long[] filter, long hash) {
+  static long hash(byte[] key, int length) {
+    return Hashes.of(0, key, length);
+  }
+
+  static int word(long[] filter, long hash) {
     return (int) (((hash >>> 32) * filter.length) >>> 32);
   }
 

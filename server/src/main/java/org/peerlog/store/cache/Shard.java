@@ -21,6 +21,8 @@ final class Shard {
   /** Eight pointers are one processor cache line. */
   private static final int WAYS = 8;
 
+  private static final int LINE_BYTES = 64;
+
   // A pointer is the top of the key's hash, the slab's number, and the offset in that slab.
   private static final int OFFSET_BITS = 18;
   private static final int NUMBER_BITS = 18;
@@ -75,6 +77,37 @@ final class Shard {
       }
     }
     return null;
+  }
+
+  /** The three steps of a {@link #find}, for the {@link Prefetcher}. */
+  long touchPointers(long hash) {
+    AtomicLongArray table = this.table;
+    int set = set(table, hash);
+    return table.getPlain(set)
+        + table.getPlain(set + WAYS - 1); // An array does not start on a cache line.
+  }
+
+  long pointerTo(long hash) {
+    AtomicLongArray table = this.table;
+    int set = set(table, hash);
+    long found = 0;
+    for (int way = set; way < set + WAYS; way++) {
+      long pointer = table.getPlain(way);
+      found = sameTag(pointer, hash) ? pointer : found;
+    }
+    return found;
+  }
+
+  long touchEntry(long pointer) {
+    byte[] slab = pointer == 0 ? null : ring.getPlain(number(pointer) & (ring.length() - 1));
+    if (slab == null) {
+      return 0;
+    }
+    int at = (int) pointer & ((1 << OFFSET_BITS) - 1);
+    int last = slab.length - 1;
+    return (long) slab[Math.min(at, last)]
+        + slab[Math.min(at + LINE_BYTES, last)]
+        + slab[Math.min(at + 2 * LINE_BYTES, last)];
   }
 
   /** How much more it can take before it first drops a slab. */

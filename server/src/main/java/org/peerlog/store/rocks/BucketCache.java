@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.cache.Cached;
 import org.peerlog.store.cache.FactCache;
+import org.peerlog.store.cache.Prefetcher;
 import org.peerlog.value.ByteWriter;
 
 /**
@@ -32,6 +33,13 @@ final class BucketCache {
 
   @Nullable Cached find(byte[] key) {
     return region.find(key);
+  }
+
+  void expect(StoredIndex index, byte[] bucket, Prefetcher prefetcher) {
+    region.expect(bucket, prefetcher);
+    if (index.warmer instanceof IndexWarmer warmer) {
+      warmer.expect(bucket, prefetcher);
+    }
   }
 
   /** The image of a bucket that was not found. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.cache.FactCache;
 import org.peerlog.store.cache.KeyFilter;
+import org.peerlog.store.cache.Prefetcher;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
@@ -58,6 +59,13 @@ final class IndexWarmer {
     this.shared = shared;
     this.region = region;
     this.background = background;
+  }
+
+  void expect(byte[] bucket, Prefetcher prefetcher) {
+    long[] known = believed;
+    if (known != null) {
+      prefetcher.addProbe(known, bucket);
+    }
   }
 
   boolean isAbsent(byte[] bucket) {

@@ -7,6 +7,7 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.cache.Cached;
+import org.peerlog.store.cache.Prefetcher;
 import org.peerlog.value.Value;
 
 /**
@@ -60,6 +61,13 @@ final class RocksSnapshot implements Snapshot {
     }
     byte[] prefix = Events.prefix(stored.id(), key);
     return scan(stored, prefix, prefix);
+  }
+
+  void expect(Index index, Value lead, Prefetcher prefetcher) {
+    if (cache != null) {
+      StoredIndex stored = schema.index(index.ordinal());
+      cache.expect(stored, Events.bucket(stored.id(), lead, 0), prefetcher);
+    }
   }
 
   /** Null if it takes a scan. */

@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Lookahead;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
@@ -79,5 +80,10 @@ public final class RocksStores implements Stores {
     upkeep.close();
     warmer.close();
     tuning.close();
+  }
+
+  @Override
+  public Lookahead lookahead() {
+    return new CacheLookahead();
   }
 }

@@ -13,7 +13,7 @@ import org.peerlog.value.MalformedException;
  */
 record Hello(Lane lane, long serial) {
   /** Covers all that nodes say to each other, on every lane. */
-  static final int WIRE_VERSION = 2;
+  static final int WIRE_VERSION = 3;
 
   Frame frame() {
     var bytes = new ByteWriter(32).putVarint(WIRE_VERSION).putString(lane.name()).putLong(serial);
