@@ -1,37 +1,48 @@
 package org.peerlog.engine.site;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Operand;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Sequel;
 import org.peerlog.store.Page;
+import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
 
 /**
  * Takes a query's {@link Sequel} at the peer that it is for. This is only ever an offer: unless the
- * peer can answer on the spot from a public relation, the first answer goes on to the origin as it
- * would have, and every refusal and error is met there in the ordinary way.
+ * relation is public and its answers will be this peer's own, the first answer goes on to the
+ * origin as it would have, and every refusal is met there in the ordinary way.
  */
 final class Shortcut {
+  private final Site site;
   private final Visit visit;
   private final ReturnAddress address;
-  private final ReturnAddress plain;
   private final Sequel sequel;
   private final RowSet offered;
+
+  /** Null if every offer is declined. */
   private final @Nullable SubgoalTable table;
 
+  private @Nullable Relay relay;
+
   Shortcut(Visit visit, ReturnAddress address, Sequel sequel) {
+    this.site = visit.site;
     this.visit = visit;
     this.address = address;
-    this.plain = address.withoutSequel();
     this.sequel = sequel;
-    this.offered = new RowSet(sequel.width(), visit.site.meter);
+    this.offered = new RowSet(sequel.width(), site.meter);
     Plan plan = visit.planner.plan(sequel.goal());
+    // A goal that forwards is best called from one place, or each caller would walk its recursion
+    // anew.
     this.table =
-        plan != null && plan.isSelfContained() && visit.isPublic(plan)
+        plan != null && !plan.forwards() && visit.isPublic(plan)
             ? visit.table(plan, LongList.of())
             : null;
   }
@@ -41,38 +52,86 @@ final class Shortcut {
   }
 
   void offer(long tag, Value[] first) {
-    if (!RowSet.isNew(offered.add(tag, first, 0))) {
-      return;
+    if (RowSet.isNew(offered.add(tag, first, 0))) {
+      site.agenda.add(
+          0,
+          new Request(table, Operand.row(sequel.arguments(), first)) {
+            @Override
+            public void run() {
+              take(tag, first, binding);
+            }
+          });
     }
-    visit.site.agenda.add(
-        plain.level(),
-        new Request(table, Operand.row(sequel.arguments(), first)) {
-          @Override
-          public void run() {
-            take(tag, first, binding);
-          }
-        });
   }
 
   private void take(long tag, Value[] first, Value[] binding) {
-    Site site = visit.site;
     Page second =
-        table == null ? null : table.onTheSpot(binding, site.interpreter.newSpotDeadline());
-    if (table == null || second == null) {
-      site.switchboard.answer(visit, plain, plain.inbox(), tag, first, 0, first.length);
+        table != null && table.plan.isSelfContained()
+            ? table.onTheSpot(binding, site.interpreter.newSpotDeadline())
+            : null;
+    if (table == null || (second == null && sequel.negated())) {
+      site.switchboard.answer(visit, address, address.inbox(), tag, first, 0, first.length);
       return;
     }
-    int more = sequel.goal().answerWidth();
-    int rows = sequel.negated() ? (second.rows() == 0 ? 1 : 0) : second.rows();
-    for (int row = 0; row < rows; row++) {
-      var both = new Value[first.length + more];
-      System.arraycopy(first, 0, both, 0, first.length);
-      System.arraycopy(second.cells(), row * more, both, first.length, more);
-      site.switchboard.answer(visit, plain, plain.sequelInbox(), tag, both, 0, both.length);
+    table.bindingsFromOthers += isForOthers() ? 1 : 0;
+    if (second == null) {
+      if (relay == null) {
+        relay = new Relay(table);
+      }
+      relay.call(tag, first, binding);
+    } else if (!sequel.negated()) {
+      for (int row = 0; row < second.rows(); row++) {
+        send(table, tag, first, second.cells(), row * sequel.goal().answerWidth());
+      }
+    } else if (second.rows() == 0) {
+      send(table, tag, first, Value.NONE, 0);
     }
-    if (plain.peer() != visit.peer.id()) {
-      table.bindingsFromOthers++;
-      table.tuplesToOthers += rows;
+  }
+
+  private void send(SubgoalTable from, long tag, Value[] first, Value[] cells, int offset) {
+    var both = new Value[first.length + sequel.goal().answerWidth()];
+    System.arraycopy(first, 0, both, 0, first.length);
+    System.arraycopy(cells, offset, both, first.length, both.length - first.length);
+    from.tuplesToOthers += isForOthers() ? 1 : 0;
+    site.switchboard.answer(visit, address, address.sequelInbox(), tag, both, 0, both.length);
+  }
+
+  private boolean isForOthers() {
+    return address.peer() != visit.peer.id();
+  }
+
+  /** For answers that come later, as when this peer has to ask a certifier. */
+  private final class Relay implements Inbox {
+    private final SubgoalTable callee;
+    private final Subquery subquery;
+    private final List<Value[]> firsts = new ArrayList<>();
+    private final LongList tags = new LongArrayList();
+
+    Relay(SubgoalTable callee) {
+      this.callee = callee;
+      var here =
+          new ReturnAddress(
+              site.node, visit.peer.id(), site.switchboard.register(this), 0, false, false, null);
+      this.subquery = new Subquery(sequel.goal(), here, LongList.of(), false);
+    }
+
+    void call(long tag, Value[] first, Value[] binding) {
+      firsts.add(first);
+      tags.add(tag);
+      callee.serve(subquery, firsts.size() - 1, binding);
+    }
+
+    @Override
+    public int width() {
+      return sequel.goal().answerWidth();
+    }
+
+    @Override
+    public void answer(long call, Value[] cells, int from) {
+      if (call < 0 || call >= firsts.size()) {
+        throw new MalformedException("an answer to a binding that was never sent");
+      }
+      send(callee, tags.getLong((int) call), firsts.get((int) call), cells, from);
     }
   }
 }

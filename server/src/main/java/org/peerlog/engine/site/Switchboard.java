@@ -266,7 +266,9 @@ final class Switchboard {
 
     @Override
     public void offer(ReturnAddress address, int callee, long tag, Value[] answer) {
-      if (address.node() != site.originNode() || address.peer() != site.origin.id()) {
+      if (address.node() != site.originNode()
+          || address.peer() != site.origin.id()
+          || address.level() != 0) {
         throw new MalformedException("only the origin's own query has a sequel");
       }
       if (site.visit(callee, address.level()) instanceof Visit visit) {
