@@ -37,9 +37,7 @@ final class Generalization {
         freed.retainAll(useless(scope, rule, adornment));
       }
     }
-    return Tactics.GENERALIZE && recursive && freed.size() < adornment.given()
-        ? freed
-        : new TreeSet<>();
+    return recursive && freed.size() < adornment.given() ? freed : new TreeSet<>();
   }
 
   /** The columns whose values do nothing to narrow this rule's recursion. */

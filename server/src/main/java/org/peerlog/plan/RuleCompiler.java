@@ -191,8 +191,7 @@ final class RuleCompiler {
     Map<String, Term> found = new LinkedHashMap<>();
     columns.forEach(term -> Variables.in(term).forEach(name -> found.put(name, term)));
     boolean refines =
-        Tactics.REFINE
-            && context.evidence() == Evidence.NONE
+        context.evidence() == Evidence.NONE
             && target.traced()
             && !columns.isEmpty()
             && !context.scope().isSelfContained(atom);
@@ -247,8 +246,7 @@ final class RuleCompiler {
   private boolean isTailCall(Literal.Atom atom, Set<String> bound) {
     List<String> free = Variables.in(atom).filter(name -> !bound.contains(name)).toList();
     Set<String> wanted = Variables.in(answer).collect(Collectors.toSet());
-    return Tactics.FORWARD
-        && context.mayForward()
+    return context.mayForward()
         && !context.scope().isSelfContained(atom)
         && !answer.isEmpty()
         && wanted.size() == answer.size()
@@ -294,8 +292,7 @@ final class RuleCompiler {
 
   private Target target(Callee callee, List<Operand> binding, Operand peer) {
     List<Operand> arguments = Stream.concat(binding.stream(), Stream.of(peer)).toList();
-    return new Target(
-        callee, arguments, Tactics.TRACE && !arguments.stream().allMatch(slots::isFixed));
+    return new Target(callee, arguments, !arguments.stream().allMatch(slots::isFixed));
   }
 
   private byte given(Operand operand) {

@@ -18,8 +18,7 @@ import org.peerlog.value.Value;
 public record Sequel(Goal goal, boolean negated, int width, List<Operand> arguments) {
   /** Null unless the plan is a query's body that begins with two such calls. */
   public static @Nullable Sequel in(Plan plan) {
-    if (!Tactics.SEQUEL
-        || !plan.goal().relation().equals(Planner.QUERY)
+    if (!plan.goal().relation().equals(Planner.QUERY)
         || plan.goal().evidence() != Evidence.NONE
         || plan.source().inBraces()
         || plan.goal().adornment().given() > 0

@@ -10,7 +10,6 @@ import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Plan;
-import org.peerlog.plan.Tactics;
 import org.peerlog.plan.Target;
 import org.peerlog.store.Page;
 import org.peerlog.value.Value;
@@ -72,7 +71,7 @@ final class SubgoalTable {
   void serve(Subquery subquery, long tag, Value[] binding) {
     ReturnAddress address = subquery.address();
     if (!subquery.forwarded() && !plan.forwards()) {
-      evaluate(address, tag, binding, Tactics.COMPLETE && address.awaits());
+      evaluate(address, tag, binding, address.awaits());
       return;
     }
     if (served == null) {
