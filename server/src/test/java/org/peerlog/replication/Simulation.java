@@ -83,6 +83,15 @@ final class Simulation {
             new Action(oneOf(0, 0, 1), fault(() -> primaryInDirectory = any())));
   }
 
+  /**
+   * The copies must recover from wherever a full storm leaves them, with no later fault to help.
+   */
+  int runFullStorm() {
+    storm();
+    recover();
+    return acknowledgements;
+  }
+
   /** Returns how many writes were acknowledged; throws if a promise is broken. */
   int run() {
     storm();

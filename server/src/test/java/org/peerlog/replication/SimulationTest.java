@@ -39,6 +39,7 @@ class SimulationTest {
   private static int run(long seed) {
     try {
       var _ = new Simulation(seed).runEpisodes();
+      var _ = new Simulation(seed).runFullStorm();
       return new Simulation(seed).run();
     } catch (RuntimeException e) {
       throw new AssertionError("-Dseed=" + seed + ": " + e.getMessage(), e);
