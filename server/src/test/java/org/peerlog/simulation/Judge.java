@@ -1,7 +1,6 @@
 package org.peerlog.simulation;
 
 import static java.util.Objects.requireNonNull;
-import static org.peerlog.simulation.Scheduler.MILLISECOND;
 import static org.peerlog.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
@@ -96,21 +95,14 @@ record Judge(
     History history = consortium.history(peer);
     PeerState latest =
         history.at(history.latest(), audit.acknowledged.getOrDefault(missing.peer(), 0L));
-    // A query that outgrows its memory ends there and then, and names whoever was missing so far.
-    boolean cutShort =
-        requireNonNull(audit.verdict).missing().stream()
-            .anyMatch(each -> each.reason() == Missing.Reason.LIMIT);
-    // The engine's clock counts whole milliseconds.
-    boolean overdue = scheduler.now() > audit.deadline() - MILLISECOND;
+    boolean overdue = scheduler.now() >= audit.deadline();
     boolean hurried = audit.question.timeLeft().toNanos() < TIME_ENOUGH;
     return switch (missing.reason()) {
       case UNREACHABLE ->
           // If the copy that was asked stops serving, the client is sent to the other at once.
           peer.equals(audit.question.origin())
               ? audit.node.copies.hasEverStopped(peer)
-              : cutShort
-                  ? looksDown(peer)
-                  : overdue && (hurried ? looksDown(peer) : nemesis.isDoomed(peer));
+              : overdue && (hurried ? looksDown(peer) : nemesis.isDoomed(peer));
       case DEADLINE -> overdue && hurried;
       case UNKNOWN_PEER -> false;
       case UNKNOWN_RELATION ->

@@ -166,7 +166,7 @@ public final class Inquiry {
 
   public void tick() {
     long now = office.nowMillis();
-    if (now >= deadline) {
+    if (now > deadline) { // The clock rounds down, so only now has it surely passed.
       end(lastMissing.isEmpty() ? missingAtDeadline() : lastMissing);
     } else if (attempt != null) {
       attempt.checkIfStalled();
@@ -241,8 +241,12 @@ public final class Inquiry {
         nameOf(peer), Missing.Reason.DEADLINE, "it had not finished when the deadline passed");
   }
 
+  /** Nobody is called unreachable before the deadline, since they may yet come back. */
   private void giveUp(Missing cause) {
-    end(Stream.concat(requireNonNull(attempt).missing().stream(), Stream.of(cause)).toList());
+    Stream<Missing> lasting =
+        requireNonNull(attempt).missing().stream()
+            .filter(each -> each.reason() != Missing.Reason.UNREACHABLE);
+    end(Stream.concat(lasting, Stream.of(cause)).toList());
   }
 
   private void end(List<Missing> missing) {
