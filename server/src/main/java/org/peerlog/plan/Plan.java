@@ -11,6 +11,7 @@ public final class Plan {
   private final Source source;
   private final boolean selfContained;
   private final boolean isPublic;
+  private final boolean joinsCalls;
   private final StepTree tree;
   private final List<Lead> leads;
 
@@ -37,9 +38,11 @@ public final class Plan {
       Source source,
       boolean selfContained,
       boolean isPublic,
+      boolean joinsCalls,
       StepTree tree,
       List<Lead> leads) {
     this.leads = leads;
+    this.joinsCalls = joinsCalls;
     this.isPublic = isPublic;
     this.goal = goal;
     this.source = source;
@@ -68,6 +71,14 @@ public final class Plan {
   /** Whether the program that it was made from exports its relation to all. */
   public boolean isPublic() {
     return isPublic;
+  }
+
+  /**
+   * Whether its own answers may rest on what another peer has told this one. Tail calls don't
+   * count, since their answers never come back here.
+   */
+  public boolean joinsCalls() {
+    return joinsCalls;
   }
 
   public List<Lead> leads() {

@@ -107,6 +107,8 @@ public final class Planner {
         context.source(),
         scope.isSelfContained(relation),
         relation.export() instanceof Export.Public,
+        rules.stream().filter(steps -> steps.getLast().step() instanceof Step.Forward).count()
+            < calls(relation),
         tree,
         Lead.of(tree.roots(), adornment.given(), this::selfContainedPlan));
   }
@@ -116,6 +118,13 @@ public final class Planner {
             && scope.isSelfContained(relation)
         ? plan(goal)
         : null;
+  }
+
+  private long calls(Relation relation) {
+    return relation.rules().stream()
+        .flatMap(rule -> rule.body().stream())
+        .filter(literal -> !scope.isSelfContained(literal))
+        .count();
   }
 
   /**
@@ -155,6 +164,7 @@ public final class Planner {
         context.source(),
         context.scope().isSelfContained(body),
         false,
+        !context.scope().isSelfContained(body),
         StepTree.of(List.of(steps), inputs.size()),
         List.of());
   }

@@ -54,10 +54,9 @@ final class Switchboard {
     if (name.equals(from.name())) {
       Plan plan = ownPlan(caller, callee, missing -> site.outbox.fail(level, missing));
       if (plan != null) {
-        boolean isEntry = !subquery.forwarded();
         schedule(
             caller.visit.table(plan, subquery.negated()),
-            isEntry ? admitted(subquery, caller.visit, plan) : subquery,
+            admitted(subquery, caller.visit, plan, /* isEntry= */ !subquery.forwarded()),
             tag,
             arguments);
       }
@@ -182,10 +181,13 @@ final class Switchboard {
 
   /**
    * A sequel shows answers to third peers, so it goes no further than a relation that not all may
-   * read.
+   * read, nor than one that may be a go-between for such a relation.
+   *
+   * @param isEntry false for a tail call inside one peer, whose answers are its caller's
    */
-  private static Subquery admitted(Subquery subquery, Visit visit, Plan plan) {
-    return subquery.address().sequel() == null || visit.isPublic(plan)
+  private static Subquery admitted(Subquery subquery, Visit visit, Plan plan, boolean isEntry) {
+    return subquery.address().sequel() == null
+            || (!plan.joinsCalls() && (!isEntry || visit.isPublic(plan)))
         ? subquery
         : subquery.withoutSequel();
   }
@@ -260,7 +262,7 @@ final class Switchboard {
       if (visit != null && plan != null) {
         SubgoalTable table = visit.table(plan, subquery.negated());
         table.bindingsFromOthers++;
-        schedule(table, admitted(subquery, visit, plan), tag, binding);
+        schedule(table, admitted(subquery, visit, plan, /* isEntry= */ true), tag, binding);
       }
     }
 
