@@ -284,10 +284,13 @@ final class RuleCompiler {
         columns[i] = wanted.contains(i) ? (byte) wanted.indexOf(i) : Adornment.IGNORED;
       }
     }
+    var goal = new Goal(atom.relation(), new Adornment(columns), evidence);
+    boolean isOfQuery =
+        context.source().isQueryText()
+            && Scope.isLocal(atom)
+            && context.scope().own(atom.relation()) != null;
     return target(
-        new Callee.Named(new Goal(atom.relation(), new Adornment(columns), evidence)),
-        binding,
-        slots.peerOf(atom));
+        isOfQuery ? new Callee.OfQuery(goal) : new Callee.Named(goal), binding, slots.peerOf(atom));
   }
 
   private Target target(Callee callee, List<Operand> binding, Operand peer) {

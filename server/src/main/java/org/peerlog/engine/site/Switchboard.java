@@ -152,8 +152,8 @@ final class Switchboard {
       return plan(caller.visit, callee.goal(), null, refused);
     }
     Site.QueryText text = requireNonNull(site.queryText);
-    return text.planner().plan(callee.goal()) instanceof Plan own
-        ? own
+    return callee instanceof Callee.OfQuery(Goal goal)
+        ? requireNonNull(text.planner().plan(goal))
         : plan(caller.visit, callee.goal(), text.isOwners() ? null : caller.visit.peer, refused);
   }
 
