@@ -3,6 +3,8 @@ package org.peerlog.engine;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -93,18 +95,26 @@ public final class Engine {
 
   /** Ends the query that holds the most memory here, as too big. */
   public void shedLargest() {
-    sites.shedLargest();
+    long mostOfSites = sites.largestBytes();
+    inquiries.long2ObjectEntrySet().stream()
+        .filter(entry -> entry.getValue().memoryBytes() > mostOfSites)
+        .max(Comparator.comparingLong(entry -> entry.getValue().memoryBytes()))
+        .ifPresentOrElse(entry -> advance(entry.getLongKey(), Inquiry::shed), sites::shedLargest);
     drainLoopback();
   }
 
   public Footprint footprint() {
-    long answers = inquiries.values().stream().mapToLong(Inquiry::memoryBytes).sum();
+    LongSummaryStatistics answers =
+        inquiries.values().stream().mapToLong(Inquiry::memoryBytes).summaryStatistics();
     return new Footprint(
-        inquiries.size(), sites.size(), answers + sites.memoryBytes(), sites.largestBytes());
+        inquiries.size(),
+        sites.size(),
+        answers.getSum() + sites.memoryBytes(),
+        Math.max(answers.getMax(), sites.largestBytes()));
   }
 
   /** What an engine holds. All of it is zero once its queries are over. */
-  public record Footprint(int inquiries, int sites, long bytes, long largestSiteBytes) {}
+  public record Footprint(int inquiries, int sites, long bytes, long largestBytes) {}
 
   private void dispatch(int node, Message message, int bytes) {
     switch (message) {
@@ -193,6 +203,11 @@ public final class Engine {
     @Override
     public Health health() {
       return health;
+    }
+
+    @Override
+    public long queryBytes() {
+      return surroundings.limits().queryBytes();
     }
 
     @Override

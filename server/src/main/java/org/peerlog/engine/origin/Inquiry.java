@@ -109,6 +109,8 @@ public final class Inquiry {
       retry();
     } else if (current.isSettled()) {
       settle(current.missing());
+    } else if (memoryBytes() > office.queryBytes()) {
+      shed();
     }
   }
 
@@ -134,13 +136,7 @@ public final class Inquiry {
           retry();
         }
       }
-      case TOO_BIG ->
-          giveUp(
-              new Missing(
-                  nameOf(subject),
-                  Missing.Reason.LIMIT,
-                  "the query needs more memory than one query may have there; bind more of its"
-                      + " arguments"));
+      case TOO_BIG -> giveUp(tooBig(subject));
       case INTERNAL_ERROR ->
           giveUp(
               new Missing(
@@ -176,6 +172,11 @@ public final class Inquiry {
     } else if (now >= retryAt) {
       start();
     }
+  }
+
+  /** Ends because the rows, which are kept so that none is sent twice, take too much memory. */
+  public void shed() {
+    giveUp(tooBig(question.origin().id()));
   }
 
   /** Ends without a verdict, since nobody is listening. */
@@ -236,6 +237,13 @@ public final class Inquiry {
     return missing.isEmpty() ? List.of(late(question.origin().id())) : missing;
   }
 
+  private Missing tooBig(int peer) {
+    return new Missing(
+        nameOf(peer),
+        Missing.Reason.LIMIT,
+        "the query needs more memory than one query may have there; bind more of its arguments");
+  }
+
   private Missing late(int peer) {
     return new Missing(
         nameOf(peer), Missing.Reason.DEADLINE, "it had not finished when the deadline passed");
@@ -244,8 +252,8 @@ public final class Inquiry {
   /** Nobody is called unreachable before the deadline, since they may yet come back. */
   private void giveUp(Missing cause) {
     Stream<Missing> lasting =
-        requireNonNull(attempt).missing().stream()
-            .filter(each -> each.reason() != Missing.Reason.UNREACHABLE);
+        (attempt == null ? lastMissing : attempt.missing())
+            .stream().filter(each -> each.reason() != Missing.Reason.UNREACHABLE);
     end(Stream.concat(lasting, Stream.of(cause)).toList());
   }
 

@@ -13,6 +13,9 @@ public interface Office extends Post {
 
   Health health();
 
+  /** See {@link org.peerlog.engine.api.Limits#queryBytes}. */
+  long queryBytes();
+
   long nowMillis();
 
   long freshId();

@@ -142,7 +142,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
    */
   private boolean hasMemory() {
     long largest =
-        workers.stream().mapToLong(worker -> worker.footprint().largestSiteBytes()).max().orElse(0);
+        workers.stream().mapToLong(worker -> worker.footprint().largestBytes()).max().orElse(0);
     return total(Engine.Footprint::bytes) - largest < memoryBytes / 2;
   }
 
@@ -150,9 +150,9 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
    * When all queries together hold too much, the largest goes, so that a runaway harms no other.
    */
   private void shedIfOverBudget(Worker worker) {
-    long largest = worker.footprint().largestSiteBytes();
+    long largest = worker.footprint().largestBytes();
     if (total(Engine.Footprint::bytes) > memoryBytes
-        && workers.stream().allMatch(other -> other.footprint().largestSiteBytes() <= largest)) {
+        && workers.stream().allMatch(other -> other.footprint().largestBytes() <= largest)) {
       worker.submit(Engine::shedLargest);
     }
   }
