@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
@@ -105,7 +106,10 @@ public final class Inquiry {
   public void receive(int node, Message.Report report, int bytes) {
     Attempt current = requireNonNull(attempt);
     tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
-    if (!current.receive(node, report, listener)) {
+    if (!speaksForItself(node, report)) {
+      detours.linkLost(office.node(), node, office.nowMillis());
+      retry();
+    } else if (!current.receive(node, report, listener)) {
       retry();
     } else if (current.isSettled()) {
       settle(current.missing());
@@ -183,6 +187,17 @@ public final class Inquiry {
   public void cancel() {
     abandonAttempt();
     over = true;
+  }
+
+  /** A peer that is not in the directory may have joined just now. */
+  private boolean speaksForItself(int node, Message.Report report) {
+    Directory directory = office.directory();
+    for (Message.PeerWork work : report.peers()) {
+      if (directory.peer(work.peer()) instanceof Peer peer && !peer.livesOn(node)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void settle(List<Missing> missing) {

@@ -114,7 +114,9 @@ final class Tally {
             tuplesShipped,
             trail.hops(),
             attempts,
-            trail.queuedMillis(),
+            Math.min(
+                trail.queuedMillis(),
+                elapsedMillis), // Others measured it, and admission trusts it.
             elapsedMillis),
         work);
   }
