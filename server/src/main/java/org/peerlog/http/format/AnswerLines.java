@@ -49,7 +49,10 @@ public final class AnswerLines {
       json.writeStartArray();
       for (int i = from; i < from + width; i++) {
         switch (cells[i]) {
-          case Text text -> json.writeUTF8String(text.utf8(), 0, text.utf8().length);
+          case Text text when Utf8.isValid(text.utf8()) ->
+              json.writeUTF8String(text.utf8(), 0, text.utf8().length);
+          // Only a member that breaks the protocol can send this. The line must still be JSON.
+          case Text garbled -> json.writeString(garbled.toString());
           case Int(long number) -> json.writeNumber(number);
         }
       }
