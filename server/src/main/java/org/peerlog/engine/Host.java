@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import org.peerlog.engine.wire.Message;
 import org.peerlog.transport.Links;
 
 /** The world outside an {@link Engine}: real in a node, made up in a simulation. */
@@ -11,6 +12,9 @@ public interface Host {
   long nowMillis();
 
   long randomLong();
+
+  /** This node has dropped a query's tables, and told its origin why. */
+  default void gaveUp(int originNode, Message.Trouble trouble) {}
 
   /** A bug in the engine, which ended one query. */
   void crashed(long query, RuntimeException error);

@@ -236,6 +236,7 @@ final class Sites {
   private void giveUp(Residence residence, Message.Trouble.Cause cause, int subject) {
     residence.closeSite();
     residence.trouble = new Message.Trouble(residence.query, residence.attempt, cause, subject);
+    host.gaveUp(residence.originNode, residence.trouble);
     repeatTrouble(residence);
   }
 

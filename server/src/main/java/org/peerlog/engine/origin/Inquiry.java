@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +147,8 @@ public final class Inquiry {
               new Missing(
                   nameOf(subject),
                   Missing.Reason.EVALUATION_ERROR,
-                  "an internal error; see that node's log for query " + Long.toHexString(query)));
+                  "an internal error; see that node's log for query "
+                      + HexFormat.of().toHexDigits(query)));
     }
   }
 

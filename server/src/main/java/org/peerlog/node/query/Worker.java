@@ -1,5 +1,6 @@
 package org.peerlog.node.query;
 
+import java.util.HexFormat;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.Host;
 import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.wire.Message;
 import org.peerlog.transport.Links;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,6 +138,22 @@ final class Worker implements Host {
 
   @Override
   public void crashed(long query, RuntimeException error) {
-    log.error("query={} met a bug", Long.toHexString(query), error);
+    log.error("query {} met a bug", HexFormat.of().toHexDigits(query), error);
+  }
+
+  @Override
+  public void gaveUp(int originNode, Message.Trouble trouble) {
+    log.info(
+        "query {} from node {}: gave up attempt {} here, since {} {}",
+        HexFormat.of().toHexDigits(trouble.query()),
+        originNode,
+        trouble.attempt() + 1,
+        switch (trouble.cause()) {
+          case LINK_LOST -> "frames were lost between this node and node";
+          case COPY_UNAVAILABLE -> "this node has no serving copy of peer";
+          case TOO_BIG -> "it ran out of memory at peer";
+          case INTERNAL_ERROR -> "it met a bug at peer";
+        },
+        trouble.subject());
   }
 }
