@@ -63,6 +63,7 @@ public final class Site {
   private Trail trail = Trail.START;
   private long vertices;
   private long flushAt;
+  private long inboxBytes;
 
   record QueryText(Planner planner, boolean isOwners) {}
 
@@ -125,6 +126,7 @@ public final class Site {
   public void receive(int sender, Message.Ledgered message, long now) {
     if (seen.add(message.id())) {
       inbox.add(new Arrival(sender, message, now));
+      inboxBytes += bytesOf(message);
     }
   }
 
@@ -166,7 +168,7 @@ public final class Site {
   }
 
   public long memoryBytes() {
-    return meter.bytes() + (long) TASK_BYTES * agenda.size();
+    return meter.bytes() + inboxBytes + (long) TASK_BYTES * agenda.size();
   }
 
   public long fuelSpent() {
@@ -255,10 +257,15 @@ public final class Site {
     }
   }
 
+  private static int bytesOf(Message.Ledgered message) {
+    return TASK_BYTES + (message instanceof Message.Work work ? work.batch().length : 0);
+  }
+
   private void take(Arrival arrival, long now) {
     if (arrival.sender != node) {
       lastSender = arrival.sender;
     }
+    inboxBytes -= bytesOf(arrival.message);
     outbox.consume(arrival.message.id());
     agenda.spend(1);
     try {

@@ -25,6 +25,9 @@ final class Worker implements Host {
   /** While there is more to do, frames gather for this long and share their writes. */
   private static final long FLUSH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
+  /** A flood of frames must not keep deadlines from being noticed. */
+  private static final int MAX_EVENTS_IN_A_ROW = 1 << 16;
+
   /** Rules run on the stack, one frame or so for each literal. */
   private static final long STACK_BYTES = 32L << 20;
 
@@ -78,7 +81,9 @@ final class Worker implements Host {
     long nextTick = System.nanoTime();
     long nextFlush = nextTick;
     while (running) {
-      while (events.poll() instanceof Consumer<Engine> event) {
+      for (int taken = 0;
+          taken < MAX_EVENTS_IN_A_ROW && events.poll() instanceof Consumer<Engine> event;
+          taken++) {
         guarded(event);
       }
       guarded(Engine::work);

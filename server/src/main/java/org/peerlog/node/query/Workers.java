@@ -35,6 +35,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   private final List<Worker> workers = new ArrayList<>();
   private final long memoryBytes;
+  private final Intake intake;
   private final Counter malformed;
 
   private final Admissions admissions;
@@ -53,6 +54,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       Settings settings,
       MeterRegistry metrics) {
     memoryBytes = settings.memoryBytes();
+    intake = new Intake(Math.max(2L * Links.MAX_FRAME_BYTES, memoryBytes / 2));
     LoadingCache<Program, Planner> planners =
         Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Planner::new);
     var surroundings =
@@ -92,9 +94,11 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void received(int node, byte[] frame) {
+    intake.enter(node, frame);
     workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame))
         .submit(
             engine -> {
+              intake.leave(node, frame);
               try {
                 engine.receive(node, frame);
               } catch (MalformedException e) {
