@@ -1,6 +1,8 @@
 package org.peerlog.language;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.peerlog.value.Value;
 
 /**
  * A query, checked against the program of the peer where it is asked.
@@ -25,5 +27,21 @@ public record Query(List<Relation> relations, List<Literal> body, List<Term.Vari
    */
   public static Query parse(String text, Program program, boolean owner) {
     return new QueryReader(program, owner).read(text);
+  }
+
+  /** The query without columns that is true exactly if the row is in this one's answer. */
+  public Query filledIn(List<Value> row) {
+    List<Literal> filled = new ArrayList<>();
+    for (int i = 0; i < columns.size(); i++) {
+      Term.Variable column = columns.get(i);
+      filled.add(
+          new Literal.Comparison(
+              Literal.Comparison.Operator.EQUAL,
+              column,
+              new Term.Constant(row.get(i)),
+              column.span()));
+    }
+    filled.addAll(body);
+    return new Query(relations, filled, List.of());
   }
 }

@@ -1,7 +1,6 @@
 package org.peerlog.http.query;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +24,9 @@ import org.peerlog.value.Value;
 final class Prover {
   private final Queries queries;
 
+  /** Completes once nobody wants the proof. */
+  private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
+
   Prover(Queries queries) {
     this.queries = queries;
   }
@@ -37,7 +39,7 @@ final class Prover {
           "the row has %d values, but the query has %d columns"
               .formatted(row.length, query.columns().size()));
     }
-    Query ground = filledIn(query, row);
+    Query ground = query.filledIn(List.of(row));
     List<Term.Variable> hidden = hiddenVariables(query);
     if (hidden.isEmpty()) {
       return proofOf(question.about(ground, question.asOf(), true));
@@ -53,9 +55,14 @@ final class Prover {
               versions.putAll(found.versions);
               return proofOf(
                   question
-                      .about(filledIn(witnesses, found.row), versions, true)
+                      .about(witnesses.filledIn(List.of(found.row)), versions, true)
                       .after(Duration.ofNanos(System.nanoTime() - started)));
             });
+  }
+
+  /** Frees the work at all peers. Any thread may call. */
+  void cancel() {
+    abandoned.complete(null);
   }
 
   private record Found(Value[] row, Map<String, Long> versions) {}
@@ -100,6 +107,12 @@ final class Prover {
                       }
                     }
                   });
+              var _ =
+                  abandoned.thenRun(
+                      () -> {
+                        query.cancel();
+                        result.completeExceptionally(Refusal.unavailable("the client hung up"));
+                      });
               return result;
             });
   }
@@ -120,18 +133,6 @@ final class Prover {
       case UNKNOWN_PEER, UNKNOWN_RELATION, NOT_STRATIFIED, EVALUATION_ERROR, VERSION_GONE ->
           Refusal.invalid(message);
     };
-  }
-
-  private static Query filledIn(Query query, Value[] row) {
-    List<Literal> body = new ArrayList<>();
-    for (int i = 0; i < row.length; i++) {
-      Term.Variable column = query.columns().get(i);
-      body.add(
-          new Literal.Comparison(
-              Literal.Comparison.Operator.EQUAL, column, new Term.Constant(row[i]), column.span()));
-    }
-    body.addAll(query.body());
-    return new Query(query.relations(), body, List.of());
   }
 
   private static List<Term.Variable> hiddenVariables(Query query) {

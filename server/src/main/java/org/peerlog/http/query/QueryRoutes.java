@@ -134,8 +134,12 @@ public final class QueryRoutes {
           "the body has no row; add the one to prove, as in \"row\": [\"B-220\", \"rivet-co\"]");
     }
     Exchange exchange = call.exchange();
+    var prover = new Prover(queries);
+    if (exchange.response().closeHandler(_ -> prover.cancel()).closed()) {
+      prover.cancel();
+    }
     return exchange
-        .await(new Prover(queries).prove(question(call, checked), row))
+        .await(prover.prove(question(call, checked), row))
         .compose(proof -> exchange.inBackground(() -> Buffer.buffer(ProofJson.of(proof))))
         .compose(json -> exchange.reply("application/json", json));
   }
