@@ -24,7 +24,11 @@ import org.peerlog.value.Text;
  * @param warnings one for each scan
  */
 public record Explanation(String plan, List<String> warnings) {
-  public static Explanation of(Query query, Program program, Text peer, boolean isOwner) {
+  /**
+   * @param current the newest rules, whose exports apply to any version
+   */
+  public static Explanation of(
+      Query query, Program program, Program current, Text peer, boolean isOwner) {
     var writer = new Writer(program, peer, isOwner);
     Planner own = new Planner(program);
     Planner text =
@@ -32,7 +36,7 @@ public record Explanation(String plan, List<String> warnings) {
             query,
             name ->
                 isOwner
-                    || (program.relation(name) instanceof Relation relation
+                    || (current.relation(name) instanceof Relation relation
                         && relation.export().admits(peer, peer)));
     writer.describe("the query", text.plan(query, Evidence.NONE));
     while (writer.unexplained.poll() instanceof Goal goal) {
@@ -56,7 +60,10 @@ public record Explanation(String plan, List<String> warnings) {
     private final boolean isOwner;
     private final StringBuilder lines = new StringBuilder();
     private final Set<String> warnings = new LinkedHashSet<>();
-    private final Set<Goal> met = new HashSet<>();
+
+    /** By name: patterns that print alike differ only in how many bindings they expect. */
+    private final Set<String> met = new HashSet<>();
+
     private final Deque<Goal> unexplained = new ArrayDeque<>();
 
     Writer(Program program, Text peer, boolean isOwner) {
@@ -113,7 +120,7 @@ public record Explanation(String plan, List<String> warnings) {
     private String words(Target target) {
       Goal goal = target.callee().goal();
       boolean here = target.peer().equals(Operand.Slot.SELF) || target.peer().equals(peer);
-      if ((here || target.peer() instanceof Operand.Slot) && met.add(goal)) {
+      if ((here || target.peer() instanceof Operand.Slot) && met.add(goal.toString())) {
         unexplained.add(goal);
       }
       return goal

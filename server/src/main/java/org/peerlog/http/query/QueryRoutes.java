@@ -47,7 +47,8 @@ public final class QueryRoutes {
 
   /** A request, and what came of reading its query at the version that it names. */
   private sealed interface Checked {
-    record Sound(QueryRequest request, Query query, Program program) implements Checked {}
+    record Sound(QueryRequest request, Query query, Program program, Program current)
+        implements Checked {}
 
     record Gone(QueryRequest request, String detail) implements Checked {}
 
@@ -96,7 +97,8 @@ public final class QueryRoutes {
           new Checked.Sound(
               request,
               Query.parse(request.query(), snapshot.program(), call.isOwner()),
-              snapshot.program());
+              snapshot.program(),
+              snapshot.currentProgram());
       case Reading.VersionGone(String detail) -> new Checked.Gone(request, detail);
       case Reading.Unavailable _ -> new Checked.NotYet(request);
     };
@@ -148,7 +150,12 @@ public final class QueryRoutes {
     return call.exchange()
         .inBackground(
             () ->
-                Explanation.of(checked.query, checked.program, call.peer().name(), call.isOwner()))
+                Explanation.of(
+                    checked.query,
+                    checked.program,
+                    checked.current,
+                    call.peer().name(),
+                    call.isOwner()))
         .compose(
             explanation -> {
               ObjectNode reply = Json.object().put("plan", explanation.plan());
