@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.transport.netty.Hello;
 import org.peerlog.trust.Credentials;
 import org.peerlog.value.ByteWriter;
 
@@ -135,7 +136,10 @@ class GarbageIT {
     var random = new Random(lane.hashCode());
     try (Socket socket = tls(member).createSocket(InetAddress.getLoopbackAddress(), port)) {
       socket.setSoTimeout(60_000);
-      send(socket, HELLO, new ByteWriter(32).putVarint(1).putString(lane).putLong(1).toArray());
+      send(
+          socket,
+          HELLO,
+          new ByteWriter(32).putVarint(Hello.WIRE_VERSION).putString(lane).putLong(1).toArray());
       send(socket, OFFER, noise(random, 16));
       readUntil(socket, ACCEPT);
       for (int i = 0; i < FRAMES; i++) {

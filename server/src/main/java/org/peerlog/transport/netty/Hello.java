@@ -11,9 +11,9 @@ import org.peerlog.value.MalformedException;
  * @param lane counts only from the side that dialled
  * @param serial of the sender's directory
  */
-record Hello(Lane lane, long serial) {
+public record Hello(Lane lane, long serial) {
   /** Covers all that nodes say to each other, on every lane. */
-  static final int WIRE_VERSION = 3;
+  public static final int WIRE_VERSION = 3;
 
   Frame frame() {
     var bytes = new ByteWriter(32).putVarint(WIRE_VERSION).putString(lane.name()).putLong(serial);
