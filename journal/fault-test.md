@@ -18,3 +18,82 @@ out: real processes, seen only through HTTP. It was written from the [list of pr
 
 Queries that are meant to pass their deadline get 6 s. Anything that must happen gets 120 s. A peer may still be named for 5 s after
 it is back. The timed limits are the promises' own: 3 s, 20 s and 1 s.
+
+## How a history is checked
+
+The hard part is a write that got 503 or no reply: it may take effect, perhaps later.
+
+| option | why, or why not |
+|---|---|
+| Make each version's content a function of its number, and send every write with `if_version`. | Trivial to check, but blind to the worst bug: a version that is read, lost, and given to another write. |
+| Search for an order of the writes that explains all answers, as a linearizability checker does. | Needless, since acknowledgements name their versions. |
+| **Give each write an id that shows in the answers.** | Chosen. At the end, `as_of` tells which id made each version that no acknowledgement names. That gives one lineage for each peer, and every answer and status of the run must fit it. |
+
+The model is a graph search of about 100 lines. It treats a peer that is absent from a verdict as unknown, not empty, so one routine
+judges complete answers, the rows of incomplete ones, and who had to be named.
+
+`as_of` repeats name only acknowledged versions. That was decided before the first run, and is a limit of the design, now listed with the
+promises: a primary that is alone can't know that its replica showed a version which it never confirmed.
+
+## How the network is cut
+
+Firewall rules need root or a user namespace, and on loopback can't tell which node dials. So links pass through relays in the test's
+process. Each node has its own hosts file, in which `localhost` is a different loopback address, and so the address dialled tells the
+relay who is calling. No privilege is needed, and the nodes run unchanged. A relay holds bytes back rather than dropping packets, so
+TCP's own back-off after a cut is not tested here; `tools/faults watch` on real machines covers it.
+
+## What was wrong with the test
+
+- **Its first run failed, and the test was at fault.** It took the write that sets up the data as acknowledged from time zero, and so
+  called stale the 64 statuses that were read before that write was sent. The write now has its true time. Nothing else changed.
+- **Its first cuts missed the queries.** The table of faults showed no retry for any cut between partners: a query keeps to nodes of
+  its origin's parity, so partners exchange only replication. Cuts of links that queries do use were added, one to the default form
+  and three to the long. Nothing was taken out.
+
+## Results
+
+No run found a wrong answer, a lost write, or a healthy peer blamed.
+
+| form | time | complete | incomplete | acknowledged writes | applied unacknowledged |
+|---|---|---|---|---|---|
+| default, held to 2 cores (62c16b2) | 67 s | 601 | 10 | 1,372 | 7 |
+| long, before the three cuts were added | 131 s | 17,303 | 100 | 37,248 | 63 |
+| timed (62c16b2) | 2 min | 73,454 | 59 | 58,594 | 20 |
+
+### Planted bugs
+
+Each was a temporary edit, met by one run of the default form. All eight were caught.
+
+| bug | what broke, and how often |
+|---|---|
+| The primary acknowledges before the replica has the write. | `BOTH_COPIES` 119, `FRESH` 2,543 |
+| A copy serves from its disk without meeting its partner. | `CATCHES_UP_FIRST` 72, `FRESH` 356, `EXACT` 39, and three more |
+| A lost link ends the query as complete. | `EXACT` 19, `NAMED` 1 |
+| A retry does not keep the pinned versions. | `EXACT` 6 |
+| A retry sends its rows again. | `NO_REPEATS` 13 |
+| An unreachable peer is taken to be empty. | `EXACT` 283, `NAMED` 250 |
+| An unreachable peer is reported before the deadline. | `NAMED` 315 |
+| `if_version` is ignored. | `CONDITIONAL` 4 |
+
+### Time
+
+`tools/faults timed` at 62c16b2, one run, on 32 shared cores that were 89% idle at the start. "Slowest" is counted from the fault, or from the
+request if that came later, over all queries at other nodes while the fault was held.
+
+| fault | in flight | retried | slowest (goal: 3 s) | serving and writing again (goal: 20 s) |
+|---|---|---|---|---|
+| pause | 26 | 12 | 1.4 s | 0.2 s |
+| kill | 24 | 12 | 0.2 s | 3.6 s |
+| pause, with the crowd | 2,428 | 449 | **5.5 s: missed** | 0.2 s |
+| kill, with the crowd | 2,428 | 1,041 | **3.4 s: missed** | 3.3 s |
+| kill, empty disk | 23 | 12 | 0.2 s | 4.4 s |
+| kill, old disk | 27 | 12 | 0.4 s | 4.5 s |
+
+The latest verdict came 0.09 s after its deadline.
+
+**The 3 s goal is not met with 2,000 in flight**, and this mode fails until it is. 375 of 26,473 queries took longer; all completed.
+The nodes' logs point to capacity more than to failover. The crowd never rests, and the cluster answered about 1,900 a second, so in the
+second *before* the pause the slowest at each origin already took 1.8 to 2.5 s, and 3.4 s at a node whose JVM had just restarted. A pause adds
+1.3 s of standstill to that. A kill takes away a node's cores. To meet the goal, either a query must cost less, or admission must refuse
+a query sooner than after 40% of its deadline. Neither has been tried. A second run, made to take a profile while other work filled the
+machine, was slower still (9 s) and broke off when the paused node was shut down from outside the test.
