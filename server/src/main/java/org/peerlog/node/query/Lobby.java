@@ -25,7 +25,7 @@ final class Lobby {
   private static final long OVERLOAD_MILLIS = 2000;
   private static final long OVERLOADED_WAIT_MILLIS = 100;
 
-  /** What any auditor may run while all is calm, even if others' long queries fill the window. */
+  /** What an auditor may run while all is calm, even if a few others' long queries fill the window. */
   private static final int GUARANTEED = 2;
 
   private final Window window;
@@ -34,7 +34,7 @@ final class Lobby {
   /** Those with a query waiting, in turn. */
   private final Deque<Auditor> turns = new ArrayDeque<>();
 
-  private int waiting;
+  private final int few; private int auditorsRunning; private int waiting;
   private long overloadedUntil;
 
   /** One query's way through. */
@@ -74,8 +74,7 @@ final class Lobby {
 
   Lobby(int initialWindow, long now) {
     window = new Window(initialWindow, now);
-    overloadedUntil = now;
-  }
+    few = Math.max(2, initialWindow / 2); overloadedUntil = now; }
 
   /** Follow this, and the other events, with {@link #admit}. */
   void arrive(Object name, long millisLeft, Decision decision, long now) {
@@ -88,8 +87,7 @@ final class Lobby {
             millisLeft,
             now < overloadedUntil ? Math.min(patience, OVERLOADED_WAIT_MILLIS) : patience,
             decision);
-    if (auditor.running < GUARANTEED
-        && auditor.waiting.isEmpty()
+    if (auditor.running < GUARANTEED && auditorsRunning <= few && auditor.waiting.isEmpty()
         && window.isCalm(now)
         && now >= overloadedUntil) {
       start(ticket, now);
@@ -127,7 +125,7 @@ final class Lobby {
   void leave(Ticket ticket) {
     if (ticket.isRunning) {
       ticket.isRunning = false;
-      ticket.auditor.running--;
+      auditorsRunning -= --ticket.auditor.running == 0 ? 1 : 0;
       window.leave();
       forgetIfIdle(ticket.auditor);
     }
@@ -170,7 +168,7 @@ final class Lobby {
     }
     ticket.startedAt = now;
     ticket.isRunning = true;
-    ticket.auditor.running++;
+    auditorsRunning += ++ticket.auditor.running == 1 ? 1 : 0;
     window.enter();
     ticket.decision.admit(ticket);
   }
