@@ -20,7 +20,11 @@ final class SpotMemo {
   private final int width;
   private final Meter meter;
   private Value[] lastBinding = Value.NONE;
-  private @Nullable Page lastAnswers;
+  
+/** Spares a look at the last binding, which has probably left the processor's cache. */
+private int lastHash;
+
+private @Nullable Page lastAnswers;
   private @Nullable RowSet bindings;
   private @Nullable List<@Nullable Page> answers;
 
@@ -30,7 +34,7 @@ final class SpotMemo {
   }
 
   @Nullable Page get(Value[] binding) {
-    if (lastAnswers != null && Arrays.equals(binding, 0, width, lastBinding, 0, width)) {
+    if (lastAnswers != null && lastHash == hash(binding) && Arrays.equals(binding, 0, width, lastBinding, 0, width)) {
       return lastAnswers;
     }
     if (bindings == null || answers == null) {
@@ -45,7 +49,7 @@ final class SpotMemo {
 
   /** Follows a {@link #get} of the same binding that found nothing. */
   void put(Value[] binding, Page found, long fuel) {
-    lastBinding = binding;
+    lastBinding = binding; lastHash = hash(binding);
     lastAnswers = found;
     if (bindings == null && fuel > CHEAP_FUEL) {
       bindings = new RowSet(width, meter);
@@ -56,4 +60,6 @@ final class SpotMemo {
       answers.set(answers.size() - 1, found);
     }
   }
+
+private int hash(Value[] binding) { int hash = 0; for (int i = 0; i < width; i++) { hash = 31 * hash + binding[i].hashCode(); } return hash; }
 }

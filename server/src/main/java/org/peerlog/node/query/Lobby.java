@@ -14,7 +14,7 @@ import java.util.Map;
  */
 final class Lobby {
   private static final int MAX_WAITING = 4096;
-  private static final double WAITING_SHARE = 0.4;
+  private static final double WAITING_SHARE = 0.55;
 
   /**
    * Once a wait this long has been in vain, the load is taken to be lasting, until refusals stop
