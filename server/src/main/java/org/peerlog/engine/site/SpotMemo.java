@@ -20,11 +20,11 @@ final class SpotMemo {
   private final int width;
   private final Meter meter;
   private Value[] lastBinding = Value.NONE;
-  
-/** Spares a look at the last binding, which has probably left the processor's cache. */
-private int lastHash;
 
-private @Nullable Page lastAnswers;
+  /** Spares a look at the last binding, which has probably left the processor's cache. */
+  private int lastHash;
+
+  private @Nullable Page lastAnswers;
   private @Nullable RowSet bindings;
   private @Nullable List<@Nullable Page> answers;
 
@@ -34,7 +34,9 @@ private @Nullable Page lastAnswers;
   }
 
   @Nullable Page get(Value[] binding) {
-    if (lastAnswers != null && lastHash == hash(binding) && Arrays.equals(binding, 0, width, lastBinding, 0, width)) {
+    if (lastAnswers != null
+        && lastHash == hash(binding)
+        && Arrays.equals(binding, 0, width, lastBinding, 0, width)) {
       return lastAnswers;
     }
     if (bindings == null || answers == null) {
@@ -49,7 +51,8 @@ private @Nullable Page lastAnswers;
 
   /** Follows a {@link #get} of the same binding that found nothing. */
   void put(Value[] binding, Page found, long fuel) {
-    lastBinding = binding; lastHash = hash(binding);
+    lastBinding = binding;
+    lastHash = hash(binding);
     lastAnswers = found;
     if (bindings == null && fuel > CHEAP_FUEL) {
       bindings = new RowSet(width, meter);
@@ -61,5 +64,11 @@ private @Nullable Page lastAnswers;
     }
   }
 
-private int hash(Value[] binding) { int hash = 0; for (int i = 0; i < width; i++) { hash = 31 * hash + binding[i].hashCode(); } return hash; }
+  private int hash(Value[] binding) {
+    int hash = 0;
+    for (int i = 0; i < width; i++) {
+      hash = 31 * hash + binding[i].hashCode();
+    }
+    return hash;
+  }
 }

@@ -25,7 +25,9 @@ final class Lobby {
   private static final long OVERLOAD_MILLIS = 2000;
   private static final long OVERLOADED_WAIT_MILLIS = 100;
 
-  /** What an auditor may run while all is calm, even if a few others' long queries fill the window. */
+  /**
+   * What an auditor may run while all is calm, even if a few others' long queries fill the window.
+   */
   private static final int GUARANTEED = 2;
 
   private final Window window;
@@ -34,7 +36,9 @@ final class Lobby {
   /** Those with a query waiting, in turn. */
   private final Deque<Auditor> turns = new ArrayDeque<>();
 
-  private final int few; private int auditorsRunning; private int waiting;
+  private final int few;
+  private int auditorsRunning;
+  private int waiting;
   private long overloadedUntil;
 
   /** One query's way through. */
@@ -74,7 +78,9 @@ final class Lobby {
 
   Lobby(int initialWindow, long now) {
     window = new Window(initialWindow, now);
-    few = Math.max(2, initialWindow / 2); overloadedUntil = now; }
+    few = Math.max(2, initialWindow / 2);
+    overloadedUntil = now;
+  }
 
   /** Follow this, and the other events, with {@link #admit}. */
   void arrive(Object name, long millisLeft, Decision decision, long now) {
@@ -87,7 +93,9 @@ final class Lobby {
             millisLeft,
             now < overloadedUntil ? Math.min(patience, OVERLOADED_WAIT_MILLIS) : patience,
             decision);
-    if (auditor.running < GUARANTEED && auditorsRunning <= few && auditor.waiting.isEmpty()
+    if (auditor.running < GUARANTEED
+        && auditorsRunning <= few
+        && auditor.waiting.isEmpty()
         && window.isCalm(now)
         && now >= overloadedUntil) {
       start(ticket, now);
