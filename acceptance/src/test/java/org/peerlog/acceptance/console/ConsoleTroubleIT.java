@@ -90,7 +90,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
     } finally {
       cluster.up();
     }
-    assertThat(verify(record).expect(3).toString()).contains("every row in the record is true");
+    assertThat(verify(record).expect(3).toString()).contains("the record's rows are true");
   }
 
   @Test
