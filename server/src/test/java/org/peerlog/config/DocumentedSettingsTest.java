@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class DocumentedSettingsTest {
   @Test
-  void eachDocumentedSettingExistsWithThatDefault() throws IOException {
+  void everySettingIsDocumentedWithItsDefault() throws IOException {
     List<String> documented =
         Pattern.compile("(?m)^\\| `([^`]+)` \\| `([^`]+)` \\|")
             .matcher(Files.readString(Path.of("../docs/configuration.md")))
@@ -19,7 +19,7 @@ class DocumentedSettingsTest {
             .map(row -> row.group(1) + " = " + row.group(2))
             .toList();
     assertThat(documented)
-        .isNotEmpty()
-        .isSubsetOf(Settings.all().stream().map(s -> s.key() + " = " + s.fallback()).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            Settings.all().stream().map(s -> s.key() + " = " + s.fallback()).toList());
   }
 }
