@@ -1,0 +1,241 @@
+package org.peerlog.engine;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.language.Index;
+import org.peerlog.language.Program;
+import org.peerlog.language.Query;
+import org.peerlog.plan.Planner;
+import org.peerlog.store.Page;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
+import org.peerlog.transport.Links;
+import org.peerlog.value.Value;
+
+/**
+ * Peers a, b, c and so on, with rules only, on a perfect network. No two share a node, so a test
+ * can read all that each one is told. Queries are asked at a.
+ */
+final class Peers {
+  private final List<Program> programs = new ArrayList<>();
+  private final List<Engine> engines = new ArrayList<>();
+  private final List<StringBuilder> heard = new ArrayList<>();
+  private final ArrayDeque<Runnable> network = new ArrayDeque<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Directory directory;
+  private UnaryOperator<Message> tamper = UnaryOperator.identity();
+  private long nowMillis;
+
+  static final class Answer implements AnswerListener {
+    final List<List<Value>> cells = new ArrayList<>();
+    private final int width;
+    private @Nullable Verdict verdict;
+
+    private Answer(int width) {
+      this.width = width;
+    }
+
+    @Override
+    public void rows(Value[] found, int count) {
+      for (int row = 0; row < count; row++) {
+        cells.add(List.of(Arrays.copyOfRange(found, row * width, (row + 1) * width)));
+      }
+    }
+
+    List<String> rows() {
+      return cells.stream()
+          .map(row -> row.stream().map(Value::toString).collect(Collectors.joining(" ")))
+          .toList();
+    }
+
+    @Override
+    public void verdict(Verdict reached) {
+      verdict = reached;
+    }
+
+    Verdict verdict() {
+      return requireNonNull(verdict, "no verdict yet");
+    }
+
+    /** Each as "peer reason". */
+    List<String> missing() {
+      return verdict().missing().stream()
+          .map(each -> each.peer() + " " + each.reason().code())
+          .distinct()
+          .toList();
+    }
+  }
+
+  Peers(String... rules) {
+    this(Limits.withMemory(1L << 30), rules);
+  }
+
+  /** Peer K has its copies on nodes 2K and 2K + 1. */
+  Peers(Limits limits, String... rules) {
+    Arrays.stream(rules).map(Program::parse).forEach(programs::add);
+    directory =
+        new Directory(
+            1,
+            IntStream.range(0, 2 * rules.length)
+                .mapToObj(i -> new NodeAddress(i, "n" + i, "", 0, ""))
+                .toList(),
+            IntStream.range(0, rules.length)
+                .mapToObj(i -> new Peer(i, Value.of(Character.toString('a' + i)), 2 * i, 2 * i + 1))
+                .toList());
+    programs.forEach(_ -> heard.add(new StringBuilder()));
+    for (int node = 0; node < 2 * rules.length; node++) {
+      var surroundings =
+          new Surroundings(
+              node,
+              () -> directory,
+              (peer, _) -> new Reading.Ready(new RulesOnly(programs.get(peer.id()))),
+              Planner::new,
+              _ -> {},
+              limits);
+      engines.add(new Engine(surroundings, new Machine(node)));
+    }
+  }
+
+  Answer asAuditor(String text) {
+    return finish(start(text, false, false));
+  }
+
+  Answer asOwner(String text) {
+    return finish(start(text, true, false));
+  }
+
+  /** The query is read now, and the origin's version is pinned only when the engines next run. */
+  Answer start(String text, boolean isOwner, boolean wantsProof) {
+    var question =
+        new Question(
+            directory.peers().getFirst(),
+            new Question.Asker("tester", isOwner),
+            Query.parse(text, programs.getFirst(), isOwner),
+            Map.of(),
+            Duration.ofMinutes(1),
+            wantsProof);
+    var answer = new Answer(question.answerWidth());
+    origin().ask(random.nextLong(), question, answer);
+    return answer;
+  }
+
+  Answer finish(Answer answer) {
+    while (answer.verdict == null || !network.isEmpty()) {
+      step();
+    }
+    return answer;
+  }
+
+  /** Delivers what is on its way, gives each engine a slice, and lets a millisecond pass. */
+  void step() {
+    while (network.poll() instanceof Runnable delivery) {
+      delivery.run();
+    }
+    nowMillis++;
+    engines.forEach(Engine::work);
+    engines.forEach(Engine::tick);
+  }
+
+  Engine origin() {
+    return engines.getFirst();
+  }
+
+  void installAtOrigin(String rules) {
+    programs.set(0, Program.parse(rules));
+  }
+
+  /** Every message between nodes passes through this from now on. */
+  void tamper(UnaryOperator<Message> edit) {
+    tamper = edit;
+  }
+
+  /** All the bytes that have reached either of the peer's nodes. */
+  String heardBy(char peer) {
+    return heard.get(peer - 'a').toString();
+  }
+
+  private record RulesOnly(Program program) implements Snapshot {
+    @Override
+    public long version() {
+      return 1;
+    }
+
+    @Override
+    public Program currentProgram() {
+      return program;
+    }
+
+    @Override
+    public Page read(Index index, Value[] key) {
+      return Page.EMPTY;
+    }
+  }
+
+  private final class Machine implements Host, Links {
+    private final int node;
+
+    Machine(int node) {
+      this.node = node;
+    }
+
+    @Override
+    public void send(int to, byte[] honest) {
+      byte[] frame = new Codec().encode(tamper.apply(Codec.decode(honest)));
+      heard.get(to / 2).append(new String(frame, ISO_8859_1));
+      network.add(() -> engines.get(to).receive(node, frame));
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void probe(int other) {}
+
+    @Override
+    public boolean isCongested(int other) {
+      return false;
+    }
+
+    @Override
+    public Links links() {
+      return this;
+    }
+
+    @Override
+    public long nowMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public long randomLong() {
+      return random.nextLong();
+    }
+
+    @Override
+    public void crashed(long query, RuntimeException error) {
+      throw new AssertionError("the engine met a bug", error);
+    }
+  }
+}
