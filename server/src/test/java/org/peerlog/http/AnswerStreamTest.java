@@ -20,7 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.engine.api.Question;
 import org.peerlog.http.exchange.Limits;
+import org.peerlog.http.format.Utf8;
 import org.peerlog.value.Invariants;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 class AnswerStreamTest {
@@ -124,6 +126,28 @@ class AnswerStreamTest {
       TestApi.Asked asked = api.asked();
       client.close();
       eventually(asked.cancelled()::get);
+    }
+  }
+
+  @Test
+  void hangingUpCancelsAProof() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      String body = "{\"query\": \"?- e(N, T).\", \"row\": [1, \"x\"]}";
+      Socket client = api.connect(api.head("/why", "Content-Length: " + body.length()) + body);
+      TestApi.Asked asked = api.asked();
+      client.close();
+      eventually(asked.cancelled()::get);
+    }
+  }
+
+  @Test
+  void anAnswerIsUtf8WhateverBytesAnotherMemberSent() throws Exception {
+    try (var api = new TestApi(folder, ROOMY);
+        Socket client = api.connectAndQuery()) {
+      TestApi.Asked asked = api.asked();
+      asked.listener().rows(new Value[] {Value.of(1), new Text(new byte[] {'a', (byte) 0xE2})}, 1);
+      asked.listener().verdict(COMPLETE);
+      assertThat(Utf8.decode(client.getInputStream().readAllBytes())).contains("[1,\"a\uFFFD\"]");
     }
   }
 
