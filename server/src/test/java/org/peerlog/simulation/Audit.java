@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /** The record of one query, as its client sees it. */
@@ -24,6 +25,10 @@ final class Audit implements AnswerListener {
   final Map<String, Long> acknowledged;
 
   final Set<List<Value>> rows = new LinkedHashSet<>();
+
+  /** If proofs were asked for. Any one of them stands in {@link #rows} as the empty row. */
+  final Set<Text> proofs = new LinkedHashSet<>();
+
   @Nullable Verdict verdict;
 
   /** It was cancelled, or its node crashed, so no verdict is owed. */
@@ -59,6 +64,12 @@ final class Audit implements AnswerListener {
   @Override
   public void rows(Value[] cells, int count) {
     require(verdict == null, "rows came after the verdict");
+    if (question.wantsProof()) {
+      Arrays.stream(cells, 0, count)
+          .forEach(proof -> require(proofs.add((Text) proof), "a proof came twice"));
+      rows.add(List.of());
+      return;
+    }
     int width = question.query().columns().size();
     for (int i = 0; i < count; i++) {
       List<Value> row = List.of(Arrays.copyOfRange(cells, i * width, (i + 1) * width));

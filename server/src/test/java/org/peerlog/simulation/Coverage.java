@@ -20,6 +20,9 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     run.count("seeds with 100 peers or more", peers >= 100 ? 1 : 0);
     run.count("seeds in " + weather.name().toLowerCase(Locale.ROOT) + " weather", 1);
     run.count("frames", wiretap.frames());
+    run.count(
+        "queries whose answers took a sequel's shortcut between nodes",
+        wiretap.queriesWithOffers());
     audits.forEach(run::add);
     return run;
   }
@@ -27,6 +30,7 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
   private void add(Audit audit) {
     count("queries", 1);
     count("rows", audit.rows.size());
+    count("queries proved", audit.proofs.isEmpty() ? 0 : 1);
     Verdict verdict = audit.verdict;
     count("attempts", verdict == null ? 0 : verdict.stats().attempts());
     if (verdict == null) {

@@ -32,6 +32,9 @@ record Judge(
   /** Far more than any query needs, even if it has to wait out every fault that heals. */
   static final long TIME_ENOUGH = 60 * SECOND;
 
+  /** A client is given only the first. */
+  private static final int PROOFS_JUDGED = 2;
+
   void judge(Audit audit) {
     Verdict verdict = requireNonNull(audit.verdict);
     scheduler.trace(() -> "VERDICT " + audit + "\n" + audit.rows);
@@ -39,12 +42,18 @@ record Judge(
         scheduler.now() <= Math.max(audit.deadline(), audit.node.resumedAt()) + SECOND,
         "the verdict came over a second late");
     audit.require(
-        verdict.stats().rows() == audit.rows.size(), "rows are miscounted", audit.rows.size());
+        verdict.stats().rows() == (audit.question.wantsProof() ? audit.proofs : audit.rows).size(),
+        "rows are miscounted",
+        audit.rows.size());
     if (verdict.isComplete()) {
       var inFlight = wiretap.inFlight(audit.id, verdict.stats().attempts() - 1);
       audit.require(inFlight.isEmpty(), "done while messages were in flight", inFlight);
     }
-    checkRows(audit, verdict, statesAt(audit, verdict));
+    Map<Text, PeerState> states = statesAt(audit, verdict);
+    checkRows(audit, verdict, states);
+    audit.proofs.stream()
+        .limit(PROOFS_JUDGED)
+        .forEach(proof -> ProofJudge.judge(audit, states, proof));
     for (Missing missing : verdict.missing()) {
       audit.require(isJust(audit, missing), "the blame is unjust", missing);
     }

@@ -38,6 +38,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--trace", description = "Replay the first seed alone, and print every event.")
   boolean trace;
 
+  @Option(names = "--proofs", description = "Also ask for proofs of rows, and judge them.")
+  boolean proofs;
+
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -69,7 +72,8 @@ final class Simulate implements Callable<Integer> {
       }
       try {
         double before = seconds();
-        Coverage run = Simulation.run(first + n, trace);
+        Coverage run =
+            proofs ? Simulation.runWithProofs(first + n, trace) : Simulation.run(first + n, trace);
         coverage.accumulateAndGet(run, Coverage::plus);
         if (seconds() - before > SLOW_SECONDS) {
           System.out.printf(
@@ -92,7 +96,8 @@ final class Simulate implements Callable<Integer> {
 
   private synchronized void report(long seed, Throwable failure) {
     System.out.printf(
-        "Seed %d FAILED: %s%nReplay it with: tools/simulate %1$d --trace%n", seed, failure);
+        "Seed %d FAILED: %s%nReplay it with: tools/simulate %1$d --trace%3$s%n",
+        seed, failure, proofs ? " --proofs" : "");
     if (trace || failure.getCause() != null || !(failure instanceof AssertionError)) {
       failure.printStackTrace(System.out);
     }

@@ -1,19 +1,24 @@
 package org.peerlog.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.peerlog.simulation.Scheduler.MILLISECOND;
 import static org.peerlog.simulation.Scheduler.SECOND;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Verdict;
 import org.peerlog.language.Query;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.Workload;
+import org.peerlog.value.Value;
 
 /**
  * One seed's run: a consortium is drawn, several queries are asked amid writes and faults, each
@@ -27,9 +32,13 @@ final class Simulation {
   private final Network network;
   private final Nemesis nemesis;
   private final Judge judge;
+  private final boolean proving;
   private final List<Audit> audits = new ArrayList<>();
+  private int proofsToAsk;
 
-  private Simulation(long seed, Function<Dice, Workload> workloads, boolean tracing) {
+  private Simulation(
+      long seed, Function<Dice, Workload> workloads, boolean proving, boolean tracing) {
+    this.proving = proving;
     dice = new Dice(seed);
     scheduler = new Scheduler(tracing);
     consortium = new Consortium(dice.split(), workloads.apply(dice.split()));
@@ -53,12 +62,17 @@ final class Simulation {
    * @throws AssertionError if a promise is broken
    */
   static Coverage run(long seed, boolean tracing) {
-    return new Simulation(seed, Workload::draw, tracing).run();
+    return new Simulation(seed, Workload::draw, /* proving= */ false, tracing).run();
+  }
+
+  /** Also asks for the proof of one row of each complete answer, and of one that it may lack. */
+  static Coverage runWithProofs(long seed, boolean tracing) {
+    return new Simulation(seed, Workload::draw, /* proving= */ true, tracing).run();
   }
 
   /** The seed chooses everything but the rules, facts and queries. */
   static Coverage run(long seed, Workload workload) {
-    return new Simulation(seed, _ -> workload, false).run();
+    return new Simulation(seed, _ -> workload, /* proving= */ false, /* tracing= */ false).run();
   }
 
   private Coverage run() {
@@ -73,7 +87,8 @@ final class Simulation {
     }
     scheduler.runUntil(window, () -> false);
     scheduler.runUntil(
-        window + Judge.TIME_ENOUGH + 2 * SECOND, () -> audits.stream().allMatch(Audit::isOver));
+        window + (proving ? 2 : 1) * (Judge.TIME_ENOUGH + 2 * SECOND),
+        () -> proofsToAsk == 0 && audits.stream().allMatch(Audit::isOver));
     audits.forEach(audit -> audit.require(audit.isOver(), "no verdict came"));
     checkThatAllIsFreed();
     return Coverage.of(peers().size(), nemesis.weather, audits, wiretap);
@@ -83,16 +98,10 @@ final class Simulation {
     Peer origin = dice.pick(peers());
     SimulatedNode node = network.nodes.get(dice.chance(0.5) ? origin.primary() : origin.replica());
     History history = consortium.history(origin);
-    if (history.latest() == 0
-        || !node.isRunning()
-        || !node.copies.isServing(origin)
-        || nemesis.isDoomed(origin, node.id)) {
+    if (history.latest() == 0 || !takesQueries(node, origin)) {
       return;
     }
-    Map<String, Long> acknowledged = new LinkedHashMap<>();
-    peers()
-        .forEach(
-            peer -> acknowledged.put(Consortium.name(peer), consortium.history(peer).latest()));
+    Map<String, Long> acknowledged = acknowledged();
     Map<String, Long> asOf = dice.chance(0.2) ? drawVersions(acknowledged, origin) : Map.of();
     boolean isOwner = dice.chance(0.4);
     String text = consortium.workload.query();
@@ -106,14 +115,55 @@ final class Simulation {
             Duration.ofMillis(
                 (dice.chance(0.1) ? dice.magnitude(MILLISECOND, 3 * SECOND) : Judge.TIME_ENOUGH)
                     / MILLISECOND));
-    var audit =
-        new Audit(dice.bits(), text, question, node, scheduler.now(), acknowledged, judge::judge);
-    audits.add(audit);
-    scheduler.trace(() -> "ASKED " + audit);
-    node.ask(audit);
+    Audit audit = send(text, question, node);
     if (dice.chance(0.03)) {
       scheduler.after(network.latency * dice.magnitude(1, 30), () -> node.cancel(audit));
     }
+  }
+
+  private Audit send(String text, Question question, SimulatedNode node) {
+    var audit =
+        new Audit(
+            dice.bits(), text, question, node, scheduler.now(), acknowledged(), this::conclude);
+    audits.add(audit);
+    scheduler.trace(() -> "ASKED " + audit);
+    node.ask(audit);
+    return audit;
+  }
+
+  private void conclude(Audit audit) {
+    judge.judge(audit);
+    Verdict verdict = requireNonNull(audit.verdict);
+    if (!proving || audit.question.wantsProof() || !verdict.isComplete() || audit.rows.isEmpty()) {
+      return;
+    }
+    List<List<Value>> rows = List.copyOf(audit.rows);
+    List<Value> mixed =
+        IntStream.range(0, rows.getFirst().size()).mapToObj(i -> dice.pick(rows).get(i)).toList();
+    for (List<Value> row : new LinkedHashSet<>(List.of(dice.pick(rows), mixed))) {
+      Question why =
+          audit.question.about(
+              audit.question.query().filledIn(row), verdict.versions(), /* proof= */ true);
+      proofsToAsk++;
+      scheduler.after(
+          0,
+          () -> {
+            proofsToAsk--;
+            if (takesQueries(audit.node, why.origin())) {
+              send("why " + row + " in " + audit.text, why, audit.node);
+            }
+          });
+    }
+  }
+
+  private boolean takesQueries(SimulatedNode node, Peer origin) {
+    return node.isRunning() && node.copies.isServing(origin) && !nemesis.isDoomed(origin, node.id);
+  }
+
+  private Map<String, Long> acknowledged() {
+    Map<String, Long> versions = new LinkedHashMap<>();
+    peers().forEach(peer -> versions.put(Consortium.name(peer), consortium.history(peer).latest()));
+    return versions;
   }
 
   private Map<String, Long> drawVersions(Map<String, Long> latest, Peer origin) {

@@ -13,6 +13,19 @@ class SimulationTest {
     Coverage coverage = run(0, 300);
     assertThat(coverage.counts().get("complete with rows")).isGreaterThan(300);
     assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(50);
+    assertThat(
+            coverage.counts().get("queries whose answers took a sequel's shortcut between nodes"))
+        .isGreaterThan(10);
+  }
+
+  @Test
+  void aTrueRowHasAProofThatIsTrueAndShowsNothingPrivate() {
+    Coverage coverage =
+        LongStream.range(0, 150)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithProofs(seed, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+    assertThat(coverage.counts().get("queries proved")).isGreaterThan(150);
   }
 
   @Test

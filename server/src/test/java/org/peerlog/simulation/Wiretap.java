@@ -2,12 +2,18 @@ package org.peerlog.simulation;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.peerlog.engine.wire.Batch;
+import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.Subquery;
+import org.peerlog.value.Value;
 
 /** Sees every frame, and so knows what no node can: whether any is still on its way. */
 final class Wiretap {
@@ -60,6 +66,7 @@ final class Wiretap {
 
   private final Scheduler scheduler;
   private final Map<Attempt, Set<Passage>> underway = new HashMap<>();
+  private final Offers offers = new Offers();
   private long frames;
   private long fingerprint;
 
@@ -78,6 +85,9 @@ final class Wiretap {
     if (message instanceof Message.Ledgered || message instanceof Message.Report) {
       underway(message.query(), message.attempt()).add(passage);
     }
+    if (message instanceof Message.Work work) {
+      offers.read(work);
+    }
     return passage;
   }
 
@@ -86,6 +96,10 @@ final class Wiretap {
    */
   List<Passage> inFlight(long query, int attempt) {
     return List.copyOf(underway(query, attempt));
+  }
+
+  long queriesWithOffers() {
+    return offers.queries.size();
   }
 
   long frames() {
@@ -99,5 +113,33 @@ final class Wiretap {
 
   private Set<Passage> underway(long query, int attempt) {
     return underway.computeIfAbsent(new Attempt(query, attempt), _ -> new LinkedHashSet<>());
+  }
+
+  private static final class Offers implements Batch {
+    final Set<Long> queries = new HashSet<>();
+    private final BatchReader reader = new BatchReader();
+    private long query;
+
+    void read(Message.Work work) {
+      query = work.query();
+      reader.read(work.batch(), this);
+    }
+
+    @Override
+    public void offer(ReturnAddress address, int callee, long tag, Value[] answer) {
+      queries.add(query);
+    }
+
+    @Override
+    public void call(Subquery subquery, int caller, int callee, long tag, Value[] binding) {}
+
+    @Override
+    public void answer(int inbox, long tag, Value[] cells, int from, int width) {}
+
+    @Override
+    public void edge(int inbox, long parent, long child) {}
+
+    @Override
+    public void complete(int inbox, long tag) {}
   }
 }

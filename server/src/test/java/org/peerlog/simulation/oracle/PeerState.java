@@ -26,6 +26,10 @@ public record PeerState(
     return exports(name).anyMatch(export -> export.admits(origin, caller));
   }
 
+  public boolean mayBePublic(String name) {
+    return exports(name).anyMatch(Export.Public.class::isInstance);
+  }
+
   public boolean mayDeny(String name) {
     return !exports(name).allMatch(Export.Public.class::isInstance);
   }
