@@ -1,0 +1,221 @@
+package org.peerlog.node.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Admission in virtual time, before a bottleneck that serves one query at a time. It holds what
+ * clients see, and none of the constants.
+ */
+class LobbyTest {
+  private static final long DEADLINE = 10_000;
+  private static final long SERVICE_MILLIS = 20;
+
+  private final Lobby lobby = new Lobby(4, 0);
+  private final List<Client> clients = new ArrayList<>();
+  private final List<Client> running = new ArrayList<>();
+  private long now;
+  private long busyUntil;
+
+  /** How long the bottleneck takes over each query. */
+  private long serviceMillis = SERVICE_MILLIS;
+
+  private final class Client implements Lobby.Decision {
+    final long askedAt = now;
+    final long deadline;
+    final long distance;
+    final List<Lobby.Ticket> tickets = new ArrayList<>();
+    int refusals;
+    long decidedAt;
+    long queued;
+    long endsAt;
+
+    Client(long millisLeft, long distance) {
+      this.deadline = now + millisLeft;
+      this.distance = distance;
+    }
+
+    @Override
+    public void admit(Lobby.Ticket ticket) {
+      tickets.add(ticket);
+      decidedAt = now;
+      queued = Math.max(0, busyUntil - now);
+      busyUntil = now + queued + serviceMillis;
+      endsAt = busyUntil + distance;
+      running.add(this);
+    }
+
+    @Override
+    public void refuse() {
+      refusals++;
+      decidedAt = now;
+    }
+
+    @Override
+    public String toString() {
+      return "asked at %d, decided at %d, queued for %d".formatted(askedAt, decidedAt, queued);
+    }
+
+    boolean wasAdmitted() {
+      return !tickets.isEmpty();
+    }
+  }
+
+  @Test
+  void lightLoadIsNeverRefusedOrKeptWaiting() {
+    offer(10, 30_000);
+    assertThat(clients)
+        .allMatch(client -> client.wasAdmitted() && client.decidedAt == client.askedAt);
+  }
+
+  @Test
+  void aBurstThatCanBeServedInTimeWaitsItsTurnAndIsNotRefused() {
+    for (int i = 0; i < 100; i++) {
+      ask(i, DEADLINE, 0);
+    }
+    pass(DEADLINE);
+    assertThat(clients)
+        .allMatch(client -> client.wasAdmitted() && client.endsAt <= client.deadline);
+  }
+
+  @Test
+  void aBurstFromThousandsOfAuditorsMakesNoAdmittedQueryLate() {
+    for (int i = 0; i < 2000; i++) {
+      ask(i, DEADLINE, 0);
+    }
+    pass(DEADLINE);
+    assertThat(clients)
+        .filteredOn(Client::wasAdmitted)
+        .isNotEmpty()
+        .allMatch(client -> client.endsAt <= client.deadline);
+  }
+
+  @Test
+  void underLastingOverloadTheExcessIsRefusedAndNoAdmittedQueryIsLate() {
+    offer(250, 60_000);
+    pass(DEADLINE);
+    assertThat(clients).allMatch(client -> client.tickets.size() + client.refusals == 1);
+    assertThat(clients)
+        .filteredOn(Client::wasAdmitted)
+        .allMatch(client -> client.endsAt <= client.deadline)
+        .as("the bottleneck is kept busy")
+        .hasSizeGreaterThan((int) (0.8 * 60_000 / SERVICE_MILLIS));
+    assertThat(clients)
+        .as("once the load is known to last, a refusal is prompt")
+        .filteredOn(client -> client.askedAt > 2 * DEADLINE)
+        .allMatch(client -> client.decidedAt - client.askedAt < DEADLINE / 10);
+  }
+
+  @Test
+  void aBottleneckThatSlowsDownIsSentLessUntilQueriesAreInTimeAgain() {
+    offer(250, 20_000);
+    serviceMillis = 25 * SERVICE_MILLIS;
+    offer(250, 100_000);
+    assertThat(clients)
+        .filteredOn(client -> client.wasAdmitted() && client.askedAt > 80_000)
+        .isNotEmpty()
+        .allMatch(client -> client.endsAt <= client.deadline);
+  }
+
+  @Test
+  void onceAnOverloadIsOverNobodyIsRefused() {
+    serviceMillis = 25 * SERVICE_MILLIS;
+    offer(250, 30_000);
+    serviceMillis = SERVICE_MILLIS;
+    pass(60_000);
+    clients.clear();
+    offer(25, 20_000);
+    pass(DEADLINE);
+    assertThat(clients).allMatch(Client::wasAdmitted);
+  }
+
+  @Test
+  void oneAuditorsFloodDoesNotStarveAnother() {
+    for (int i = 0; i < 20_000; i++) {
+      ask("greedy", DEADLINE, 0);
+    }
+    Client modest = ask("modest", DEADLINE, 0);
+    pass(DEADLINE / 10);
+    assertThat(modest.wasAdmitted()).isTrue();
+    assertThat(lobby.waiting()).as("the queue is bounded").isLessThan(19_000);
+  }
+
+  @Test
+  void othersLongQueriesDoNotShutAnAuditorOutOfACalmNode() {
+    for (int i = 0; i < 50; i++) {
+      ask("patient", 60 * DEADLINE, 50 * DEADLINE);
+    }
+    pass(1000);
+    assertThat(ask("quick", DEADLINE, 0).wasAdmitted()).isTrue();
+  }
+
+  @Test
+  void distanceIsNotMistakenForLoad() {
+    serviceMillis = 0;
+    for (int i = 0; i < 3000; i++) {
+      ask("far", DEADLINE, 1000);
+      pass(20);
+    }
+    pass(DEADLINE);
+    assertThat(clients)
+        .filteredOn(client -> client.askedAt > 3 * DEADLINE)
+        .allMatch(Client::wasAdmitted);
+  }
+
+  @Test
+  void everyQueryIsDecidedOnceAndInTimeWhateverComesAndGoes() {
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 20_000; i++) {
+      ask(random.nextInt(30), random.nextLong(100, DEADLINE), random.nextLong(200));
+      if (random.nextInt(20) == 0 && !running.isEmpty()) {
+        // It is cancelled, and its verdict comes all the same.
+        lobby.leave(running.get(random.nextInt(running.size())).tickets.getFirst());
+      }
+      pass(random.nextInt(100) == 0 ? 500 : random.nextInt(3));
+    }
+    pass(6 * DEADLINE);
+    assertThat(clients)
+        .allMatch(
+            client ->
+                client.tickets.size() + client.refusals == 1
+                    && client.decidedAt <= client.deadline);
+    assertThat(lobby.waiting()).isZero();
+  }
+
+  private void offer(int perSecond, long millis) {
+    for (long end = now + millis; now < end; pass(1000 / perSecond)) {
+      ask(clients.size() % 50, DEADLINE, 0);
+    }
+  }
+
+  private Client ask(Object auditor, long millisLeft, long distance) {
+    var client = new Client(millisLeft, distance);
+    clients.add(client);
+    lobby.arrive(auditor, millisLeft, client, now);
+    lobby.admit(now);
+    return client;
+  }
+
+  private void pass(long millis) {
+    for (long end = now + millis; now < end; ) {
+      now++;
+      running.removeIf(
+          client -> {
+            if (client.endsAt > now) {
+              return false;
+            }
+            lobby.learn(client.tickets.getFirst(), client.queued, now);
+            lobby.leave(client.tickets.getFirst());
+            return true;
+          });
+      if (now % 25 == 0) {
+        lobby.tick(now);
+      }
+      lobby.admit(now);
+    }
+  }
+}
