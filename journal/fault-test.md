@@ -17,7 +17,7 @@ out: real processes, seen only through HTTP. It was written from the [list of pr
 | seed | 1 | 2 | 3 |
 
 Queries that are meant to pass their deadline get 6 s. Anything that must happen gets 120 s. A peer may still be named for 5 s after
-it is back. The timed limits are the promises' own: 3 s, 20 s and 1 s.
+it is back. The timed limits are the promises' own: 3 s, 20 s and 1 s. The counts of faults are from before the cuts added below.
 
 ## How a history is checked
 
@@ -57,7 +57,7 @@ No run found a wrong answer, a lost write, or a healthy peer blamed.
 | form | time | complete | incomplete | acknowledged writes | applied unacknowledged |
 |---|---|---|---|---|---|
 | default, held to 2 cores (62c16b2) | 67 s | 601 | 10 | 1,372 | 7 |
-| long, before the three cuts were added | 131 s | 17,303 | 100 | 37,248 | 63 |
+| long (4a9f016) | 147 s | 19,313 | 99 | 44,253 | 61 |
 | timed (62c16b2) | 2 min | 73,454 | 59 | 58,594 | 20 |
 
 ### Planted bugs
@@ -96,4 +96,4 @@ The nodes' logs point to capacity more than to failover. The crowd never rests, 
 second *before* the pause the slowest at each origin already took 1.8 to 2.5 s, and 3.4 s at a node whose JVM had just restarted. A pause adds
 1.3 s of standstill to that. A kill takes away a node's cores. To meet the goal, either a query must cost less, or admission must refuse
 a query sooner than after 40% of its deadline. Neither has been tried. A second run, made to take a profile while other work filled the
-machine, was slower still (9 s) and broke off when the paused node was shut down from outside the test.
+machine, was slower still (9 s) and broke off when the paused node shut down as if signalled, just as the shell that had started the run ended.
