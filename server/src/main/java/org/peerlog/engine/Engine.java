@@ -87,6 +87,11 @@ public final class Engine {
     return sites.hasWork();
   }
 
+  /** When it will have work even if no event comes, or {@link Long#MAX_VALUE}. */
+  public long wakesAt() {
+    return sites.wakesAt();
+  }
+
   /** Gives one query one slice. */
   public void work() {
     sites.work();

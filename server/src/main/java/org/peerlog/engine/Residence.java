@@ -12,6 +12,7 @@ final class Residence {
   final long query;
   final int attempt;
   final int originNode;
+  final Pace pace = new Pace();
 
   /** The backstop, should the origin never say that the query is over. */
   long expiresAt;

@@ -1,6 +1,8 @@
 package org.peerlog.engine;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class RunQueue {
   private final ArrayDeque<Residence> fresh = new ArrayDeque<>();
   private final ArrayDeque<Residence> backlog = new ArrayDeque<>();
+  private final PriorityQueue<Residence> resting =
+      new PriorityQueue<>(Comparator.comparingLong(residence -> residence.pace.restsUntil()));
   private final long sliceFuel;
   private long freshFuel;
 
@@ -18,14 +22,22 @@ final class RunQueue {
     this.sliceFuel = sliceFuel;
   }
 
-  void add(Residence residence, boolean isFresh) {
+  void add(Residence residence, boolean isFresh, long now) {
     if (!residence.isQueued) {
       residence.isQueued = true;
-      (isFresh ? fresh : backlog).add(residence);
+      (now < residence.pace.restsUntil() ? resting : isFresh ? fresh : backlog).add(residence);
     }
   }
 
-  @Nullable Residence next() {
+  /** When the first resting site is due, or {@link Long#MAX_VALUE}. */
+  long wakesAt() {
+    return resting.peek() instanceof Residence first ? first.pace.restsUntil() : Long.MAX_VALUE;
+  }
+
+  @Nullable Residence next(long now) {
+    while (wakesAt() <= now) {
+      fresh.add(resting.remove());
+    }
     boolean backlogsTurn = !backlog.isEmpty() && (fresh.isEmpty() || freshFuel >= 2 * sliceFuel);
     Residence next = backlogsTurn ? backlog.poll() : fresh.poll();
     if (backlogsTurn) {
@@ -41,7 +53,7 @@ final class RunQueue {
     freshFuel += fuel;
   }
 
-  boolean isEmpty() {
-    return fresh.isEmpty() && backlog.isEmpty();
+  boolean isAnyDue(long now) {
+    return !fresh.isEmpty() || !backlog.isEmpty() || wakesAt() <= now;
   }
 }

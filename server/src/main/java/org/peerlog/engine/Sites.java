@@ -70,7 +70,12 @@ final class Sites {
       return;
     }
     if (residence.site != null) {
-      residence.site.receive(sender, message, host.nowMillis());
+      if (message instanceof Message.Work work) {
+        residence.pace.heard(work.trail().hops());
+      }
+      // A rest is no sign of congestion, so the message's wait is counted from its end.
+      residence.site.receive(
+          sender, message, Math.max(host.nowMillis(), residence.pace.restsUntil()));
       schedule(residence, true);
     } else {
       repeatTrouble(residence);
@@ -118,12 +123,17 @@ final class Sites {
   }
 
   boolean hasWork() {
-    return !runQueue.isEmpty();
+    return runQueue.isAnyDue(host.nowMillis());
+  }
+
+  long wakesAt() {
+    return runQueue.wakesAt();
   }
 
   /** Gives one site one slice. */
   void work() {
-    Residence residence = runQueue.next();
+    long now = host.nowMillis();
+    Residence residence = runQueue.next(now);
     if (residence == null || !(residence.site instanceof Site site)) {
       return;
     }
@@ -132,7 +142,6 @@ final class Sites {
     }
     long spent = site.fuelSpent();
     try {
-      long now = host.nowMillis();
       site.work(post, now, Math.max(0, residence.expiresAt - GRACE_MILLIS - now));
     } catch (TroubleException e) {
       giveUp(residence, e.trouble(), e.subject());
@@ -147,6 +156,8 @@ final class Sites {
       } else {
         schedule(residence, false);
       }
+    } else {
+      residence.pace.finished(now);
     }
   }
 
@@ -225,7 +236,7 @@ final class Sites {
 
   private void schedule(Residence residence, boolean isFresh) {
     if (!heldBack.contains(residence)) {
-      runQueue.add(residence, isFresh);
+      runQueue.add(residence, isFresh, host.nowMillis());
     }
   }
 

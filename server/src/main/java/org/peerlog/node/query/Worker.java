@@ -100,7 +100,8 @@ final class Worker implements Host {
         nextFlush = now + FLUSH_NANOS;
       }
       if (idle) {
-        sleep(nextTick - now);
+        long wakesAt = TimeUnit.MILLISECONDS.toNanos(engine.wakesAt());
+        sleep(Math.min(nextTick, wakesAt) - now);
         nextFlush = System.nanoTime() + FLUSH_NANOS;
       }
     }

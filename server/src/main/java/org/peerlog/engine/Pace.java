@@ -1,0 +1,41 @@
+package org.peerlog.engine;
+
+/**
+ * How long a site rests between slices. A wide query reaches a node in many small messages, and
+ * answering each alone costs a report and more small messages. Resting lets them gather.
+ *
+ * <p>Only messages that travel side by side earn a rest. Each step of a chain is deeper than all
+ * before it, and has nothing to wait for, so a loop is walked at full speed.
+ */
+final class Pace {
+  private static final int LONGEST_REST_MILLIS = 24;
+  private static final int STEP_MILLIS = 2;
+
+  private int restMillis;
+  private int deepestHops = -1;
+  private boolean isWide;
+  private long restsUntil = Long.MIN_VALUE;
+
+  /** A message has come, at the end of a chain of so many. */
+  void heard(int hops) {
+    if (hops > deepestHops) {
+      deepestHops = hops;
+    } else {
+      isWide = true;
+      restMillis = Math.min(LONGEST_REST_MILLIS, restMillis + STEP_MILLIS);
+    }
+  }
+
+  /** The site has done all that it had to do. */
+  void finished(long now) {
+    if (!isWide) {
+      restMillis /= 2;
+    }
+    isWide = false;
+    restsUntil = now + restMillis;
+  }
+
+  long restsUntil() {
+    return restsUntil;
+  }
+}
