@@ -31,6 +31,7 @@ public final class Engine {
   private final Host host;
   private final Office office = new Desk();
   private final Sites sites;
+  private final Mailroom mailroom;
   private final Health health = new Health();
   private final Codec codec = new Codec();
   private final Long2ObjectMap<Inquiry> inquiries = new Long2ObjectLinkedOpenHashMap<>();
@@ -41,6 +42,7 @@ public final class Engine {
   public Engine(Surroundings surroundings, Host host) {
     this.surroundings = surroundings;
     this.host = host;
+    this.mailroom = new Mailroom(host);
     this.sites = new Sites(surroundings, host, office);
   }
 
@@ -84,16 +86,17 @@ public final class Engine {
   }
 
   public boolean hasWork() {
-    return sites.hasWork();
+    return sites.hasWork() || mailroom.nextDueAt() <= host.nowMillis();
   }
 
   /** When it will have work even if no event comes, or {@link Long#MAX_VALUE}. */
   public long wakesAt() {
-    return sites.wakesAt();
+    return Math.min(sites.wakesAt(), mailroom.nextDueAt());
   }
 
   /** Gives one query one slice. */
   public void work() {
+    mailroom.releaseDue();
     sites.work();
     drainLoopback();
   }
@@ -191,7 +194,17 @@ public final class Engine {
         return 0;
       }
       byte[] frame = codec.encode(message);
-      host.links().send(node, frame);
+      mailroom.send(node, frame);
+      return frame.length;
+    }
+
+    @Override
+    public int sendSoon(int node, Message message) {
+      if (node == node()) {
+        return send(node, message);
+      }
+      byte[] frame = codec.encode(message);
+      mailroom.sendSoon(node, frame, directory().nodes().size());
       return frame.length;
     }
 

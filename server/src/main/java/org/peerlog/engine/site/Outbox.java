@@ -129,7 +129,7 @@ final class Outbox {
   }
 
   /** Sends the batches, then the report. */
-  void flush(Post post, Trail trail, long millisLeft) {
+  void flush(Post post, Trail trail, long millisLeft, boolean isAwaited) {
     int origin = site.terms.route().originNode();
     List<Message.Produced> produced = new ArrayList<>(parcels.size() + 1);
     byte[] forOrigin = NO_BATCH;
@@ -173,8 +173,7 @@ final class Outbox {
     visits.forEach(visit -> work.add(visit.takeWork()));
     var answer = new Page(cells.toArray(Value.NONE), rows, null);
     usedLinks.add(origin);
-    post.send(
-        origin,
+    var report =
         new Message.Report(
             site.query,
             site.attempt,
@@ -189,7 +188,12 @@ final class Outbox {
             peerPairs.size(),
             bytes,
             forOrigin,
-            answer));
+            answer);
+    if (isAwaited) {
+      post.send(origin, report);
+    } else {
+      post.sendSoon(origin, report);
+    }
     reset();
   }
 

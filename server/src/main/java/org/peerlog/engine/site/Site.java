@@ -63,6 +63,10 @@ public final class Site {
   private Trail trail = Trail.START;
   private long vertices;
   private long flushAt;
+
+  /** Whether the origin itself has sent something, and may need the reply for its next step. */
+  private boolean isAwaited;
+
   private long inboxBytes;
 
   record QueryText(Planner planner, boolean isOwners) {}
@@ -155,7 +159,8 @@ public final class Site {
     }
     if (!hasWork() || agenda.spent() >= flushAt) {
       flushAt = agenda.spent() + limits.flushFuel();
-      outbox.flush(post, trail, millisLeft);
+      outbox.flush(post, trail, millisLeft, isAwaited);
+      isAwaited = false;
     }
   }
 
@@ -267,6 +272,7 @@ public final class Site {
     }
     inboxBytes -= bytesOf(arrival.message);
     outbox.consume(arrival.message.id());
+    isAwaited |= arrival.sender == originNode();
     agenda.spend(1);
     try {
       switch (arrival.message) {

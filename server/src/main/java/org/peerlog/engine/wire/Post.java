@@ -7,4 +7,7 @@ package org.peerlog.engine.wire;
 public interface Post {
   /** Returns how many bytes crossed the network. */
   int send(int node, Message message);
+
+  /** Like {@link #send}, for a message that may wait a moment for company. */
+  int sendSoon(int node, Message message);
 }
