@@ -3,6 +3,11 @@ package org.peerlog.store.rocks;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.peerlog.store.entry.Rows;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.facts.FactWriter;
+import org.peerlog.store.rocks.facts.Scan;
+import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Value;
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.peerlog.store.Checkpoint;
+import org.peerlog.store.rocks.database.StoreFolder;
 
 /**
  * RocksDB's checkpoint, which is mostly hard links, and a list of its contents. RocksDB's checksums

@@ -11,6 +11,10 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.peerlog.store.Installation;
 import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Health;
+import org.peerlog.store.rocks.database.StoreFolder;
+import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.value.MalformedException;
 
 /** Gathers a checkpoint in a scratch folder, and hands it over only if it proves sound. */

@@ -6,6 +6,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.peerlog.store.Entry;
+import org.peerlog.store.rocks.database.Batch;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Keys;
 import org.rocksdb.RocksIterator;
 
 /** The recent entries, for a partner that is behind; and the epoch of every version there was. */

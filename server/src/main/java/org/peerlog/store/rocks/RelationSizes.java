@@ -2,6 +2,10 @@ package org.peerlog.store.rocks;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.facts.Scan;
+import org.peerlog.store.rocks.facts.StoredIndex;
 
 /**
  * Counts facts. Writes are blind, so no count is kept: a small relation is counted exactly, and a

@@ -7,6 +7,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.rocks.database.Batch;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.facts.Events;
+import org.peerlog.store.rocks.facts.FactWriter;
+import org.peerlog.store.rocks.facts.StoredIndex;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 

@@ -8,6 +8,12 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.cache.Cached;
 import org.peerlog.store.cache.Prefetcher;
+import org.peerlog.store.rocks.facts.BucketCache;
+import org.peerlog.store.rocks.facts.BucketImage;
+import org.peerlog.store.rocks.facts.Events;
+import org.peerlog.store.rocks.facts.Group;
+import org.peerlog.store.rocks.facts.Scan;
+import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.Value;
 
 /**

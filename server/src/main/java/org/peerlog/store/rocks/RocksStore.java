@@ -21,6 +21,11 @@ import org.peerlog.store.StoreSettings;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Preparer;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Health;
+import org.peerlog.store.rocks.database.StoreFolder;
+import org.peerlog.store.rocks.database.Tuning;
+import org.peerlog.store.rocks.facts.BucketCache;
 
 /** One copy's folder and the {@link State} in it; and the turns that its writers take. */
 final class RocksStore implements Store {

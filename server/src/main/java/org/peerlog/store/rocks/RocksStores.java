@@ -14,6 +14,10 @@ import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
 import org.peerlog.store.cache.FactCache;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.NativeLibrary;
+import org.peerlog.store.rocks.database.Tuning;
+import org.peerlog.store.rocks.facts.BucketCache;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

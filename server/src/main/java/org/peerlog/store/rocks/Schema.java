@@ -10,6 +10,7 @@ import org.peerlog.language.Index;
 import org.peerlog.language.Program;
 import org.peerlog.store.entry.Programs;
 import org.peerlog.store.entry.Rows;
+import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 

@@ -11,6 +11,11 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.entry.Change;
 import org.peerlog.store.entry.Rows;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.facts.BucketCache;
+import org.peerlog.store.rocks.facts.FactWriter;
+import org.peerlog.store.rocks.facts.StoredIndex;
 
 /**
  * What one database holds: a log, and what it adds up to. Installing a checkpoint replaces a

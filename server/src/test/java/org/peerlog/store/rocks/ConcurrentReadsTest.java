@@ -22,6 +22,7 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Write;
+import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.value.Value;
 
 /**

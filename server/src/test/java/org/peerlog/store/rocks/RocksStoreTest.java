@@ -32,6 +32,10 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Health;
+import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.value.MalformedException;
 
 class RocksStoreTest {

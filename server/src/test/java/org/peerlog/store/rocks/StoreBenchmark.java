@@ -15,6 +15,7 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
+import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 

@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.database;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -12,32 +12,32 @@ import org.rocksdb.Status;
  * Whether a store has stopped, and why. It never starts again in the same process: after a failed
  * sync, nobody knows what the disk holds.
  */
-final class Health {
+public final class Health {
   private final Path folder;
   private final CompletableFuture<StoreFailedException> reported = new CompletableFuture<>();
   private volatile @Nullable StoreFailedException failure;
 
-  Health(Path folder) {
+  public Health(Path folder) {
     this.folder = folder;
   }
 
-  void check() {
+  public void check() {
     StoreFailedException known = failure;
     if (known != null) {
       throw known;
     }
   }
 
-  void onFailure(Consumer<StoreFailedException> listener) {
+  public void onFailure(Consumer<StoreFailedException> listener) {
     var _ = reported.thenAccept(listener);
   }
 
-  StoreFailedException stop(Exception cause) {
+  public StoreFailedException stop(Exception cause) {
     return stop(advice(cause) + " (" + cause.getMessage() + ")", cause);
   }
 
   /** Returns the first failure, to be thrown. */
-  StoreFailedException stop(String problem, @Nullable Exception cause) {
+  public StoreFailedException stop(String problem, @Nullable Exception cause) {
     StoreFailedException first;
     synchronized (this) {
       first = failure;

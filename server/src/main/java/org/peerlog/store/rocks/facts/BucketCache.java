@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.facts;
 
 import java.util.Arrays;
 import java.util.List;
@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.store.cache.Cached;
 import org.peerlog.store.cache.FactCache;
 import org.peerlog.store.cache.Prefetcher;
+import org.peerlog.store.rocks.database.Database;
 import org.peerlog.value.ByteWriter;
 
 /**
  * One database's part of the node's {@link FactCache}: a {@link BucketImage} under each bucket's
  * key, and a large group under that key and its slot.
  */
-final class BucketCache {
+public final class BucketCache {
   private final Database database;
   private final FactCache shared;
   private final FactCache.Region region;
@@ -24,18 +25,18 @@ final class BucketCache {
   /** By index id. */
   private final Map<Integer, IndexWarmer> warmers = new ConcurrentHashMap<>();
 
-  BucketCache(Database database, FactCache shared, Executor background) {
+  public BucketCache(Database database, FactCache shared, Executor background) {
     this.database = database;
     this.shared = shared;
     this.region = shared.newRegion();
     this.background = background;
   }
 
-  @Nullable Cached find(byte[] key) {
+  public @Nullable Cached find(byte[] key) {
     return region.find(key);
   }
 
-  void expect(StoredIndex index, byte[] bucket, Prefetcher prefetcher) {
+  public void expect(StoredIndex index, byte[] bucket, Prefetcher prefetcher) {
     region.expect(bucket, prefetcher);
     if (index.warmer instanceof IndexWarmer warmer) {
       warmer.expect(bucket, prefetcher);
@@ -43,7 +44,7 @@ final class BucketCache {
   }
 
   /** The image of a bucket that was not found. */
-  byte[] load(StoredIndex index, byte[] bucket) {
+  public byte[] load(StoredIndex index, byte[] bucket) {
     IndexWarmer warmer = index.warmer;
     if (warmer == null) {
       warmer =
@@ -62,7 +63,7 @@ final class BucketCache {
   }
 
   /** Scans a large group's first page, and keeps it if that is all of it. */
-  Scan loadLarge(StoredIndex index, byte[] slot, long version) {
+  public Scan loadLarge(StoredIndex index, byte[] slot, long version) {
     long ticket = region.ticket();
     Scan scan = Scan.of(database, index, slot, slot, version);
     var group = new ByteWriter(256);
@@ -78,7 +79,7 @@ final class BucketCache {
    *
    * @param slots an event of each slot that was written, in order
    */
-  void written(StoredIndex index, List<byte[]> slots) {
+  public void written(StoredIndex index, List<byte[]> slots) {
     IndexWarmer warmer = warmers.get(index.id());
     if (warmer == null) {
       return; // Nothing of this index is cached, and whatever is read from now on is new enough.

@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.database;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,12 +22,12 @@ import org.rocksdb.util.Environment;
  * them behind when it is killed. This unpacks once for each user and release, into a folder that
  * only that user can write to.
  */
-final class NativeLibrary {
+public final class NativeLibrary {
   private static boolean loaded;
 
   private NativeLibrary() {}
 
-  static synchronized void load() {
+  public static synchronized void load() {
     if (loaded) {
       return;
     }

@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.facts;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.peerlog.store.rocks.database.Keys;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Int;
@@ -26,8 +27,8 @@ import org.peerlog.value.Value;
  * a fact are contiguous, a fact's are oldest first, and a removal is before an addition of the same
  * version.
  */
-final class Events {
-  static final int SLOTS = 16;
+public final class Events {
+  public static final int SLOTS = 16;
   static final int STAMP_BYTES = Long.BYTES;
   static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
 
@@ -48,7 +49,7 @@ final class Events {
   private Events() {}
 
   /** The bucket of a leading value, with room for more bytes after it. */
-  static byte[] bucket(int indexId, Value lead, int room) {
+  public static byte[] bucket(int indexId, Value lead, int room) {
     if (lead instanceof Text text) {
       return textBucket(indexId, text.utf8(), room);
     }
@@ -73,7 +74,7 @@ final class Events {
     return key;
   }
 
-  static int slot(Value lead) {
+  public static int slot(Value lead) {
     if (lead instanceof Text text) {
       return text.utf8().length == 0 ? 0 : text.utf8()[text.utf8().length - 1] & SLOT_MASK;
     }
@@ -81,7 +82,7 @@ final class Events {
   }
 
   /** What the events of the facts that match a key start with. */
-  static byte[] prefix(int indexId, Value[] key) {
+  public static byte[] prefix(int indexId, Value[] key) {
     if (key.length == 0) {
       return Keys.space(indexId);
     }
@@ -94,7 +95,7 @@ final class Events {
   }
 
   /** Where the slot is in an event; the length of a bucket's own key. */
-  static int bucketLength(byte[] key) {
+  public static int bucketLength(byte[] key) {
     var in = new ByteReader(key, LEAD, key.length);
     int tag = in.getInt();
     return in.position() + (tag == INT_TAG ? Long.BYTES : tag - 1);
@@ -113,11 +114,11 @@ final class Events {
     return new Text(utf8);
   }
 
-  static long stamp(long version, boolean added) {
+  public static long stamp(long version, boolean added) {
     return version << 1 | (added ? 1 : 0);
   }
 
-  static long stamp(byte[] event) {
+  public static long stamp(byte[] event) {
     return (long) LONGS.get(event, factLength(event));
   }
 
@@ -125,11 +126,11 @@ final class Events {
     LONGS.set(event, factLength(event), stamp);
   }
 
-  static long version(long stamp) {
+  public static long version(long stamp) {
     return stamp >>> 1;
   }
 
-  static boolean added(long stamp) {
+  public static boolean added(long stamp) {
     return (stamp & 1) == 1;
   }
 
@@ -137,7 +138,7 @@ final class Events {
     return event.length - STAMP_BYTES;
   }
 
-  static boolean sameFact(byte[] a, byte[] b) {
+  public static boolean sameFact(byte[] a, byte[] b) {
     return a.length == b.length && Arrays.equals(a, 0, factLength(a), b, 0, factLength(b));
   }
 

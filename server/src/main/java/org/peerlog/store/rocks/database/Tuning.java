@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.database;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -24,7 +24,7 @@ import org.rocksdb.WriteOptions;
  * RocksDB's settings, and the native memory that all of a node's databases share. They also share
  * RocksDB's background threads, which belong to the process.
  */
-final class Tuning implements AutoCloseable {
+public final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
@@ -36,7 +36,7 @@ final class Tuning implements AutoCloseable {
   private final WriteOptions unsyncedWrites;
   private final WriteBuffers writeBuffers;
 
-  Tuning(long blockCacheBytes, long writeBufferBytes) {
+  public Tuning(long blockCacheBytes, long writeBufferBytes) {
     // As much again may be on its way to the disk.
     long fillingBytes = writeBufferBytes / 2;
     long largestBuffer = Math.clamp(fillingBytes / 2, MIB, 64 * MIB);
@@ -96,7 +96,7 @@ final class Tuning implements AutoCloseable {
     return object;
   }
 
-  DBOptions database() {
+  public DBOptions database() {
     return database;
   }
 
@@ -121,7 +121,7 @@ final class Tuning implements AutoCloseable {
     return unsyncedWrites;
   }
 
-  WriteBuffers writeBuffers() {
+  public WriteBuffers writeBuffers() {
     return writeBuffers;
   }
 

@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.database;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,7 +10,7 @@ import org.rocksdb.WriteBatch;
  * for each record was a tenth of a bulk load. That form is also RocksDB's log format, which every
  * release must read.
  */
-final class Batch {
+public final class Batch {
   // Kinds of record, in the column family of facts.
   private static final int DELETE = 0x0;
 
@@ -28,16 +28,16 @@ final class Batch {
 
   private int count;
 
-  void put(byte[] key, byte[] value) {
+  public void put(byte[] key, byte[] value) {
     start(PUT).putBytes(key).putBytes(value);
   }
 
   /** Appends to the key's value. */
-  void merge(byte[] key, ByteWriter more) {
+  public void merge(byte[] key, ByteWriter more) {
     start(MERGE).putBytes(key).putVarint(more.size()).putRaw(more.array(), 0, more.size());
   }
 
-  void delete(byte[] key) {
+  public void delete(byte[] key) {
     start(DELETE).putBytes(key);
   }
 
@@ -45,15 +45,15 @@ final class Batch {
     start(DELETE_RANGE).putBytes(from).putBytes(until);
   }
 
-  void putIn(int family, byte[] key, byte[] value) {
+  public void putIn(int family, byte[] key, byte[] value) {
     start(PUT_IN).putVarint(family).putBytes(key).putBytes(value);
   }
 
-  void deleteRangeIn(int family, byte[] from, byte[] until) {
+  public void deleteRangeIn(int family, byte[] from, byte[] until) {
     start(DELETE_RANGE_IN).putVarint(family).putBytes(from).putBytes(until);
   }
 
-  int count() {
+  public int count() {
     return count;
   }
 

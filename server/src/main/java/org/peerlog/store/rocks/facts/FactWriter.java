@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.facts;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.peerlog.store.entry.Rows;
+import org.peerlog.store.rocks.database.Batch;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Keys;
 import org.peerlog.value.ByteWriter;
 
 /**
@@ -17,7 +20,7 @@ import org.peerlog.value.ByteWriter;
  * are too large. A bucket that grows is soon found, at the cost of a read for every few hundred
  * facts.
  */
-final class FactWriter {
+public final class FactWriter {
   /** A slot with more bytes than this spills. */
   private static final int SLOT_BYTES = 2048;
 
@@ -37,17 +40,17 @@ final class FactWriter {
 
   private final Map<StoredIndex, List<byte[]>> touched = new LinkedHashMap<>();
 
-  FactWriter(Database database, long oldestVersion, long seed) {
+  public FactWriter(Database database, long oldestVersion, long seed) {
     this.database = database;
     this.oldestVersion = oldestVersion;
     this.random = new SplittableRandom(seed);
   }
 
-  void add(StoredIndex index, Rows rows, long version) {
+  public void add(StoredIndex index, Rows rows, long version) {
     index.addEvents(rows, version, events.computeIfAbsent(index, _ -> new ArrayList<>()));
   }
 
-  void writeTo(Batch batch) {
+  public void writeTo(Batch batch) {
     for (var each : events.entrySet()) {
       byte[][] sorted = EventSorter.sorted(each.getValue());
       int leastBytes = SMALL_WRITE_BYTES / Math.max(1, sorted.length);
@@ -82,7 +85,7 @@ final class FactWriter {
   }
 
   /** An event of each slot that was written, in order. */
-  Map<StoredIndex, List<byte[]>> touched() {
+  public Map<StoredIndex, List<byte[]>> touched() {
     return touched;
   }
 
@@ -92,7 +95,8 @@ final class FactWriter {
    * @param more events to add to it
    * @return whether it had spilled slots
    */
-  boolean rewrite(Batch batch, StoredIndex index, byte[] key, byte[] stored, List<byte[]> more) {
+  public boolean rewrite(
+      Batch batch, StoredIndex index, byte[] key, byte[] stored, List<byte[]> more) {
     var bucket = new Bucket(stored);
     List<byte[]> all = bucket.events(key, index, BucketImage.ALL_SLOTS);
     all.addAll(more);

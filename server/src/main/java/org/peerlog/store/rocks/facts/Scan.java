@@ -1,10 +1,11 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.facts;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.rocks.database.Database;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.Value;
 import org.rocksdb.RocksDBException;
@@ -18,11 +19,13 @@ import org.rocksdb.RocksDBException;
  * @param lastChange the newest version among the other events seen
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Scan(List<byte[]> facts, byte @Nullable [] resume, List<byte[]> later, long lastChange) {
+public record Scan(
+    List<byte[]> facts, byte @Nullable [] resume, List<byte[]> later, long lastChange) {
   /** Bounds the time that a page takes where most facts have been removed. */
   private static final int MOST_EVENTS = 16 * Snapshot.PAGE_ROWS;
 
-  static Scan of(Database database, StoredIndex index, byte[] prefix, byte[] from, long version) {
+  public static Scan of(
+      Database database, StoredIndex index, byte[] prefix, byte[] from, long version) {
     return database.iterate(
         iterator -> replay(new EventCursor(iterator, index, prefix, from), version));
   }
@@ -62,7 +65,7 @@ record Scan(List<byte[]> facts, byte @Nullable [] resume, List<byte[]> later, lo
   }
 
   /** The facts one after another, each in declared order. */
-  Value[] cells(StoredIndex index) {
+  public Value[] cells(StoredIndex index) {
     var cells = new Value[facts.size() * index.arity()];
     Value lead = Events.NO_LEAD;
     for (int row = 0; row < facts.size(); row++) {

@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.database;
 
 import java.time.Duration;
 import java.util.Set;
@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * RocksDB's own manager flushes whichever is being written, so idle copies would keep the memory
  * while a busy one made tiny files.
  */
-final class WriteBuffers {
+public final class WriteBuffers {
   private static final long WORTH_FLUSHING_BYTES = 256 << 10;
   private static final Duration IDLE = Duration.ofSeconds(2);
 
@@ -40,7 +40,7 @@ final class WriteBuffers {
   }
 
   /** After a load, this gives back the memory, and makes reads and the next start faster. */
-  void flushIdle() {
+  public void flushIdle() {
     for (Database database : written) {
       if (database.bufferedBytes() > WORTH_FLUSHING_BYTES
           && System.nanoTime() - database.lastWriteNanos() > IDLE.toNanos()) {

@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.facts;
 
 import java.util.Arrays;
 import java.util.concurrent.Executor;
@@ -9,6 +9,8 @@ import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.cache.FactCache;
 import org.peerlog.store.cache.KeyFilter;
 import org.peerlog.store.cache.Prefetcher;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Keys;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 

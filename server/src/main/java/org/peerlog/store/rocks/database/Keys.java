@@ -1,25 +1,25 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.database;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
  * The keys of everything but facts. Every key starts with a four-byte space: 0 for these records,
- * or else the id of an index, whose keys {@link Events} describes.
+ * or else the id of an index, whose keys {@code Events} describes.
  */
-enum Keys {
-  /** The one {@link Progress} record. */
+public enum Keys {
+  /** The one {@code Progress} record. */
   PROGRESS('p'),
   /** By the version of an epoch's first entry: that epoch. */
   EPOCH('e'),
-  /** By the version that installed it: a {@link Schema}. */
+  /** By the version that installed it: a {@code Schema}. */
   SCHEMA('s'),
   /** By version: a time at which it had been written. */
   MARK('m'),
   /** By version: an entry. These alone are in the log's column family. */
   ENTRY('l');
 
-  static final int SPACE_BYTES = Integer.BYTES;
+  public static final int SPACE_BYTES = Integer.BYTES;
 
   private final byte letter;
 
@@ -27,23 +27,23 @@ enum Keys {
     this.letter = (byte) letter;
   }
 
-  byte[] prefix() {
+  public byte[] prefix() {
     return new byte[] {0, 0, 0, 0, letter};
   }
 
-  byte[] at(long version) {
+  public byte[] at(long version) {
     return ByteBuffer.allocate(SPACE_BYTES + 1 + Long.BYTES).put(prefix()).putLong(version).array();
   }
 
-  static long version(byte[] key) {
+  public static long version(byte[] key) {
     return ByteBuffer.wrap(key).getLong(SPACE_BYTES + 1);
   }
 
-  static byte[] space(int indexId) {
+  public static byte[] space(int indexId) {
     return ByteBuffer.allocate(SPACE_BYTES).putInt(indexId).array();
   }
 
-  static boolean startsWith(byte[] key, byte[] prefix) {
+  public static boolean startsWith(byte[] key, byte[] prefix) {
     return key.length >= prefix.length
         && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
   }

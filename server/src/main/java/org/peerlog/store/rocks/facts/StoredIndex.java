@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.facts;
 
 import java.util.Arrays;
 import java.util.List;
@@ -9,7 +9,7 @@ import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
 /** An index as it is on disk: a key space, and the order of columns in its events. */
-final class StoredIndex {
+public final class StoredIndex {
   private final int id;
   private final String relation;
   private final int[] columns;
@@ -21,18 +21,18 @@ final class StoredIndex {
   /**
    * @param types in declared order
    */
-  StoredIndex(int id, String relation, List<Integer> columns, List<Type> types) {
+  public StoredIndex(int id, String relation, List<Integer> columns, List<Type> types) {
     this.id = id;
     this.relation = relation;
     this.columns = columns.stream().mapToInt(Integer::intValue).toArray();
     this.types = types;
   }
 
-  int id() {
+  public int id() {
     return id;
   }
 
-  String relation() {
+  public String relation() {
     return relation;
   }
 
@@ -41,11 +41,11 @@ final class StoredIndex {
   }
 
   /** Whether the two hold the same facts in the same order, whatever their ids. */
-  boolean sameShape(StoredIndex other) {
+  public boolean sameShape(StoredIndex other) {
     return sameRelation(other) && Arrays.equals(columns, other.columns);
   }
 
-  boolean sameRelation(StoredIndex other) {
+  public boolean sameRelation(StoredIndex other) {
     return relation.equals(other.relation) && types.equals(other.types);
   }
 

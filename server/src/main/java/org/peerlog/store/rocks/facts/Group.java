@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.facts;
 
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.peerlog.value.Value;
  * <p>Invariant: a group is exact for every version from its floor on, until a write invalidates it.
  * So a query that began before the last write is served from the cache too.
  */
-final class Group {
+public final class Group {
   private static final long NEVER_REMOVED = 0;
 
   private Group() {}
@@ -40,7 +40,7 @@ final class Group {
    * @param history one slot's events in order: all that versions from the floor on depend on
    * @return false, having written nothing, if that is more than a page
    */
-  static boolean put(ByteWriter out, long floor, List<byte[]> history, int bucketLength) {
+  public static boolean put(ByteWriter out, long floor, List<byte[]> history, int bucketLength) {
     // What is left alternates, for each fact, between an addition and a removal.
     List<byte[]> events = Events.needed(history, floor);
     int rows = 0;
@@ -62,7 +62,7 @@ final class Group {
   }
 
   /** The facts that match a key; null if the version is below the floor. */
-  static @Nullable Page read(
+  public static @Nullable Page read(
       byte[] array, int offset, StoredIndex index, Value[] key, long version) {
     var in = new ByteReader(array, offset, array.length);
     if (in.getVarint() > version) {

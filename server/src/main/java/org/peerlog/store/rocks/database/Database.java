@@ -1,8 +1,9 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.database;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -29,12 +30,12 @@ import org.rocksdb.WriteOptions;
  * <p>Invariant: every native call goes through {@link #call}. So none runs during or after closing,
  * which would crash the process, and every error stops the store.
  */
-final class Database implements AutoCloseable {
-  interface Call<A, R extends @Nullable Object> {
+public final class Database implements AutoCloseable {
+  public interface Call<A, R extends @Nullable Object> {
     R on(A argument) throws RocksDBException;
   }
 
-  interface Changes {
+  public interface Changes {
     void writeTo(Batch batch) throws RocksDBException;
   }
 
@@ -51,7 +52,7 @@ final class Database implements AutoCloseable {
   private volatile boolean closed;
 
   /** Creates it if the folder is empty. */
-  Database(Path folder, Tuning tuning, Health health) {
+  public Database(Path folder, Tuning tuning, Health health) {
     this.tuning = tuning;
     this.health = health;
     try {
@@ -61,7 +62,7 @@ final class Database implements AutoCloseable {
     }
   }
 
-  <R extends @Nullable Object> R call(Call<RocksDB, R> call) {
+  public <R extends @Nullable Object> R call(Call<RocksDB, R> call) {
     // Never waits: only closing takes the lock for writing, and it must not be kept waiting either.
     long stamp = closed ? 0 : inUse.tryReadLock();
     if (stamp == 0) {
@@ -80,28 +81,28 @@ final class Database implements AutoCloseable {
   /**
    * @throws StoreFailedException if it is closed, or the store has stopped
    */
-  void checkOpen() {
+  public void checkOpen() {
     health.check();
     if (closed) {
       throw health.closed();
     }
   }
 
-  ColumnFamilyHandle logFamily() {
+  public ColumnFamilyHandle logFamily() {
     return families.getLast();
   }
 
-  byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] get(byte[] key) {
     return this.<byte @Nullable []>call(db -> db.get(tuning.reads(), key));
   }
 
   /** The iterator sees one moment, and must be tested with {@link #isValid}. */
-  <R extends @Nullable Object> R iterate(Call<RocksIterator, R> call) {
+  public <R extends @Nullable Object> R iterate(Call<RocksIterator, R> call) {
     return iterate(tuning.reads(), call);
   }
 
   /** As {@link #iterate}, for blocks that will not be wanted again soon. */
-  <R extends @Nullable Object> R iterateOnce(Call<RocksIterator, R> call) {
+  public <R extends @Nullable Object> R iterateOnce(Call<RocksIterator, R> call) {
     return iterate(tuning.readsOnce(), call);
   }
 
@@ -115,7 +116,7 @@ final class Database implements AutoCloseable {
   }
 
   /** An iterator that meets an error looks as if it had reached the end; this tells them apart. */
-  static boolean isValid(RocksIterator iterator) throws RocksDBException {
+  public static boolean isValid(RocksIterator iterator) throws RocksDBException {
     if (iterator.isValid()) {
       return true;
     }
@@ -123,16 +124,16 @@ final class Database implements AutoCloseable {
     return false;
   }
 
-  static boolean isAt(RocksIterator iterator, byte[] prefix) throws RocksDBException {
+  public static boolean isAt(RocksIterator iterator, byte[] prefix) throws RocksDBException {
     return isValid(iterator) && Keys.startsWith(iterator.key(), prefix);
   }
 
-  static byte[] number(long number) {
+  public static byte[] number(long number) {
     return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
   }
 
   /** All the records of a kind whose values are a {@link #number}, by version. */
-  NavigableMap<Long, Long> numbers(Keys kind) {
+  public NavigableMap<Long, Long> numbers(Keys kind) {
     return iterate(
         iterator -> {
           NavigableMap<Long, Long> numbers = new TreeMap<>();
@@ -144,12 +145,12 @@ final class Database implements AutoCloseable {
   }
 
   /** Atomic, and durable on return, as are all the writes before it. */
-  void write(Changes changes) {
+  public void write(Changes changes) {
     write(tuning.syncedWrites(), changes);
   }
 
   /** Atomic. A crash may lose it, but then loses every later write too. */
-  void writeUnsynced(Changes changes) {
+  public void writeUnsynced(Changes changes) {
     write(tuning.unsyncedWrites(), changes);
   }
 
@@ -170,12 +171,12 @@ final class Database implements AutoCloseable {
   }
 
   /** Deletes a range. It looks first, since even a tombstone over nothing slows reads. */
-  void clear(byte[] from, byte[] until) {
+  public void clear(byte[] from, byte[] until) {
     boolean any =
         iterate(
             iterator -> {
               iterator.seek(from);
-              return isValid(iterator) && Events.ORDER.compare(iterator.key(), until) < 0;
+              return isValid(iterator) && Arrays.compareUnsigned(iterator.key(), until) < 0;
             });
     if (any) {
       writeUnsynced(batch -> batch.deleteRange(from, until));
@@ -183,7 +184,7 @@ final class Database implements AutoCloseable {
   }
 
   /** About how much room a range of keys takes, compressed or in write buffers. */
-  long bytesBetween(byte[] from, byte[] until) {
+  public long bytesBetween(byte[] from, byte[] until) {
     return call(
         db -> {
           try (var start = new Slice(from);

@@ -1,7 +1,8 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.facts;
 
 import java.util.Arrays;
 import java.util.List;
+import org.peerlog.store.rocks.database.Keys;
 
 /**
  * Sorts many events, a few bytes at a time: each round packs the next bytes of every event with its

@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.database;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,22 +28,22 @@ import java.util.zip.CRC32C;
  * <p>Invariant: {@code next} appears by one rename, and from then on it is the state, whatever is
  * left of {@code db}. That makes replacing the state atomic.
  */
-final class StoreFolder {
-  static final String FORMAT = "peerlog store format 1";
-  static final String CORRUPT =
+public final class StoreFolder {
+  public static final String FORMAT = "peerlog store format 1";
+  public static final String CORRUPT =
       "is corrupt; if the other copy is sound, stop the node, move that folder away and start"
           + " again, and it will be rebuilt";
 
   private final Path root;
   private final Health health;
 
-  StoreFolder(Path root, Health health) {
+  public StoreFolder(Path root, Health health) {
     this.root = root.toAbsolutePath();
     this.health = health;
   }
 
   /** Checks the format, finishes any replacement, and returns the database's folder. */
-  Path recover() throws IOException {
+  public Path recover() throws IOException {
     Path format = root.resolve("FORMAT");
     Path database = root.resolve("db");
     Path next = root.resolve("next");
@@ -68,20 +68,20 @@ final class StoreFolder {
   }
 
   /** Makes a synced folder the state. The old one must be closed, and {@link #recover} follow. */
-  void supersede(Path replacement) throws IOException {
+  public void supersede(Path replacement) throws IOException {
     Files.move(replacement, root.resolve("next"), StandardCopyOption.ATOMIC_MOVE);
     sync(root);
   }
 
-  Path newScratch() throws IOException {
+  public Path newScratch() throws IOException {
     return Files.createTempDirectory(Files.createDirectories(root.resolve("scratch")), "");
   }
 
-  void clearScratch() {
+  public void clearScratch() {
     deleteScratch(root.resolve("scratch"));
   }
 
-  byte[] readMetadata() throws IOException {
+  public byte[] readMetadata() throws IOException {
     Path file = root.resolve("metadata");
     if (!Files.exists(file)) {
       return new byte[0];
@@ -94,7 +94,7 @@ final class StoreFolder {
     return metadata;
   }
 
-  void writeMetadata(byte[] metadata) throws IOException {
+  public void writeMetadata(byte[] metadata) throws IOException {
     replace(root.resolve("metadata"), seal(metadata));
   }
 
@@ -124,13 +124,13 @@ final class StoreFolder {
     }
   }
 
-  static void sync(Path fileOrFolder) throws IOException {
+  public static void sync(Path fileOrFolder) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }
 
-  static void delete(Path folder) throws IOException {
+  public static void delete(Path folder) throws IOException {
     if (Files.exists(folder)) {
       try (Stream<Path> paths = Files.walk(folder)) {
         for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
@@ -140,7 +140,7 @@ final class StoreFolder {
     }
   }
 
-  static void deleteScratch(Path folder) {
+  public static void deleteScratch(Path folder) {
     try {
       delete(folder);
     } catch (IOException _) {

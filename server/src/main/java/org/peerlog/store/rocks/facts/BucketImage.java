@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks;
+package org.peerlog.store.rocks.facts;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -11,12 +11,12 @@ import org.peerlog.value.ByteWriter;
  * A bucket as the cache keeps it, ready to read: a bit for each slot that has events, an offset for
  * each of those, and then a {@link Group} for each.
  */
-final class BucketImage {
+public final class BucketImage {
   /** As an offset: the slot has no events. */
-  static final int EMPTY = 0;
+  public static final int EMPTY = 0;
 
   /** As an offset: the slot's facts are too many to be kept with their neighbours. */
-  static final int LARGE = 1;
+  public static final int LARGE = 1;
 
   static final int ALL_SLOTS = (1 << Events.SLOTS) - 1;
 
@@ -31,7 +31,7 @@ final class BucketImage {
    * @param value null if there is no such bucket
    * @param slots a bit for each slot that is wanted; the others are left empty
    */
-  static byte[] of(byte[] key, byte @Nullable [] value, StoredIndex index, int slots) {
+  public static byte[] of(byte[] key, byte @Nullable [] value, StoredIndex index, int slots) {
     if (value == null) {
       return NO_EVENTS;
     }
@@ -93,7 +93,7 @@ final class BucketImage {
   }
 
   /** {@link #EMPTY}, {@link #LARGE}, or how far into the image the slot's group is. */
-  static int groupOffset(byte[] array, int image, int slot) {
+  public static int groupOffset(byte[] array, int image, int slot) {
     int present = (char) OFFSETS.get(array, image);
     return (present >> slot & 1) == 0
         ? EMPTY
