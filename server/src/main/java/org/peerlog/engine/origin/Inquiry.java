@@ -32,6 +32,7 @@ public final class Inquiry {
   private static final int PROMPT_ATTEMPTS = 4;
 
   private static final long BACKOFF_MILLIS = 50;
+  private static final int MOST_DOUBLINGS = 5;
   private static final long MAX_BACKOFF_MILLIS = 1000;
   private static final long POLL_MILLIS = 200;
 
@@ -234,7 +235,9 @@ public final class Inquiry {
     if (attempts < PROMPT_ATTEMPTS) {
       start();
     } else {
-      retryAt = office.nowMillis() + BACKOFF_MILLIS;
+      // Doubles, since attempts that fail under load would otherwise be the load.
+      int doublings = Math.min(attempts - PROMPT_ATTEMPTS, MOST_DOUBLINGS);
+      retryAt = office.nowMillis() + (BACKOFF_MILLIS << doublings);
     }
   }
 
