@@ -139,6 +139,7 @@ final class Lobby {
       @Override
       protected void initChannel(Channel channel) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        KeepAlive.enable(channel.config());
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         // The greeting keeps the time, by a clock that leaves out our own pauses.
         channel.config().setConnectTimeoutMillis(0);
