@@ -11,10 +11,22 @@ final class Pace {
   private static final int LONGEST_REST_MILLIS = 24;
   private static final int STEP_MILLIS = 2;
 
+  /** Among so few nodes, batches are large already, and rests only add up to a long wait. */
+  private static final int FEW_NODES = 16;
+
+  private final int longestRestMillis;
+
   private int restMillis;
   private int deepestHops = -1;
   private boolean isWide;
   private long restsUntil = Long.MIN_VALUE;
+
+  /**
+   * @param nodes in the consortium
+   */
+  Pace(int nodes) {
+    longestRestMillis = Math.clamp(nodes - FEW_NODES, 0, LONGEST_REST_MILLIS);
+  }
 
   /** A message has come, at the end of a chain of so many. */
   void heard(int hops) {
@@ -22,7 +34,7 @@ final class Pace {
       deepestHops = hops;
     } else {
       isWide = true;
-      restMillis = Math.min(LONGEST_REST_MILLIS, restMillis + STEP_MILLIS);
+      restMillis = Math.min(longestRestMillis, restMillis + STEP_MILLIS);
     }
   }
 

@@ -12,7 +12,9 @@ final class Residence {
   final long query;
   final int attempt;
   final int originNode;
-  final Pace pace = new Pace();
+
+  /** None at the origin's own site, whose every step may be waiting for the last. */
+  Pace pace = new Pace(0);
 
   /** The backstop, should the origin never say that the query is over. */
   long expiresAt;

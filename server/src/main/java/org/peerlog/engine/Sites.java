@@ -216,6 +216,9 @@ final class Sites {
             site.originNode(),
             host.nowMillis() + first.millisLeft() + GRACE_MILLIS);
     residence.site = site;
+    if (site.originNode() != surroundings.node()) {
+      residence.pace = new Pace(surroundings.directory().get().nodes().size());
+    }
     living.put(first.query(), residence);
     return residence;
   }

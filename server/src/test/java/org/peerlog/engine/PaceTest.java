@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class PaceTest {
-  private final Pace pace = new Pace();
+  private final Pace pace = new Pace(400);
 
   @Test
   void aChainNeverRests() {
@@ -41,5 +41,14 @@ class PaceTest {
     pace.heard(hops);
     pace.finished(0);
     return pace.restsUntil();
+  }
+
+  @Test
+  void aSmallConsortiumNeverRests() {
+    var few = new Pace(12);
+    few.heard(3);
+    few.heard(3);
+    few.finished(100);
+    assertThat(few.restsUntil()).isEqualTo(100);
   }
 }
