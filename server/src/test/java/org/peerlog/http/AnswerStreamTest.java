@@ -141,6 +141,20 @@ class AnswerStreamTest {
   }
 
   @Test
+  void aProofDoesNotWaitForAPeerThatItDoesNotNeed() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      String body = "{\"query\": \"?- e(N, _).\", \"row\": [1]}";
+      try (Socket _ = api.connect(api.head("/why", "Content-Length: " + body.length()) + body)) {
+        TestApi.Asked search = api.asked();
+        search.listener().rows(new Value[] {Value.of("x")}, 1);
+        search.listener().awaitsPeer();
+        assertThat(api.asked().question().wantsProof()).isTrue();
+        eventually(search.cancelled()::get);
+      }
+    }
+  }
+
+  @Test
   void anAnswerIsUtf8WhateverBytesAnotherMemberSent() throws Exception {
     try (var api = new TestApi(folder, ROOMY);
         Socket client = api.connectAndQuery()) {

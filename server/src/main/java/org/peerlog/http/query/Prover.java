@@ -98,6 +98,14 @@ final class Prover {
                       }
                     }
 
+                    // The verdict would come at the deadline, and leave no time for the proof.
+                    @Override
+                    public void awaitsPeer() {
+                      if (first != null && result.complete(new Found(first, Map.of()))) {
+                        query.cancel();
+                      }
+                    }
+
                     @Override
                     public void verdict(Verdict verdict) {
                       if (first != null) {

@@ -133,6 +133,7 @@ final class Admissions implements Queries {
 
             @Override
             public void awaitsPeer() {
+              client.awaitsPeer();
               leave();
             }
 
