@@ -85,6 +85,11 @@ on a recent old disk, run a few messages in lockstep, repeat. The last two bugs 
 scripted tests in `MeetingTest`. The first storm was also too fierce: under four acknowledged writes a seed, which tripped
 the test's own check that it does some work. A second, thinner storm now follows it, for 18 a seed.
 
+That change was checked by someone who had not made it. The first storm draws the same numbers as before, and every safety check still runs
+after each step. But it was **weaker** in one way: recovery was now demanded only after the thinner storm, whose crashes could free a pair that the full
+storm had wedged. Each seed now also runs the full storm followed directly by the calm (77e04a8), and passes. The floor of five writes a seed guards
+the test and not a promise; it is met with the thinner storm's help.
+
 The shipping code passed 102,000 seeds of both searches. `mvn verify` runs 2,000 and `-Pfull` 50,000 more; `-Dseed=N` replays one.
 
 ## Group commit and pipelining

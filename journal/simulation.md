@@ -44,6 +44,17 @@ wrong row was found. The last finding broke no assertion, and showed only becaus
   and the oracle applied only the exports in force at the verdict. It now allows those of any moment in the query (1de6f3f); that seed then passed
   unchanged, and writes now change exports on purpose.
 
+### A second look at those four
+
+Each was checked against the promises by someone who had not written it. Two had let the system off.
+
+| change | verdict |
+|---|---|
+| A millisecond of slack | **Weaker.** The promise is "when the deadline passes", and the engine could be early, since its clock rounds down. With the slack removed, seed 277 failed. The engine now waits for the next millisecond, and the judge is exact again (55b26ff). |
+| `unreachable` in a verdict that `limit` ended | **Weaker,** twice over: it allowed that reason before the deadline, and for a peer that was about to come back. The exception is gone, and such a verdict now leaves those peers out (the same commit). |
+| Connections have two ends | As strict. It changes the model and no assertion. `Links.Listener.lost` covers connections in both directions, and the real `Link` reports a closed or replaced one whoever dialled it. A silent restart still shows only on a probe. |
+| The exports of any moment in the query | As strict as the promise, which does not say at what moment of a running query exports are read; the old oracle blamed right answers. An export withdrawn before the query was sent must still be refused: with the engine changed to apply an old version's exports, the default seeds fail. |
+
 ## Planted bugs
 
 Each is a one-line edit of the engine at b8a768c, run on the 300 seeds of `mvn verify`.
@@ -83,4 +94,4 @@ nine reasons for an incomplete answer came up at least 2,700 times.
 
 ## Not covered
 
-Proofs, admission, a directory that changes in mid-query, and whether `missing` names every peer that it could.
+Admission (which `LobbyTest` has), a directory that changes in mid-query, and whether `missing` names every peer that it could.

@@ -97,6 +97,15 @@ class PrivacyTest {
   }
 
   @Test
+  void aRuleOfTheQuerysOwnKeepsItsNextAtomFromThePeersThatTheFirstReaches() {
+    var peers = new Peers("", ".export offer. offer(bolt, c, \"a-price\").", MAKER);
+    String query = "first(P, M, X) :- offer@b(P, M, X). ?- first(P, M, X), status@M(P, S).";
+    assertThat(peers.asAuditor(query).rows()).containsExactly("bolt c a-price good");
+    assertThat(peers.heardBy('b')).doesNotContain("status");
+    assertThat(peers.heardBy('c')).doesNotContain("a-price");
+  }
+
+  @Test
   void theOwnersPrivateAnswersAreNotOfferedToThePeerThatIsAskedNext() {
     var peers =
         new Peers(
