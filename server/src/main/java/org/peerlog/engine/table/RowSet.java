@@ -16,6 +16,12 @@ import org.peerlog.value.Value;
 public final class RowSet {
   private static final int MAX_LISTED = 8;
   private static final int ROW_OVERHEAD_BYTES = 40;
+
+  /**
+   * A reference, and a share of the value's own headers, since some other set often holds it too.
+   */
+  private static final int CELL_OVERHEAD_BYTES = 20;
+
   private static final long[] NO_ENTRIES = {};
 
   private final int width;
@@ -139,7 +145,7 @@ public final class RowSet {
     for (int i = 0; i < width; i++) {
       Value value = row[from + i];
       cells[size * width + i] = value;
-      bytes += Integer.BYTES + (value instanceof Text text ? text.utf8().length : Long.BYTES);
+      bytes += CELL_OVERHEAD_BYTES + (value instanceof Text text ? text.utf8().length : 0);
     }
     size++;
     meter.charge(bytes);

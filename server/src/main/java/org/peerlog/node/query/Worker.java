@@ -52,6 +52,7 @@ final class Worker implements Host {
             .name("query-" + number)
             .stackSize(STACK_BYTES)
             .daemon()
+            .uncaughtExceptionHandler(Worker::stopNode)
             .unstarted(this::run);
   }
 
@@ -161,5 +162,11 @@ final class Worker implements Host {
           case INTERNAL_ERROR -> "it met a bug at peer";
         },
         trouble.subject());
+  }
+
+  /** A node with a dead worker would answer pings but not queries, and so never be failed over. */
+  private static void stopNode(Thread worker, Throwable error) {
+    log.error("{} died, so this node stops and its partners take over", worker.getName(), error);
+    Runtime.getRuntime().halt(1);
   }
 }
