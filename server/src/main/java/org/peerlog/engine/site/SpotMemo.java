@@ -16,6 +16,7 @@ import org.peerlog.value.Value;
  */
 final class SpotMemo {
   private static final int CHEAP_FUEL = 48;
+  private static final int CELL_BYTES = 32;
 
   private final int width;
   private final Meter meter;
@@ -61,6 +62,9 @@ final class SpotMemo {
       answers.add(found);
     } else if (answers != null) {
       answers.set(answers.size() - 1, found);
+    }
+    if (answers != null) {
+      meter.charge((long) CELL_BYTES * (1 + found.cells().length));
     }
   }
 

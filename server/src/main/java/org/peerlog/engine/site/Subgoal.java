@@ -3,6 +3,7 @@ package org.peerlog.engine.site;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.store.Page;
@@ -35,7 +36,7 @@ abstract sealed class Subgoal {
 
     Tabled(SubgoalTable table) {
       super(table);
-      answers = table.newAnswerSet();
+      answers = table.newAnswerSet(table.site.meter);
     }
 
     void subscribe(ReturnAddress address, long tag) {
@@ -116,7 +117,8 @@ abstract sealed class Subgoal {
         return;
       }
       if (answers == null) {
-        answers = table.newAnswerSet();
+        answers =
+            table.newAnswerSet(new Meter()); // The query is charged only if the memo keeps them.
         answers.add(0, first, 0);
       }
       answers.add(0, answer, 0);

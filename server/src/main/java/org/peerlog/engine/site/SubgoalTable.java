@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
@@ -183,8 +184,8 @@ final class SubgoalTable {
     return subgoals++;
   }
 
-  RowSet newAnswerSet() {
-    return new RowSet(answerWidth(), plan.goal().adornment().wanted(), site.meter);
+  RowSet newAnswerSet(Meter meter) {
+    return new RowSet(answerWidth(), plan.goal().adornment().wanted(), meter);
   }
 
   private RowSet newBindingSet() {

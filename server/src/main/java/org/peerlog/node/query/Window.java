@@ -29,6 +29,7 @@ final class Window {
   private int peak;
   private double queuedMillis;
   private long congestedAt;
+  private long cutAt;
   private long reviewedAt;
   private long pausedUntil;
 
@@ -36,6 +37,7 @@ final class Window {
     this.initial = initial;
     this.size = initial;
     this.congestedAt = now - MEMORY_MILLIS;
+    this.cutAt = congestedAt;
     this.reviewedAt = now;
     this.pausedUntil = now;
   }
@@ -67,13 +69,15 @@ final class Window {
     long tolerated =
         Math.clamp(millisAllowed / TOLERATED_SHARE, TOLERATED_MILLIS / 10, TOLERATED_MILLIS);
     if (queued > tolerated) {
+      congestedAt = now;
+
       // Queries that started before the last cut say nothing about its effect.
-      if (startedAt >= congestedAt) {
+      if (startedAt >= cutAt) {
         size =
             Math.max(
                 SMALLEST,
                 Math.min(size, peak) * (queued > 2 * tolerated ? HARD_BACK_OFF : BACK_OFF));
-        congestedAt = now;
+        cutAt = now;
       }
     } else if (2 * running >= size) {
       size += isCalm(now) && queued < tolerated / 4 ? 1 : Math.min(0.5 / size, size / 4);
