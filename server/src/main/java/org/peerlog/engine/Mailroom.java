@@ -16,7 +16,7 @@ final class Mailroom {
   /** The more nodes, the more thinly a query is spread, and the longer it pays to wait. */
   private static final int NODES_PER_MILLI = 8;
 
-  private static final int LONGEST_HOLD_MILLIS = Integer.getInteger("peerlog.hold", 40);
+  private static final int LONGEST_HOLD_MILLIS = 40;
   private static final int MOST_BYTES = 32 << 10;
 
   private final Host host;
