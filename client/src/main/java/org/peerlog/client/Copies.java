@@ -3,6 +3,7 @@ package org.peerlog.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -11,11 +12,18 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Sends calls to the nodes that hold one peer, and chooses among them. */
 final class Copies {
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
+
+  /** A node that is stopping takes no new connections, but has this long to finish its writes. */
+  private static final Duration LAST_WORDS = Duration.ofSeconds(5);
 
   private final HttpClient http;
   private final List<URI> nodes;
@@ -92,13 +100,13 @@ final class Copies {
 
   /** Sends once, and once more only if a replica names the primary. */
   byte[] write(Call call) throws IOException {
-    HttpResponse<byte[]> response = send(nodes.getFirst().resolve(prefix + call.path()), call);
+    HttpResponse<byte[]> response = watch(nodes.getFirst().resolve(prefix + call.path()), call);
     if (response.statusCode() == 307) {
       URI primary = response.uri().resolve(response.headers().firstValue("Location").orElse(""));
       if (!Http.isPrivate(primary)) {
         throw new IOException("redirected to " + primary + ", where the token would be exposed");
       }
-      response = send(primary, call);
+      response = watch(primary, call);
     }
     return bodyOf(response);
   }
@@ -110,11 +118,52 @@ final class Copies {
 
   boolean responds(URI node) {
     try {
-      send(node.resolve("/healthz"), Call.get("", PROBE_TIMEOUT));
+      probe(node);
       return true;
     } catch (IOException _) {
       return false;
     }
+  }
+
+  /**
+   * A write may rightly take hours, and a machine that loses power closes no connection. So while
+   * the reply is awaited, the node is asked each second whether it is still there.
+   */
+  private HttpResponse<byte[]> watch(URI url, Call call) throws IOException {
+    var reply = http.sendAsync(request(url, call), BodyHandlers.ofByteArray());
+    try {
+      for (long heardAt = System.nanoTime(); ; ) {
+        try {
+          return reply.get(1, TimeUnit.SECONDS);
+        } catch (TimeoutException _) {
+          try {
+            probe(url);
+            heardAt = System.nanoTime();
+          } catch (IOException e) {
+            if (e.getCause() instanceof ConnectException
+                || System.nanoTime() - heardAt > LONGEST_SILENCE.toNanos()) {
+              return reply.get(LAST_WORDS.toMillis(), TimeUnit.MILLISECONDS);
+            }
+          }
+        }
+      }
+    } catch (TimeoutException _) {
+      var gone = new IOException("it went away, and may or may not have saved the write");
+      throw new IOException(Http.describe(url, gone));
+    } catch (ExecutionException e) {
+      IOException failure =
+          e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
+      throw new IOException(Http.describe(url, failure), failure);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted");
+    } finally {
+      reply.cancel(true);
+    }
+  }
+
+  private void probe(URI node) throws IOException {
+    send(node.resolve("/healthz"), Call.get("", PROBE_TIMEOUT));
   }
 
   private HttpResponse<byte[]> send(URI url, Call call) throws IOException {

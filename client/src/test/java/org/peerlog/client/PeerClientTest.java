@@ -18,9 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class PeerClientTest {
   private static final String COLUMNS = "{\"columns\":[\"X\",\"N\"]}\n";
@@ -151,6 +153,20 @@ class PeerClientTest {
         .hasMessageContaining("https");
     PeerClient redirected = client(redirect("http://example.org/"));
     assertThatThrownBy(() -> redirected.installRules("")).hasMessageContaining("exposed");
+  }
+
+  @Test
+  @Timeout(60)
+  void aWriteEndsIfItsNodeIsGoneWithoutClosingTheConnection() throws Exception {
+    var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    PeerClient client = client(URI.create("http://127.0.0.1:" + listener.getLocalPort()));
+    var write = new FutureTask<>(() -> client.installRules(""));
+    Thread.startVirtualThread(write);
+
+    try (var _ = listener.accept()) {
+      listener.close();
+      assertThatThrownBy(write::get).hasMessageContaining("may or may not have saved");
+    }
   }
 
   private static PeerClient client(URI... nodes) {
