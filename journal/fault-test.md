@@ -97,3 +97,28 @@ second *before* the pause the slowest at each origin already took 1.8 to 2.5 s, 
 1.3 s of standstill to that. A kill takes away a node's cores. To meet the goal, either a query must cost less, or admission must refuse
 a query sooner than after 40% of its deadline. Neither has been tried. A second run, made to take a profile while other work filled the
 machine, was slower still (9 s) and broke off when the paused node shut down as if signalled, just as the shell that had started the run ended.
+
+## A second look, from outside
+
+By someone who wrote neither the system nor the test above.
+
+### The two changes to the test
+
+- **24288d9 is as strict.** The only bound that it lowers is for statuses read before the set-up write was acknowledged. Those are the 64
+  (32 peers, two copies each) of the wait for serving copies, which ends before that write is sent, so the old bound was simply false.
+  No asker or writer starts until every set-up write has returned, so each of their requests has the same bound as before.
+- **62c16b2 is stricter.** It adds four cuts and removes none. A cut names no node as faulty, so it excuses no failure and no verdict.
+  The seeds are unchanged, and 120 s is respelled as 2 minutes.
+
+### The promises, listed afresh
+
+Every test that [the list](../docs/promises.md) named exists. It lacked the promises that are not about faults, overload among them, and
+three that are. They are there now, three of them marked "no test". Two had never met a real fault, and got a long test each:
+
+| test | what it does | first run | planted bug, caught by one run |
+|---|---|---|---|
+| `UploadFaultsIT` | Kills, pauses or wipes a copy while an upload stands in the middle of a row, with a reader at each copy. Then sends the file again, and reads again each version that was seen. | passed: 5 faults, 266 answers read meanwhile, 37 s | Rows are counted before they are durable. |
+| `EntryFaultsIT` | Kills or pauses the node that was asked, 1 MiB into an answer of 100,000 rows, for the Java client and for the command line. Each row carries another peer's rising version, so two attempts can't be mixed unseen. | passed: 4 faults, 1,273 other answers, 26 s | The client keeps the first attempt's rows. |
+
+One surprise, within the promise: with the replica paused, an upload got 503 with `rows` 65,536, and all 120,000 took effect when the
+replica woke. `rows` is a lower bound. `UploadFaultsIT` asks a little more than is promised, namely that such extra rows leave no gap.
