@@ -9,4 +9,4 @@ figure belongs to the commit that it names, and losing designs can be run from t
 | keeping facts | [the layout on disk](storage-layout.md), [the fact cache](fact-cache.md), [replication](replication.md) |
 | between nodes | [transport](transport.md), [failure detection](failure-detection.md) |
 | the edge | [HTTP and CSV](http-edge.md), [tokens and the disclosure log](access.md), [the client and command line](client-and-command-line.md), [the console](console.md) |
-| knowing that it works | [the workload](workload.md), [the baseline](baseline.md), [the simulation](simulation.md), [the fault test](fault-test.md) |
+| knowing that it works | [the workload](workload.md), [the baseline](baseline.md), [the simulation](simulation.md), [the fault test](fault-test.md), [400 machines](full-size.md) |

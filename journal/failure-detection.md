@@ -54,3 +54,5 @@ in which 16 spinning threads shared the subject's core.
 
 **A miss:** the aim was to be restored within a second of a return. That holds for the first links, but one cold core cannot do 399
 handshakes in a second. Meanwhile those that wait use the peer's other copy.
+
+Later, [on 400 machines](full-size.md#400-machines-first-try-collapse), silence at rest let the network forget paths. Quiet links now use TCP keepalive.
