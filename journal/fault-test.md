@@ -122,3 +122,20 @@ three that are. They are there now, three of them marked "no test". Two had neve
 
 One surprise, within the promise: with the replica paused, an upload got 503 with `rows` 65,536, and all 120,000 took effect when the
 replica woke. `rows` is a lower bound. `UploadFaultsIT` asks a little more than is promised, namely that such extra rows leave no gap.
+
+The promises with no test were tried once by hand at a41db27, but for the 30 ms. An answer of 1,210,000 rows completed with the default
+settings. Neither node's log nor its `/metrics` held a token, a relation's name or a query's text, after good and bad queries.
+
+### Repeated after the last fixes
+
+At a41db27, one run each, on 8 cores of a shared machine with a load average of about 40. The random seed was chosen beforehand.
+**Every promise that these runs judge was kept.**
+
+| run | time | complete | incomplete | acknowledged writes | applied unacknowledged |
+|---|---|---|---|---|---|
+| `FaultsIT`, default | 36 s | 952 | 9 | 1,261 | 6 |
+| `FaultsIT`, long | 185 s | 10,171 | 100 | 43,370 | 63 |
+| `tools/faults random --seed 40961` | 164 s | 14,263 | 28 | 34,606 | 62 |
+
+`UploadFaultsIT` and `EntryFaultsIT` passed there too. The timed form needs an idle machine and was **not** repeated, so the miss
+with 2,400 in flight [above](#time) stands.
