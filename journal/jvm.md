@@ -1,0 +1,54 @@
+# The JVM's settings
+
+With the JVM's defaults, twelve nodes on twelve cores could not answer 100 audits a second even in their second minute. Profiles showed
+the optimizing compiler, young collections and cache misses. We tried settings two at a time, side by side on a 32-core virtual machine:
+
+```sh
+PEERLOG_JAVA_OPTS="-Xmx3g OPTIONS -Xlog:gc:file=gc%p.log" tools/bench up DIR    # a restart: 400 peers, 2e7 facts, --cpus 0-11
+tools/bench run --in DIR --warm-up 0 --rate 60 --seconds 40 --deadline 10 --stream 1                        # cold
+tools/bench run --in DIR --warm-up 5 --warm-up-rate 80 --rate 100 --seconds 20 --deadline 10 --stream 2     # then
+```
+
+The host was noisy, so **only the two rows of a pair can be compared**, and each is one run. Unless it says otherwise, a row has huge
+pages, `-Xms3g`, the serial collector and two processors, which means two workers. *Less inlining* is `-XX:FreqInlineSize=100
+-XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9`. Costs are CPU ms for each complete audit, writes included. Pairs 1 to 6 are at 62c16b2.
+Pairs 7 to 11 are at 29f8a37, with 35 s cold and 3 s between, and the host withheld 15 to 20% of their CPU.
+
+| pair | setting | cold | then | complete, of 2,008 | pauses in all, s | longest, ms |
+|---|---|---|---|---|---|---|
+| 1 | as it was: small initial heap, no huge pages, one processor | 715 | 201 | 1,237 | 130 | 478 |
+| | one processor | 635 | 142 | 1,756 | 32 | 1,359 |
+| 2 | no change | 742 | 146 | 1,869 | 29 | 1,188 |
+| | G1 | 635 | 161 | 1,768 | 50 | 785 |
+| 3 | parallel collector, four processors | 435 | 138 | 1,929 | 20 | 745 |
+| | G1, four processors | 518 | 166 | 1,578 | 40 | 1,008 |
+| 4 | `-Xmn128m`, tenuring at 2 | 272 | 93 | all | 35 | 270 |
+| | less inlining | 194 | 81 | all | 6 | 258 |
+| 5 | four processors, `AllocatePrefetchDistance=512` | 279 | 96 | all | 14 | 632 |
+| | parallel collector with four threads, `-Xmn256m`, tenuring at 2 | 277 | 111 | all | 17 | 189 |
+| 6 | ZGC | 509 | 136 | 1,946 | not read | |
+| | `-XX:-TieredCompilation` | 1,702 | 131 | 1,818 | 30 | 1,298 |
+| 7 | no change | 857 | 154 | 1,566 | 11 | 620 |
+| | less inlining | 374 | 111 | 1,876 | 13 | 497 |
+| 8 | still less inlining: 50, 500 and 6 | 295 | 100 | all | 12 | 554 |
+| | less inlining, G1 | 338 | 105 | all | 18 | 322 |
+| 9 | less inlining, one processor | 480 | 116 | 1,758 | 12 | 369 |
+| | less inlining, parallel collector with four threads | 347 | 115 | 1,962 | 11 | 313 |
+| 10 | less inlining, `-Xms384m` | 502 | 160 | 1,203 | 57 | 389 |
+| | less inlining, `-Xmn256m`, tenuring at 2 | 517 | 133 | 1,556 | 43 | 533 |
+| 11 | less inlining | 464 | 137 | 1,451 | 13 | 443 |
+| | no change | 1,117 | 184 | 1,208 | 13 | 519 |
+
+## What we chose, in 6f55370
+
+- **Less inlining** is the one clear gain: in pairs 7 and 11, with the sides swapped, it more than halved the cold cost and took a
+  quarter off the next. We did not measure what it costs a JVM that has run for an hour, which is why we stopped short of pair 8's.
+- **A large initial heap.** A small young space spent three to five times as long in pauses. We had guessed that it would win by
+  staying in the cache. `cluster up` starts a node at half its heap, up to 3 GiB, and a one-core machine starts at all of it.
+- **The JVM's own choice of collector**: G1, or serial on one core. None was clearly cheapest. G1 costs some 5 to 20% more, but serial's
+  pauses passed the failure detector's 1 s in three runs. G1's did once, on saturated cores; in 30 minutes near the peak its longest was 774 ms.
+- **Twice a node's share of the cores** under `cluster up`, since load is uneven. The evidence is weak: pair 9 changes the collector too.
+- **Huge pages**, where the kernel gives them on request. They were not tried alone here; see [the fact cache](fact-cache.md).
+
+Prefetching showed nothing that we could tell from noise. We did not try an ahead-of-time cache. The first minute is still the worst:
+a cluster that is restarted under load refuses audits until it is compiled. [docs/performance.md](../docs/performance.md) has the warm figures.
