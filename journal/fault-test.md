@@ -139,3 +139,9 @@ At a41db27, one run each, on 8 cores of a shared machine with a load average of 
 
 `UploadFaultsIT` and `EntryFaultsIT` passed there too. The timed form needs an idle machine and was **not** repeated, so the miss
 with 2,400 in flight [above](#time) stands.
+
+### The timed mode, again
+
+It was run twice more, unchanged, after changes to the system, and failed both times on the same promise alone. With 2,428 in flight, the
+slowest after a pause and after a kill took 5.1 and 3.7 s at b76ee23 (with a profiler on one node), and **4.9 and 4.5 s** with the code of a41db27,
+where 605 of 28,268 queries took over 3 s. With about 25 in flight they took 1.3 and 0.13 s. In the profile, the JIT compiler had 35% of the CPU, and the links 19%.
