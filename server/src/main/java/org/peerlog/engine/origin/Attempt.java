@@ -98,6 +98,11 @@ final class Attempt {
     return ledger.isSettled();
   }
 
+  /** A node's trouble may outrun the report that names it, and it too must be told of the end. */
+  void involve(int node) {
+    nodes.add(node);
+  }
+
   boolean involves(int node) {
     return nodes.contains(node);
   }

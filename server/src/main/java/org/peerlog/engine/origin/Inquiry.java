@@ -121,6 +121,7 @@ public final class Inquiry {
   }
 
   public void receive(int node, Message.Trouble trouble) {
+    requireNonNull(attempt).involve(node);
     int subject = trouble.subject();
     switch (trouble.cause()) {
       case LINK_LOST -> {
