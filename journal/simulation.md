@@ -95,3 +95,9 @@ nine reasons for an incomplete answer came up at least 2,700 times.
 ## Not covered
 
 Admission (which `LobbyTest` has), a directory that changes in mid-query, and whether `missing` names every peer that it could.
+
+## After the speed work
+
+`tools/simulate 200000 111500` failed on five seeds with the code of a41db27, the first being 243725. No answer was wrong. Once reports were held
+to share a packet, a node's word of trouble could reach the origin before the report that named that node. The origin then ended the query without
+telling it, and a stub with no tables stayed there until the deadline. 9357fcf tells it, and the same 111,500 seeds then passed.
