@@ -21,10 +21,10 @@ public interface Copy {
    * a loader may keep a few under way; one that is refused does not hold back those after it.
    *
    * @return its version, once it is synced on both disks. Or else a {@link
-   *     org.peerlog.language.InvalidException} or a {@link org.peerlog.store.ConflictException},
-   *     and nothing has changed; or an {@link org.peerlog.replication.UnavailableException}, and it
-   *     may or may not take effect. It completes on a replication thread, which must not be held
-   *     up.
+   *     org.peerlog.language.error.InvalidException} or a {@link
+   *     org.peerlog.store.ConflictException}, and nothing has changed; or an {@link
+   *     org.peerlog.replication.UnavailableException}, and it may or may not take effect. It
+   *     completes on a replication thread, which must not be held up.
    */
   CompletableFuture<Long> write(Write write);
 

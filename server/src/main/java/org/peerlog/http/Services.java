@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.access.DisclosureLog;
 import org.peerlog.access.IdentityProvider;
 import org.peerlog.access.Keyrings;
 import org.peerlog.copy.Copy;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.api.Queries;
 
 /**

@@ -6,6 +6,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Index;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.error.Span;
+import org.peerlog.language.error.Spelling;
 
 /** What a text has said about one relation so far. */
 final class Draft {

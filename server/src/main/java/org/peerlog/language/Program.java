@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.ast.Index;
+import org.peerlog.language.ast.Relation;
 
 /**
  * One peer's rules, checked: they are safe, every local relation exists with one arity, and no

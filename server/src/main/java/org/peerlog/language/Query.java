@@ -2,6 +2,9 @@ package org.peerlog.language;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Term;
 import org.peerlog.value.Value;
 
 /**

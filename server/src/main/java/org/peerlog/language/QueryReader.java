@@ -6,9 +6,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.ClauseReader.Goal;
-import org.peerlog.language.Literal.Atom;
+import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Literal.Atom;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.check.Stratification;
+import org.peerlog.language.check.Use;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.error.Limits;
+import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogParser.StatementContext;
+import org.peerlog.language.parser.ClauseReader;
+import org.peerlog.language.parser.ClauseReader.Goal;
+import org.peerlog.language.parser.StatementParser;
+import org.peerlog.language.parser.Tokens;
 
 /** Reads one query. Its errors describe only the relations that the asker may see. */
 final class QueryReader {

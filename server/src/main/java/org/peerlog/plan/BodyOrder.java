@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.peerlog.language.Declaration;
-import org.peerlog.language.Literal;
-import org.peerlog.language.Term;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Term;
 
 /**
  * Sideways information passing: the order in which a body is evaluated. Whatever is local and can

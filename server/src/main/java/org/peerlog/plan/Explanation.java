@@ -11,10 +11,10 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.peerlog.language.Declaration;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
-import org.peerlog.language.Relation;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Relation;
 import org.peerlog.value.Text;
 
 /**

@@ -10,10 +10,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Literal;
-import org.peerlog.language.Relation;
-import org.peerlog.language.Rule;
-import org.peerlog.language.Term;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.ast.Term;
 
 /**
  * Finds the given columns that a recursive goal is better off without. "Is X a source of K?" for

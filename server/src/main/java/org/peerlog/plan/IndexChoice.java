@@ -1,9 +1,9 @@
 package org.peerlog.plan;
 
 import java.util.Set;
-import org.peerlog.language.Declaration;
-import org.peerlog.language.Index;
-import org.peerlog.language.Literal;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Index;
+import org.peerlog.language.ast.Literal;
 
 /**
  * The index whose leading columns an atom binds most of, and how many that is. None means a scan.

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Index;
+import org.peerlog.language.ast.Index;
 
 /**
  * A lookup that a goal is likely to make, by one column of its binding: enough to fetch the facts

@@ -2,7 +2,7 @@ package org.peerlog.plan;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.peerlog.language.Expression;
+import org.peerlog.language.ast.Expression;
 import org.peerlog.value.Int;
 import org.peerlog.value.Value;
 

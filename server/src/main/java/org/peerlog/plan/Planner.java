@@ -9,14 +9,14 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Export;
-import org.peerlog.language.Literal;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
-import org.peerlog.language.Relation;
-import org.peerlog.language.Rule;
-import org.peerlog.language.Span;
-import org.peerlog.language.Term;
+import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.ast.Term;
+import org.peerlog.language.error.Span;
 
 /** The plans for one program, each made when first asked for. Safe for many threads. */
 public final class Planner {

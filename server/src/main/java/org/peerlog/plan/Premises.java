@@ -6,8 +6,8 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.peerlog.language.Literal;
-import org.peerlog.language.Term;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Term;
 import org.peerlog.proof.Proof;
 
 /**

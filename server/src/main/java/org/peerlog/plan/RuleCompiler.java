@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.peerlog.language.Declaration;
-import org.peerlog.language.Literal;
-import org.peerlog.language.Term;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Term;
 import org.peerlog.proof.Proof;
 
 /** Turns one rule, under one adornment of its head, into steps. */

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Declaration;
-import org.peerlog.language.Literal;
-import org.peerlog.language.Relation;
-import org.peerlog.language.Term;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Term;
 
 /** The relations that some rules can see without leaving their peer. */
 final class Scope {

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Expression;
-import org.peerlog.language.Literal;
-import org.peerlog.language.Term;
+import org.peerlog.language.ast.Expression;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Term;
 import org.peerlog.value.Value;
 
 /**

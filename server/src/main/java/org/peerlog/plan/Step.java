@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Index;
-import org.peerlog.language.Literal;
+import org.peerlog.language.ast.Index;
+import org.peerlog.language.ast.Literal;
 import org.peerlog.proof.Proof;
 import org.peerlog.value.Value;
 

@@ -3,9 +3,9 @@ package org.peerlog.plan;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.peerlog.language.Expression;
-import org.peerlog.language.Literal;
-import org.peerlog.language.Term;
+import org.peerlog.language.ast.Expression;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Term;
 
 /** Which variables a literal mentions, needs and binds, by name. */
 final class Variables {

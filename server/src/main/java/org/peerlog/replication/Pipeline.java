@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.InvalidException;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Store;

@@ -1,6 +1,6 @@
 package org.peerlog.store;
 
-import org.peerlog.language.Index;
+import org.peerlog.language.ast.Index;
 import org.peerlog.value.Value;
 
 /**

@@ -1,7 +1,7 @@
 package org.peerlog.store;
 
-import org.peerlog.language.Index;
 import org.peerlog.language.Program;
+import org.peerlog.language.ast.Index;
 import org.peerlog.value.Value;
 
 /**

@@ -3,7 +3,7 @@ package org.peerlog.store;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.peerlog.language.InvalidException;
+import org.peerlog.language.error.InvalidException;
 
 /**
  * One copy's disk: a log of entries, and the versioned facts and rules that they add up to. It

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Peer;
-import org.peerlog.language.InvalidException;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.replication.State;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;

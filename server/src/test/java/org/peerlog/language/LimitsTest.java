@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.error.Limits;
 
 class LimitsTest {
   record Shape(String name, int limit, IntFunction<String> text) {

@@ -3,6 +3,10 @@ package org.peerlog.language;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.peerlog.value.Invariants.check;
 
+import org.peerlog.language.error.Diagnostic;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.error.Span;
+
 /**
  * Any text is a program, a query, or refused at a place inside it; and an auditor's refusal never
  * brings up a private name. Run by {@code tools/fuzz}.

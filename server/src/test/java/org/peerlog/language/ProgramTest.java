@@ -9,8 +9,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.language.Term.Constant;
-import org.peerlog.language.Term.Variable;
+import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Expression;
+import org.peerlog.language.ast.Index;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.ast.Term;
+import org.peerlog.language.ast.Term.Constant;
+import org.peerlog.language.ast.Term.Variable;
 import org.peerlog.value.Value;
 
 class ProgramTest {

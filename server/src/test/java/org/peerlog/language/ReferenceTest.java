@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.peerlog.language.error.Diagnostic;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.error.Span;
 
 /** Keeps docs/language.md true: its examples parse, and its error messages are the real ones. */
 class ReferenceTest {

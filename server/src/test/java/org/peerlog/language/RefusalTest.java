@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.language.error.Diagnostic;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.error.Span;
 
 /** Each bad text has a ^ just before the place that its error must point at. */
 class RefusalTest {

@@ -4,7 +4,7 @@ import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Literal;
+import org.peerlog.language.ast.Literal;
 import org.peerlog.plan.EvaluationException;
 import org.peerlog.value.Int;
 import org.peerlog.value.Value;

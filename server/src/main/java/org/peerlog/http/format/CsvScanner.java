@@ -3,9 +3,9 @@ package org.peerlog.http.format;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import org.peerlog.language.Diagnostic;
-import org.peerlog.language.InvalidException;
-import org.peerlog.language.Span;
+import org.peerlog.language.error.Diagnostic;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.error.Span;
 
 /**
  * Splits bytes into the fields of RFC 4180, and refuses whatever is not that. A line may end with

@@ -9,8 +9,8 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import java.io.IOException;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Diagnostic;
-import org.peerlog.language.InvalidException;
+import org.peerlog.language.error.Diagnostic;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 

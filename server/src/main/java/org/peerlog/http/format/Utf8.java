@@ -6,9 +6,9 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Diagnostic;
-import org.peerlog.language.InvalidException;
-import org.peerlog.language.Span;
+import org.peerlog.language.error.Diagnostic;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.error.Span;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 

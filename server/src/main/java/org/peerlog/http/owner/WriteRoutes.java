@@ -14,8 +14,8 @@ import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.CsvRows;
 import org.peerlog.http.format.FactsRequest;
 import org.peerlog.http.format.Utf8;
-import org.peerlog.language.Declaration;
-import org.peerlog.language.Relation;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Relation;
 import org.peerlog.store.Write;
 
 /** An owner's changes of rules and facts. Each is answered once it is on both disks. */

@@ -14,9 +14,9 @@ import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.Refusal;
-import org.peerlog.language.Literal;
 import org.peerlog.language.Query;
-import org.peerlog.language.Term;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Term;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 

@@ -24,7 +24,7 @@ import org.peerlog.http.format.ProofJson;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
-import org.peerlog.language.Term;
+import org.peerlog.language.ast.Term;
 import org.peerlog.plan.Explanation;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;

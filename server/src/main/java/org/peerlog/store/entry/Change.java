@@ -2,8 +2,8 @@ package org.peerlog.store.entry;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.peerlog.language.InvalidException;
 import org.peerlog.language.Program;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;

@@ -2,9 +2,9 @@ package org.peerlog.store.entry;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Declaration;
 import org.peerlog.language.Program;
-import org.peerlog.language.Relation;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Relation;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;

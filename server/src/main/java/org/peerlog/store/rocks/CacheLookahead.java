@@ -1,6 +1,6 @@
 package org.peerlog.store.rocks;
 
-import org.peerlog.language.Index;
+import org.peerlog.language.ast.Index;
 import org.peerlog.store.Lookahead;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.cache.Prefetcher;

@@ -1,8 +1,8 @@
 package org.peerlog.store.rocks;
 
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Index;
 import org.peerlog.language.Program;
+import org.peerlog.language.ast.Index;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StoreFailedException;

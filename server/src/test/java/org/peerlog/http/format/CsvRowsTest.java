@@ -14,8 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.language.Declaration;
-import org.peerlog.language.InvalidException;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.InvalidException;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Write;
 import org.peerlog.value.Invariants;
 import org.peerlog.value.Value;

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.language.InvalidException;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.value.Value;
 
 class JsonTest {

@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.peerlog.language.Literal;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
-import org.peerlog.language.Relation;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Relation;
 
 /** The relations that a query may need, going by name alone, with all peers' rules as one. */
 public final class Dependencies {

@@ -3,9 +3,9 @@ package org.peerlog.simulation.oracle;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.peerlog.language.Export;
 import org.peerlog.language.Program;
-import org.peerlog.language.Relation;
+import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Relation;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import org.peerlog.language.Index;
+import org.peerlog.language.ast.Index;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Installation;
 import org.peerlog.store.Page;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.peerlog.language.Index;
+import org.peerlog.language.ast.Index;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;

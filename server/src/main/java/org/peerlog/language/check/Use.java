@@ -1,16 +1,17 @@
-package org.peerlog.language;
+package org.peerlog.language.check;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.peerlog.language.Literal.Atom;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Literal.Atom;
 
 /**
  * A body's use of one of its own peer's relations.
  *
  * @param strict whether it is under a negation or an aggregate, and so must be complete first
  */
-record Use(Atom atom, boolean strict) {
-  static List<Use> in(List<Literal> body) {
+public record Use(Atom atom, boolean strict) {
+  public static List<Use> in(List<Literal> body) {
     List<Use> uses = new ArrayList<>();
     collect(body, false, uses);
     return uses;

@@ -1,4 +1,4 @@
-package org.peerlog.language;
+package org.peerlog.language.error;
 
 /**
  * How big the parts of a text may be. They bound the stack and memory that any later stage needs.
@@ -32,11 +32,11 @@ public final class Limits {
   public static final int STATEMENTS = 1_000_000;
 
   /** Copied while adding up several {@code .export … to} of the same relations. */
-  static final int MERGED_PEERS = 4_000_000;
+  public static final int MERGED_PEERS = 4_000_000;
 
   private Limits() {}
 
-  static InvalidException exceeded(Span span, int limit, String what, String fix) {
+  public static InvalidException exceeded(Span span, int limit, String what, String fix) {
     return new InvalidException(
         "too_large", span, "there are more than " + limit + " " + what, fix);
   }

@@ -1,4 +1,4 @@
-package org.peerlog.access;
+package org.peerlog.disclosure;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;

@@ -1,4 +1,4 @@
-package org.peerlog.access;
+package org.peerlog.disclosure;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package org.peerlog.access;
+package org.peerlog.disclosure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.access.TwoCopies.ACME;

@@ -1,4 +1,4 @@
-package org.peerlog.language;
+package org.peerlog.language.error;
 
 /** A place in a program's text. Both numbers count from 1. */
 public record Span(int line, int column) {}

@@ -1,7 +1,8 @@
-package org.peerlog.language;
+package org.peerlog.language.ast;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.error.Span;
 
 /** One item of a rule's body. */
 public sealed interface Literal {

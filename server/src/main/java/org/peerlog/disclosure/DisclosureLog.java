@@ -1,4 +1,4 @@
-package org.peerlog.access;
+package org.peerlog.disclosure;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,4 +1,4 @@
-package org.peerlog.language;
+package org.peerlog.language.check;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,13 +8,17 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.error.InvalidException;
 
 /**
  * Refuses a local cycle through a negation or an aggregate: a strict use whose two ends are in one
  * strongly connected component. Kosaraju's algorithm, without recursion, since a chain of rules may
  * be longer than the stack is deep.
  */
-final class Stratification {
+public final class Stratification {
   private record Visit(String relation, Iterator<Use> uses) {}
 
   private final Map<String, List<Use>> uses = new LinkedHashMap<>();
@@ -31,7 +35,7 @@ final class Stratification {
     }
   }
 
-  static void check(List<Relation> relations) {
+  public static void check(List<Relation> relations) {
     var graph = new Stratification(relations);
     Map<String, String> components = graph.components();
     graph.uses.forEach(

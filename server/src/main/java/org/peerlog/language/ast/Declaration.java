@@ -1,6 +1,7 @@
-package org.peerlog.language;
+package org.peerlog.language.ast;
 
 import java.util.List;
+import org.peerlog.language.error.Span;
 import org.peerlog.value.Type;
 
 /**

@@ -1,4 +1,4 @@
-package org.peerlog.language;
+package org.peerlog.language.error;
 
 import java.util.Comparator;
 import java.util.stream.Stream;

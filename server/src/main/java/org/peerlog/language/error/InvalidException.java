@@ -1,4 +1,4 @@
-package org.peerlog.language;
+package org.peerlog.language.error;
 
 /** Refuses rules, a query or facts. Nothing has changed when it is thrown. */
 public final class InvalidException extends RuntimeException {
@@ -9,7 +9,7 @@ public final class InvalidException extends RuntimeException {
     this.diagnostic = diagnostic;
   }
 
-  InvalidException(String code, Span span, String problem, String fix) {
+  public InvalidException(String code, Span span, String problem, String fix) {
     this(new Diagnostic(code, span, problem, fix));
   }
 

@@ -1,4 +1,4 @@
-package org.peerlog.language;
+package org.peerlog.language.ast;
 
 import java.util.stream.Stream;
 

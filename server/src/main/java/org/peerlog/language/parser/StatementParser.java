@@ -1,4 +1,4 @@
-package org.peerlog.language;
+package org.peerlog.language.parser;
 
 import java.util.function.Consumer;
 import org.antlr.v4.runtime.CharStreams;
@@ -6,6 +6,8 @@ import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.UnbufferedTokenStream;
 import org.antlr.v4.runtime.atn.PredictionMode;
+import org.peerlog.language.error.Limits;
+import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.language.grammar.DatalogParser;
 
@@ -13,7 +15,7 @@ import org.peerlog.language.grammar.DatalogParser;
  * The generated parser, made safe for hostile text: it holds one statement at a time, and refuses
  * one that is too long or too deep before it can exhaust the heap or the stack.
  */
-final class StatementParser extends DatalogParser {
+public final class StatementParser extends DatalogParser {
   private int tokens;
   private int nesting;
 
@@ -25,7 +27,7 @@ final class StatementParser extends DatalogParser {
   }
 
   /** Hands over each statement in turn, and returns the place where the text ends. */
-  static Span read(String text, Consumer<StatementContext> reader) {
+  public static Span read(String text, Consumer<StatementContext> reader) {
     var parser = new StatementParser(text);
     for (int count = 0; parser.getCurrentToken().getType() != Token.EOF; count++) {
       if (count == Limits.STATEMENTS) {

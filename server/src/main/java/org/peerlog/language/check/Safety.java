@@ -1,4 +1,4 @@
-package org.peerlog.language;
+package org.peerlog.language.check;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,17 +8,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import org.peerlog.language.Literal.Aggregate;
-import org.peerlog.language.Literal.Atom;
-import org.peerlog.language.Literal.Comparison;
-import org.peerlog.language.Literal.Negation;
-import org.peerlog.language.Term.Variable;
+import org.peerlog.language.ast.Expression;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Literal.Aggregate;
+import org.peerlog.language.ast.Literal.Atom;
+import org.peerlog.language.ast.Literal.Comparison;
+import org.peerlog.language.ast.Literal.Negation;
+import org.peerlog.language.ast.Term;
+import org.peerlog.language.ast.Term.Variable;
+import org.peerlog.language.error.InvalidException;
 
 /**
  * Checks that some order of a body binds each variable before it is needed. Binding one never
  * hinders another, so no order has to be searched for: this is unit propagation, in linear time.
  */
-final class Safety {
+public final class Safety {
   /** A way to bind some terms, once nothing that it needs is unbound. */
   private static final class Binder {
     final List<? extends Term> gives;
@@ -40,7 +44,7 @@ final class Safety {
     propagate();
   }
 
-  static void check(List<Term> head, List<Literal> body) {
+  public static void check(List<Term> head, List<Literal> body) {
     var safety = new Safety(List.of(), body);
     body.forEach(safety::require);
     for (Term term : head) {

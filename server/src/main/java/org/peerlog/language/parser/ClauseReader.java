@@ -1,4 +1,4 @@
-package org.peerlog.language;
+package org.peerlog.language.parser;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,10 +10,18 @@ import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.language.Literal.Aggregate;
-import org.peerlog.language.Literal.Atom;
-import org.peerlog.language.Literal.Comparison;
-import org.peerlog.language.Term.Variable;
+import org.peerlog.language.ast.Expression;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Literal.Aggregate;
+import org.peerlog.language.ast.Literal.Atom;
+import org.peerlog.language.ast.Literal.Comparison;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.ast.Term;
+import org.peerlog.language.ast.Term.Variable;
+import org.peerlog.language.check.Safety;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.error.Limits;
+import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.language.grammar.DatalogParser.AggregateContext;
 import org.peerlog.language.grammar.DatalogParser.AtomContext;
@@ -31,13 +39,13 @@ import org.peerlog.language.grammar.DatalogParser.TermContext;
  * Turns the parse tree of one rule, or of a query's goal, into safe literals in which the same name
  * means the same variable.
  */
-final class ClauseReader {
+public final class ClauseReader {
   private static final Comparator<Variable> AS_WRITTEN =
       Comparator.comparing(
           Variable::span, Comparator.comparingInt(Span::line).thenComparingInt(Span::column));
 
   /** What follows {@code ?-}. */
-  record Goal(List<Literal> body, List<Variable> columns) {}
+  public record Goal(List<Literal> body, List<Variable> columns) {}
 
   /** The inside of one aggregate's braces. */
   private record Braces(int number, Map<String, Variable> groups) {}
@@ -52,7 +60,7 @@ final class ClauseReader {
 
   private ClauseReader() {}
 
-  static Rule rule(ClauseContext clause) {
+  public static Rule rule(ClauseContext clause) {
     var reader = new ClauseReader();
     var head =
         new Atom(
@@ -65,7 +73,7 @@ final class ClauseReader {
     return new Rule(head, body);
   }
 
-  static Goal goal(GoalContext goal) {
+  public static Goal goal(GoalContext goal) {
     var reader = new ClauseReader();
     List<Literal> body = reader.body(goal.body());
     Safety.check(List.of(), body);

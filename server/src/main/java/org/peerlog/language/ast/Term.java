@@ -1,5 +1,6 @@
-package org.peerlog.language;
+package org.peerlog.language.ast;
 
+import org.peerlog.language.error.Span;
 import org.peerlog.value.Value;
 
 /** An argument of an atom. */

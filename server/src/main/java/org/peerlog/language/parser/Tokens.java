@@ -1,15 +1,18 @@
-package org.peerlog.language;
+package org.peerlog.language.parser;
 
 import java.util.HexFormat;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.error.Limits;
+import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.value.Int;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /** What single tokens mean. */
-final class Tokens {
+public final class Tokens {
   private static final int LONGEST_QUOTE = 40;
   private static final String ESCAPES = "\"\\/bfnrt";
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
@@ -17,23 +20,23 @@ final class Tokens {
 
   private Tokens() {}
 
-  static Span span(Token token) {
+  public static Span span(Token token) {
     return new Span(token.getLine(), token.getCharPositionInLine() + 1);
   }
 
-  static Span span(ParserRuleContext context) {
+  public static Span span(ParserRuleContext context) {
     return span(context.getStart());
   }
 
   /** For a message: in backquotes, and cut short if it is long. */
-  static String quoted(String text) {
+  public static String quoted(String text) {
     return text.codePointCount(0, text.length()) <= LONGEST_QUOTE
         ? "`" + text + "`"
         : "`" + text.substring(0, text.offsetByCodePoints(0, LONGEST_QUOTE)) + "…`";
   }
 
   /** The name of a relation, a column or a variable. */
-  static String name(ParserRuleContext context) {
+  public static String name(ParserRuleContext context) {
     String name = context.getStart().getText();
     if (name.length() > Limits.NAME_LENGTH) {
       throw Limits.exceeded(
@@ -55,7 +58,7 @@ final class Tokens {
   }
 
   /** A bare name, or text in quotes. */
-  static Text text(Token token) {
+  public static Text text(Token token) {
     if (token.getType() != DatalogLexer.STRING) {
       return Value.of(token.getText());
     }

@@ -1,4 +1,4 @@
-package org.peerlog.language;
+package org.peerlog.language.parser;
 
 import static org.peerlog.language.grammar.DatalogLexer.ASK;
 import static org.peerlog.language.grammar.DatalogLexer.AT;
@@ -38,6 +38,7 @@ import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.misc.IntervalSet;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.grammar.DatalogParser.ArgumentsContext;
 import org.peerlog.language.grammar.DatalogParser.ExportContext;
 import org.peerlog.language.grammar.DatalogParser.LiteralContext;
