@@ -8,7 +8,9 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.cache.Cached;
 import org.peerlog.store.cache.Prefetcher;
-import org.peerlog.store.rocks.facts.BucketCache;
+import org.peerlog.store.rocks.cached.ReadCache;
+import org.peerlog.store.rocks.cached.ScanCache;
+import org.peerlog.store.rocks.cached.ScannedPage;
 import org.peerlog.store.rocks.facts.BucketImage;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.Group;
@@ -23,9 +25,12 @@ import org.peerlog.value.Value;
  * <p>Invariant: a page is returned only if the version was still retained <i>after</i> it was read.
  * Nothing pins a version, so that is what keeps compaction from making a page wrong.
  */
-final class RocksSnapshot implements Snapshot {
+final class RocksSnapshot implements Snapshot, ScanCache.Source {
+  /** A scan that is longer than this would only push other facts out of the cache. */
+  private static final int MOST_CACHED_PAGES = 256;
+
   private final State state;
-  private final @Nullable BucketCache cache;
+  private final @Nullable ReadCache cache;
   private final long version;
   private final Schema schema;
   private final Program currentProgram;
@@ -55,7 +60,11 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public Page read(Index index, Value[] key) {
-    StoredIndex stored = schema.index(index.ordinal());
+    return read(schema.index(index.ordinal()), key);
+  }
+
+  @Override
+  public Page read(StoredIndex stored, Value[] key) {
     try {
       Page page = key.length == 0 ? null : lookUp(stored, key);
       if (page != null) {
@@ -66,13 +75,13 @@ final class RocksSnapshot implements Snapshot {
       throw e.asUnreadable();
     }
     byte[] prefix = Events.prefix(stored.id(), key);
-    return scan(stored, prefix, prefix);
+    return scan(stored, prefix, prefix, 0);
   }
 
   void expect(Index index, Value lead, Prefetcher prefetcher) {
     if (cache != null) {
       StoredIndex stored = schema.index(index.ordinal());
-      cache.expect(stored, Events.bucket(stored.id(), lead, 0), prefetcher);
+      cache.buckets().expect(stored, Events.bucket(stored.id(), lead, 0), prefetcher);
     }
   }
 
@@ -80,13 +89,13 @@ final class RocksSnapshot implements Snapshot {
   private @Nullable Page lookUp(StoredIndex index, Value[] key) {
     byte[] bucket = Events.bucket(index.id(), key[0], 0);
     int slot = Events.slot(key[0]);
-    Cached hit = cache == null ? null : cache.find(bucket);
+    Cached hit = cache == null ? null : cache.buckets().find(bucket);
     byte[] array = hit == null ? load(index, bucket, slot) : hit.array();
     int image = hit == null ? 0 : hit.offset();
     int group = BucketImage.groupOffset(array, image, slot);
     return switch (group) {
       case BucketImage.EMPTY -> Page.EMPTY;
-      case BucketImage.LARGE -> lookUpLarge(index, key);
+      case BucketImage.LARGE -> null;
       default -> Group.read(array, image + group, index, key, version);
     };
   }
@@ -94,37 +103,30 @@ final class RocksSnapshot implements Snapshot {
   private byte[] load(StoredIndex index, byte[] bucket, int slot) {
     return cache == null
         ? BucketImage.of(bucket, state.database().get(bucket), index, 1 << slot)
-        : cache.load(index, bucket);
+        : cache.buckets().load(index, bucket);
   }
 
-  /** A large group is cached on its own, if it fits in a page. */
-  private @Nullable Page lookUpLarge(StoredIndex index, Value[] key) {
-    if (cache == null || key.length > 1) {
-      return null;
-    }
-    byte[] prefix = Events.prefix(index.id(), key);
-    Cached hit = cache.find(prefix);
-    if (hit != null) {
-      return Group.read(hit.array(), hit.offset(), index, key, version);
-    }
-    return page(index, prefix, cache.loadLarge(index, prefix, version));
-  }
-
-  private Page scan(StoredIndex index, byte[] prefix, byte[] from) {
+  private Page scan(StoredIndex index, byte[] prefix, byte[] from, int pagesRead) {
     try {
-      Scan scan = Scan.of(state.database(), index, prefix, from, version);
+      ScannedPage page =
+          cache != null && pagesRead < MOST_CACHED_PAGES
+              ? cache.scans().read(this, index, prefix, from)
+              : replay(index, prefix, from);
       state.checkReadable(version);
-      return page(index, prefix, scan);
+      byte[] resume = page.resume();
+      return new Page(
+          page.cells(),
+          page.rows(),
+          resume == null ? null : () -> scan(index, prefix, resume, pagesRead + 1));
     } catch (StoreFailedException e) {
       throw e.asUnreadable();
     }
   }
 
-  private Page page(StoredIndex index, byte[] prefix, Scan scan) {
-    byte[] resume = scan.resume();
-    return new Page(
-        scan.cells(index),
-        scan.facts().size(),
-        resume == null ? null : () -> scan(index, prefix, resume));
+  @Override
+  public ScannedPage replay(StoredIndex index, byte[] prefix, byte[] from) {
+    Scan scan = Scan.of(state.database(), index, prefix, from, version);
+    state.checkReadable(version); // Before a cache can keep it.
+    return ScannedPage.of(scan, index, version);
   }
 }

@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Installation;
@@ -21,11 +19,11 @@ import org.peerlog.store.StoreSettings;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Preparer;
+import org.peerlog.store.rocks.cached.ReadCache;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.Health;
 import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.store.rocks.database.Tuning;
-import org.peerlog.store.rocks.facts.BucketCache;
 
 /** One copy's folder and the {@link State} in it; and the turns that its writers take. */
 final class RocksStore implements Store {
@@ -35,7 +33,7 @@ final class RocksStore implements Store {
 
   private final StoreSettings settings;
   private final Tuning tuning;
-  private final Function<Database, @Nullable BucketCache> newCache;
+  private final ReadCache.Factory caches;
   private final Consumer<RocksStore> onClose;
   private final Health health;
   private final StoreFolder folder;
@@ -56,11 +54,11 @@ final class RocksStore implements Store {
       Path root,
       StoreSettings settings,
       Tuning tuning,
-      Function<Database, @Nullable BucketCache> newCache,
+      ReadCache.Factory caches,
       Consumer<RocksStore> onClose) {
     this.settings = settings;
     this.tuning = tuning;
-    this.newCache = newCache;
+    this.caches = caches;
     this.onClose = onClose;
     this.health = new Health(root);
     this.folder = new StoreFolder(root, health);
@@ -78,7 +76,7 @@ final class RocksStore implements Store {
   private State openState(Path path) {
     var database = new Database(path, tuning, health);
     try {
-      return new State(database, newCache.apply(database), settings.logBytes());
+      return new State(database, caches, settings.logBytes());
     } catch (RuntimeException e) {
       database.close();
       throw health.stop(StoreFolder.CORRUPT + " (" + e.getMessage() + ")", e);

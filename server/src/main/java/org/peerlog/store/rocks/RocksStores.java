@@ -14,6 +14,8 @@ import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
 import org.peerlog.store.cache.FactCache;
+import org.peerlog.store.rocks.cached.ReadCache;
+import org.peerlog.store.rocks.cached.ScanCache;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.NativeLibrary;
 import org.peerlog.store.rocks.database.Tuning;
@@ -74,8 +76,11 @@ public final class RocksStores implements Stores {
     return store;
   }
 
-  private @Nullable BucketCache newCache(Database database) {
-    return cache == null ? null : new BucketCache(database, cache, warmer);
+  private @Nullable ReadCache newCache(Database database, long lastVersion) {
+    return cache == null
+        ? null
+        : new ReadCache(
+            new BucketCache(database, cache, warmer), new ScanCache(cache, lastVersion));
   }
 
   @Override

@@ -11,9 +11,9 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.entry.Change;
 import org.peerlog.store.entry.Rows;
+import org.peerlog.store.rocks.cached.ReadCache;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.Keys;
-import org.peerlog.store.rocks.facts.BucketCache;
 import org.peerlog.store.rocks.facts.FactWriter;
 import org.peerlog.store.rocks.facts.StoredIndex;
 
@@ -29,7 +29,7 @@ final class State {
   private static final int ENTRY_OVERHEAD = 24;
 
   private final Database database;
-  private final @Nullable BucketCache cache;
+  private final @Nullable ReadCache cache;
   private final long logBudgetBytes;
   private final Log log;
   private final Catalog catalog;
@@ -38,22 +38,22 @@ final class State {
   /** A copy of the progress's, which every read checks; this one is seldom written. */
   private volatile long oldestVersion;
 
-  State(Database database, @Nullable BucketCache cache, long logBudgetBytes) {
+  State(Database database, ReadCache.Factory caches, long logBudgetBytes) {
     this.database = database;
-    this.cache = cache;
     this.logBudgetBytes = logBudgetBytes;
     this.log = new Log(database);
     this.catalog = new Catalog(database);
     byte[] saved = database.get(Keys.PROGRESS.prefix());
     this.progress = saved == null ? Progress.NONE : Progress.decode(saved);
     this.oldestVersion = progress.oldestVersion();
+    this.cache = caches.open(database, progress.lastVersion());
   }
 
   Database database() {
     return database;
   }
 
-  @Nullable BucketCache cache() {
+  @Nullable ReadCache cache() {
     return cache;
   }
 
@@ -130,7 +130,7 @@ final class State {
   private void appendFacts(List<Entry> entries, FactWriter writer) {
     Progress next = commit(entries, writer::writeTo);
     if (cache != null) {
-      writer.touched().forEach(cache::written);
+      cache.written(writer.touched(), next.lastVersion());
     }
     progress = next;
   }

@@ -76,6 +76,10 @@ class ConcurrentReadsTest {
       long near = version - 1 + random.nextInt(3);
       assertThat(Fixtures.read(snapshot, "seen", spread(near)))
           .hasSize(near >= 2 && near <= version ? 1 : 0);
+      assertThat(Fixtures.read(snapshot, "now"))
+          .hasSize(version == 1 ? 0 : KEYS)
+          .allMatch(fact -> fact.getLast().equals(Value.of(version)));
+      assertThat(Fixtures.read(snapshot, "seen")).hasSize((int) version - 1);
     } while (!done.get());
   }
 

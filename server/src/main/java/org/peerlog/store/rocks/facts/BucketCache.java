@@ -10,11 +10,10 @@ import org.peerlog.store.cache.Cached;
 import org.peerlog.store.cache.FactCache;
 import org.peerlog.store.cache.Prefetcher;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.value.ByteWriter;
 
 /**
  * One database's part of the node's {@link FactCache}: a {@link BucketImage} under each bucket's
- * key, and a large group under that key and its slot.
+ * key.
  */
 public final class BucketCache {
   private final Database database;
@@ -62,18 +61,6 @@ public final class BucketCache {
     return image;
   }
 
-  /** Scans a large group's first page, and keeps it if that is all of it. */
-  public Scan loadLarge(StoredIndex index, byte[] slot, long version) {
-    long ticket = region.ticket();
-    Scan scan = Scan.of(database, index, slot, slot, version);
-    var group = new ByteWriter(256);
-    if (scan.resume() == null
-        && Group.put(group, scan.lastChange(), scan.history(), slot.length - 1)) {
-      region.put(slot, group.toArray(), ticket);
-    }
-    return scan;
-  }
-
   /**
    * To be called once events are on disk, and before their versions are shown.
    *
@@ -91,7 +78,6 @@ public final class BucketCache {
         warmer.created(event, bucketLength);
         region.invalidate(event, bucketLength);
       }
-      region.invalidate(event, bucketLength + 1);
       previous = event;
     }
   }

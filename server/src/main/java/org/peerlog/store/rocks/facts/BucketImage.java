@@ -78,8 +78,7 @@ public final class BucketImage {
       }
       int offset = out.size();
       boolean fits =
-          offset <= Character.MAX_VALUE
-              && Group.put(out, 0, events.subList(from, to), bucketLength);
+          offset <= Character.MAX_VALUE && Group.put(out, events.subList(from, to), bucketLength);
       setOffset(out, slot, fits ? offset : LARGE);
     }
   }

@@ -101,7 +101,7 @@ public final class Events {
     return in.position() + (tag == INT_TAG ? Long.BYTES : tag - 1);
   }
 
-  static Value lead(byte[] event) {
+  public static Value lead(byte[] event) {
     var in = new ByteReader(event, LEAD, event.length);
     int tag = in.getInt();
     if (tag == INT_TAG) {

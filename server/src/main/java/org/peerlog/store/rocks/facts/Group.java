@@ -2,7 +2,6 @@ package org.peerlog.store.rocks.facts;
 
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.value.ByteReader;
@@ -10,11 +9,11 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Value;
 
 /**
- * The facts of one leading value, as the cache keeps them: a floor, a number of rows, and spans. A
- * span is the version that added some facts, the one that removed them, a count, and their rests.
+ * The facts of one leading value, as the cache keeps them: a number of rows, and spans. A span is
+ * the version that added some facts, the one that removed them, a count, and their rests.
  *
- * <p>Invariant: a group is exact for every version from its floor on, until a write invalidates it.
- * So a query that began before the last write is served from the cache too.
+ * <p>Invariant: a group is exact for every retained version, until a write invalidates it. So a
+ * query that began before the last write is served from the cache too.
  */
 public final class Group {
   private static final long NEVER_REMOVED = 0;
@@ -30,19 +29,19 @@ public final class Group {
     if (run.count() > Snapshot.PAGE_ROWS) {
       return false;
     }
-    out.putVarint(0).putVarint(run.count());
+    out.putVarint(run.count());
     out.putVarint(Events.version(run.stamp())).putVarint(NEVER_REMOVED).putVarint(run.count());
     out.putRaw(value, run.offset(), run.length());
     return true;
   }
 
   /**
-   * @param history one slot's events in order: all that versions from the floor on depend on
+   * @param history one slot's events in order
    * @return false, having written nothing, if that is more than a page
    */
-  public static boolean put(ByteWriter out, long floor, List<byte[]> history, int bucketLength) {
+  static boolean put(ByteWriter out, List<byte[]> history, int bucketLength) {
     // What is left alternates, for each fact, between an addition and a removal.
-    List<byte[]> events = Events.needed(history, floor);
+    List<byte[]> events = Events.needed(history, 0);
     int rows = 0;
     for (byte[] event : events) {
       rows += Events.added(Events.stamp(event)) ? 1 : 0;
@@ -50,7 +49,7 @@ public final class Group {
     if (rows > Snapshot.PAGE_ROWS) {
       return false;
     }
-    out.putVarint(floor).putVarint(rows);
+    out.putVarint(rows);
     for (int i = 0; i < events.size(); ) {
       byte[] added = events.get(i++);
       boolean removed = i < events.size() && Events.sameFact(added, events.get(i));
@@ -61,13 +60,9 @@ public final class Group {
     return true;
   }
 
-  /** The facts that match a key; null if the version is below the floor. */
-  public static @Nullable Page read(
-      byte[] array, int offset, StoredIndex index, Value[] key, long version) {
+  /** The facts that match a key. */
+  public static Page read(byte[] array, int offset, StoredIndex index, Value[] key, long version) {
     var in = new ByteReader(array, offset, array.length);
-    if (in.getVarint() > version) {
-      return null;
-    }
     int left = in.getInt();
     byte[] wanted = key.length > 1 ? encodeRest(key) : null;
     var cells = new Value[left * index.arity()];

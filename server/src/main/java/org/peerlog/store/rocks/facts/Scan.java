@@ -15,12 +15,9 @@ import org.rocksdb.RocksDBException;
  *
  * @param facts the event that added each fact that holds
  * @param resume the first fact not looked at; null if there is none
- * @param later the events seen that are newer than the version read
- * @param lastChange the newest version among the other events seen
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Scan(
-    List<byte[]> facts, byte @Nullable [] resume, List<byte[]> later, long lastChange) {
+public record Scan(List<byte[]> facts, byte @Nullable [] resume) {
   /** Bounds the time that a page takes where most facts have been removed. */
   private static final int MOST_EVENTS = 16 * Snapshot.PAGE_ROWS;
 
@@ -32,8 +29,6 @@ public record Scan(
 
   private static Scan replay(EventCursor cursor, long version) throws RocksDBException {
     List<byte[]> facts = new ArrayList<>();
-    List<byte[]> later = new ArrayList<>();
-    long lastChange = 0;
     int events = 0;
     byte[] event = cursor.next();
     while (event != null && facts.size() < Snapshot.PAGE_ROWS && events < MOST_EVENTS) {
@@ -42,10 +37,7 @@ public record Scan(
       for (; event != null && Events.sameFact(event, fact); event = cursor.next(), events++) {
         long stamp = Events.stamp(event);
         if (Events.version(stamp) <= version) {
-          lastChange = Math.max(lastChange, Events.version(stamp));
           holding = Events.added(stamp) ? event : null;
-        } else {
-          later.add(event);
         }
       }
       if (holding != null) {
@@ -53,15 +45,7 @@ public record Scan(
       }
     }
     byte[] resume = event == null ? null : Arrays.copyOf(event, Events.factLength(event));
-    return new Scan(facts, resume, later, lastChange);
-  }
-
-  /** The events that the versions from {@link #lastChange} on depend on, in order. */
-  List<byte[]> history() {
-    List<byte[]> history = new ArrayList<>(facts);
-    history.addAll(later);
-    history.sort(Events.ORDER);
-    return history;
+    return new Scan(facts, resume);
   }
 
   /** The facts one after another, each in declared order. */

@@ -36,8 +36,13 @@ public final class StoredIndex {
     return relation;
   }
 
-  int arity() {
+  public int arity() {
     return columns.length;
+  }
+
+  /** The leading value of a row of {@code cells}, which are in declared order. */
+  public Value lead(Value[] cells, int row) {
+    return columns.length == 0 ? Events.NO_LEAD : cells[row * columns.length + columns[0]];
   }
 
   /** Whether the two hold the same facts in the same order, whatever their ids. */
