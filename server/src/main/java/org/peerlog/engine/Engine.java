@@ -18,6 +18,7 @@ import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.transport.Seals;
 
 /**
  * Runs queries on one node: as their origin, and as a site for anybody's. A node may have several
@@ -33,6 +34,7 @@ public final class Engine {
   private final Sites sites;
   private final Mailroom mailroom;
   private final Health health = new Health();
+  private final Alarms alarms = new Alarms();
   private final Codec codec = new Codec();
   private final Long2ObjectMap<Inquiry> inquiries = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -86,16 +88,17 @@ public final class Engine {
   }
 
   public boolean hasWork() {
-    return sites.hasWork() || mailroom.nextDueAt() <= host.nowMillis();
+    return sites.hasWork() || wakesAt() <= host.nowMillis();
   }
 
   /** When it will have work even if no event comes, or {@link Long#MAX_VALUE}. */
   public long wakesAt() {
-    return Math.min(sites.wakesAt(), mailroom.nextDueAt());
+    return Math.min(alarms.nextAt(), mailroom.nextDueAt());
   }
 
   /** Gives one query one slice. */
   public void work() {
+    alarms.ring(host.nowMillis(), query -> advance(query, Inquiry::wake));
     mailroom.releaseDue();
     sites.work();
     drainLoopback();
@@ -130,6 +133,11 @@ public final class Engine {
         // Batches for the origin travel inside reports, so that it sees them in causal order.
         if (!inquiries.containsKey(work.query())) {
           sites.receive(node, work);
+        }
+      }
+      case Message.Bundle bundle -> {
+        if (!inquiries.containsKey(bundle.query())) {
+          sites.receive(node, bundle);
         }
       }
       case Message.Release release -> sites.receive(node, release);
@@ -199,13 +207,23 @@ public final class Engine {
     }
 
     @Override
-    public int sendSoon(int node, Message message) {
+    public int sendLater(int node, Message message) {
       if (node == node()) {
         return send(node, message);
       }
       byte[] frame = codec.encode(message);
-      mailroom.sendSoon(node, frame, directory().nodes().size());
+      mailroom.sendLater(node, frame);
       return frame.length;
+    }
+
+    @Override
+    public Seals seals() {
+      return host.links().seals();
+    }
+
+    @Override
+    public void wakeAt(long query, long millis) {
+      alarms.set(query, millis);
     }
 
     @Override

@@ -5,7 +5,7 @@ import org.peerlog.transport.Links;
 
 /** The world outside an {@link Engine}: real in a node, made up in a simulation. */
 public interface Host {
-  /** Only {@code send}, {@code probe} and {@code isCongested} are used; the host flushes. */
+  /** The engine never flushes them; the host does. */
   Links links();
 
   /** Never goes back. Shared with no other node. */

@@ -13,9 +13,6 @@ final class Residence {
   final int attempt;
   final int originNode;
 
-  /** None at the origin's own site, whose every step may be waiting for the last. */
-  Pace pace = new Pace(0);
-
   /** The backstop, should the origin never say that the query is over. */
   long expiresAt;
 

@@ -1,8 +1,6 @@
 package org.peerlog.engine;
 
 import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class RunQueue {
   private final ArrayDeque<Residence> fresh = new ArrayDeque<>();
   private final ArrayDeque<Residence> backlog = new ArrayDeque<>();
-  private final PriorityQueue<Residence> resting =
-      new PriorityQueue<>(Comparator.comparingLong(residence -> residence.pace.restsUntil()));
   private final long sliceFuel;
   private long freshFuel;
 
@@ -22,22 +18,14 @@ final class RunQueue {
     this.sliceFuel = sliceFuel;
   }
 
-  void add(Residence residence, boolean isFresh, long now) {
+  void add(Residence residence, boolean isFresh) {
     if (!residence.isQueued) {
       residence.isQueued = true;
-      (now < residence.pace.restsUntil() ? resting : isFresh ? fresh : backlog).add(residence);
+      (isFresh ? fresh : backlog).add(residence);
     }
   }
 
-  /** When the first resting site is due, or {@link Long#MAX_VALUE}. */
-  long wakesAt() {
-    return resting.peek() instanceof Residence first ? first.pace.restsUntil() : Long.MAX_VALUE;
-  }
-
-  @Nullable Residence next(long now) {
-    while (wakesAt() <= now) {
-      fresh.add(resting.remove());
-    }
+  @Nullable Residence next() {
     boolean backlogsTurn = !backlog.isEmpty() && (fresh.isEmpty() || freshFuel >= 2 * sliceFuel);
     Residence next = backlogsTurn ? backlog.poll() : fresh.poll();
     if (backlogsTurn) {
@@ -53,7 +41,7 @@ final class RunQueue {
     freshFuel += fuel;
   }
 
-  boolean isAnyDue(long now) {
-    return !fresh.isEmpty() || !backlog.isEmpty() || wakesAt() <= now;
+  boolean isEmpty() {
+    return fresh.isEmpty() && backlog.isEmpty();
   }
 }

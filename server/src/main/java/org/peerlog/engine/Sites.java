@@ -58,28 +58,41 @@ final class Sites {
   }
 
   void receive(int sender, Message.Ledgered message) {
-    Residence residence = living.get(message.query());
-    if (message instanceof Message.Work work
-        && (residence == null || residence.attempt < work.attempt())
-        && !isBuried(work)) {
-      residence = create(work);
-    }
-    if (residence == null
-        || residence.attempt != message.attempt()
-        || (message instanceof Message.Release && sender != residence.originNode)) {
-      return;
-    }
-    if (residence.site != null) {
-      if (message instanceof Message.Work work) {
-        residence.pace.heard(work.trail().hops());
-      }
-      // A rest is no sign of congestion, so the message's wait is counted from its end.
-      residence.site.receive(
-          sender, message, Math.max(host.nowMillis(), residence.pace.restsUntil()));
+    Residence residence =
+        message instanceof Message.Work work ? findOrCreate(work) : find(sender, message);
+    if (residence != null && residence.site != null) {
+      residence.site.receive(sender, message, host.nowMillis());
       schedule(residence, true);
-    } else {
+    } else if (residence != null) {
       repeatTrouble(residence);
     }
+  }
+
+  /** Each parcel is taken as if its sender had sent it here. */
+  void receive(int origin, Message.Bundle bundle) {
+    Residence residence = findOrCreate(bundle.work(0, new byte[0]));
+    if (residence == null || residence.originNode != origin) {
+      return;
+    }
+    if (!(residence.site instanceof Site site)) {
+      repeatTrouble(residence);
+      return;
+    }
+    for (Message.Parcel parcel : bundle.parcels()) {
+      long context = Message.Parcel.context(bundle.query(), parcel.id());
+      byte[] batch = post.seals().open(parcel.node(), context, parcel.sealed());
+      if (batch == null) {
+        // Its key is from before this node started, and a new connection will bring it another.
+        host.links().probe(parcel.node());
+        giveUp(residence, Message.Trouble.Cause.LINK_LOST, parcel.node());
+        return;
+      }
+      site.receive(parcel.node(), bundle.work(parcel.id(), batch), host.nowMillis());
+    }
+    if (bundle.isWide()) {
+      site.joinWideRound();
+    }
+    schedule(residence, true);
   }
 
   void check(int sender, Message.Check check) {
@@ -123,17 +136,13 @@ final class Sites {
   }
 
   boolean hasWork() {
-    return runQueue.isAnyDue(host.nowMillis());
-  }
-
-  long wakesAt() {
-    return runQueue.wakesAt();
+    return !runQueue.isEmpty();
   }
 
   /** Gives one site one slice. */
   void work() {
     long now = host.nowMillis();
-    Residence residence = runQueue.next(now);
+    Residence residence = runQueue.next();
     if (residence == null || !(residence.site instanceof Site site)) {
       return;
     }
@@ -156,8 +165,6 @@ final class Sites {
       } else {
         schedule(residence, false);
       }
-    } else {
-      residence.pace.finished(now);
     }
   }
 
@@ -204,6 +211,15 @@ final class Sites {
     return living.size();
   }
 
+  /** Null if that attempt is over. */
+  private @Nullable Residence findOrCreate(Message.Work work) {
+    Residence residence = living.get(work.query());
+    if (residence != null && residence.attempt >= work.attempt()) {
+      return residence.attempt == work.attempt() ? residence : null;
+    }
+    return isBuried(work) ? null : create(work);
+  }
+
   private Residence create(Message.Work first) {
     var site = new Site(surroundings, lookahead, first, host.randomLong());
     if (living.get(first.query()) instanceof Residence earlier) {
@@ -216,9 +232,6 @@ final class Sites {
             site.originNode(),
             host.nowMillis() + first.millisLeft() + GRACE_MILLIS);
     residence.site = site;
-    if (site.originNode() != surroundings.node()) {
-      residence.pace = new Pace(surroundings.directory().get().nodes().size());
-    }
     living.put(first.query(), residence);
     return residence;
   }
@@ -239,7 +252,7 @@ final class Sites {
 
   private void schedule(Residence residence, boolean isFresh) {
     if (!heldBack.contains(residence)) {
-      runQueue.add(residence, isFresh, host.nowMillis());
+      runQueue.add(residence, isFresh);
     }
   }
 

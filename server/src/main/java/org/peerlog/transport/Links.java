@@ -27,6 +27,10 @@ public interface Links {
   /** Whether so much is queued for this node that the sender should hold back. */
   boolean isCongested(int node);
 
+  default Seals seals() {
+    return Seals.NONE;
+  }
+
   /** Called on I/O threads, and in order for any one node. Must not block. */
   interface Listener {
     /**

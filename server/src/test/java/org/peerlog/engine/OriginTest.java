@@ -119,6 +119,7 @@ class OriginTest {
         report.messages(),
         report.bytes(),
         report.batch(),
+        report.parcels(),
         report.rows());
   }
 }

@@ -8,8 +8,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.transport.Links;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
 
 /**
  * Carries frames between nodes, and is as unkind as {@link Links} allows: the sender of a lost
@@ -19,6 +23,8 @@ import org.peerlog.transport.Links;
 final class Network {
   /** Later than a node remembers that a query is over. */
   static final long LATEST_ECHO = 8 * SECOND;
+
+  private static final int NO_KEY = -1;
 
   private record Ends(int from, int to) {}
 
@@ -43,9 +49,38 @@ final class Network {
     private boolean probing;
     private long lastArrival;
 
+    /** The receiver's incarnation when it last gave the sender a key for seals. */
+    private int key;
+
     private Link(SimulatedNode from, SimulatedNode to) {
       this.from = from;
       this.to = to;
+      key = dice.chance(keylessShare) ? NO_KEY : dice.chance(0.5) ? to.incarnation() : 0;
+    }
+
+    byte @Nullable [] seal(long context, byte[] contents) {
+      return key == NO_KEY
+          ? null
+          : new ByteWriter(64).putLong(stamp(key, context)).putBytes(contents).toArray();
+    }
+
+    byte @Nullable [] open(long context, byte[] sealed) {
+      var in = new ByteReader(sealed);
+      if (in.getLong() == stamp(to.incarnation(), context)) {
+        return in.getBytes();
+      }
+      from.suspect = true;
+      to.suspect = true;
+      return null;
+    }
+
+    private long stamp(int incarnation, long context) {
+      return context + Objects.hash(from.id, to.id, incarnation);
+    }
+
+    private void exchangeKeys() {
+      key = to.incarnation();
+      link(to.id, from.id).key = from.incarnation();
     }
 
     void send(byte[] frame) {
@@ -93,6 +128,8 @@ final class Network {
               probing = false;
               if (broken || down || !answers()) {
                 lose();
+              } else {
+                exchangeKeys();
               }
             });
       }
@@ -137,6 +174,7 @@ final class Network {
               return;
             }
             loseIfBroken();
+            exchangeKeys();
             down = false;
             scheduler.trace(() -> "n" + from.id + " hears that n" + to.id + " is restored");
             from.restored(to.id);
@@ -160,6 +198,7 @@ final class Network {
   private final double duplicateRate;
   private final double stragglerRate;
   private final double slowShare;
+  private final double keylessShare;
   private final double promptness;
   private final long patience;
   private int carried;
@@ -173,6 +212,7 @@ final class Network {
     duplicateRate = dice.pick(0, 0, 2, 10, 40) / 100.0;
     stragglerRate = dice.pick(0, 0, 1, 5) / 100.0;
     slowShare = dice.pick(0, 10, 30) / 100.0;
+    keylessShare = dice.pick(0, 0, 30, 100) / 100.0;
     promptness = dice.pick(0, 30, 100) / 100.0;
     patience = dice.magnitude(20 * MILLISECOND, 800 * MILLISECOND);
   }

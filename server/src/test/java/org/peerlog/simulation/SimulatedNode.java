@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.Host;
 import org.peerlog.engine.site.Surroundings;
@@ -14,9 +15,10 @@ import org.peerlog.language.Program;
 import org.peerlog.plan.Planner;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.transport.Links;
+import org.peerlog.transport.Seals;
 
 /** One process: an engine, the worker that turns it, and a clock that agrees with no other. */
-final class SimulatedNode implements Host, Links {
+final class SimulatedNode implements Host, Links, Seals {
   private static final long TICK = 25 * MILLISECOND;
   private static final Engine.Footprint NOTHING = new Engine.Footprint(0, 0, 0, 0);
 
@@ -44,6 +46,7 @@ final class SimulatedNode implements Host, Links {
   private long resumedAt;
   private boolean turnPlanned;
   private boolean tickPlanned;
+  private long alarmAt = Long.MAX_VALUE;
 
   SimulatedNode(
       int id,
@@ -103,6 +106,7 @@ final class SimulatedNode implements Host, Links {
       engine = new Engine(surroundings, this);
       turnPlanned = false;
       tickPlanned = false;
+      alarmAt = Long.MAX_VALUE;
       audits.forEach(audit -> audit.abandoned = true);
       network.crashed(this, silently);
     }
@@ -159,6 +163,10 @@ final class SimulatedNode implements Host, Links {
             turnPlanned = true;
             later(turnNanos, this::turn);
           }
+          if (!turnPlanned && engine.wakesAt() < alarmAt) {
+            alarmAt = engine.wakesAt();
+            later((alarmAt - nowMillis()) * MILLISECOND, this::ring);
+          }
           if (!tickPlanned && !isEmpty()) {
             tickPlanned = true;
             later(TICK, this::tick);
@@ -169,6 +177,11 @@ final class SimulatedNode implements Host, Links {
   private void turn() {
     turnPlanned = false;
     handle(Engine::work);
+  }
+
+  private void ring() {
+    alarmAt = Long.MAX_VALUE;
+    handle(_ -> {});
   }
 
   private void tick() {
@@ -236,5 +249,20 @@ final class SimulatedNode implements Host, Links {
   @Override
   public boolean isCongested(int node) {
     return network.link(id, node).congestions > 0;
+  }
+
+  @Override
+  public Seals seals() {
+    return this;
+  }
+
+  @Override
+  public byte @Nullable [] seal(int node, long context, byte[] contents) {
+    return network.link(id, node).seal(context, contents);
+  }
+
+  @Override
+  public byte @Nullable [] open(int node, long context, byte[] sealed) {
+    return network.link(node, id).open(context, sealed);
   }
 }

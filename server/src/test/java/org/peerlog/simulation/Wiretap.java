@@ -51,6 +51,11 @@ final class Wiretap {
                             .toList(),
                         Arrays.toString(report.waiting()),
                         report.failures());
+            case Message.Bundle bundle ->
+                bundle.parcels().stream()
+                    .map(parcel -> Long.toHexString(parcel.id()))
+                    .toList()
+                    .toString();
             default -> message.toString();
           };
       return "n%d>n%d %x/%d %s %s"
@@ -82,7 +87,9 @@ final class Wiretap {
     Message message = Codec.decode(frame);
     var passage = new Passage(from, to, message);
     scheduler.trace(() -> "sent " + passage);
-    if (message instanceof Message.Ledgered || message instanceof Message.Report) {
+    if (message instanceof Message.Ledgered
+        || message instanceof Message.Bundle
+        || message instanceof Message.Report) {
       underway(message.query(), message.attempt()).add(passage);
     }
     if (message instanceof Message.Work work) {

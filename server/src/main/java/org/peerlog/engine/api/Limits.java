@@ -7,11 +7,14 @@ package org.peerlog.engine.api;
  * @param sliceFuel a query's turn on its worker
  * @param flushFuel a query sends what it has after this much work, even if it has more to do
  * @param batchBytes or once it has this much to send
+ * @param parcelBytes the largest batch that may travel by way of the origin
  * @param spotFuel the most that one binding may cost on the spot, where it can't be interrupted
  * @param queryBytes the memory of one query on one node
  */
-public record Limits(int sliceFuel, int flushFuel, int batchBytes, int spotFuel, long queryBytes) {
+public record Limits(
+    int sliceFuel, int flushFuel, int batchBytes, int parcelBytes, int spotFuel, long queryBytes) {
   public static Limits withMemory(long queryBytes) {
-    return new Limits(4096, 65_536, 1 << 20, 32_768, queryBytes);
+    return new Limits(
+        4096, 65_536, 1 << 20, Integer.getInteger("x.parcel", 8 << 10), 32_768, queryBytes);
   }
 }

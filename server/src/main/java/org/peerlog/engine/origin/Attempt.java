@@ -23,6 +23,9 @@ final class Attempt {
   /** Stands for the peer of a release, which is for a whole node. */
   private static final int ANY_PEER = -1;
 
+  /** Among more nodes, the news of a good end is worth holding until it can share packets. */
+  private static final int FEW_NODES = 16;
+
   final int number;
 
   private final Office office;
@@ -30,6 +33,7 @@ final class Attempt {
   private final Tally tally;
   private final byte[] terms;
   private final Ledger ledger = new Ledger();
+  private final SortingOffice sortingOffice = new SortingOffice();
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final Set<Missing> missing = new LinkedHashSet<>();
   private long nextId;
@@ -60,10 +64,14 @@ final class Attempt {
    * versions.
    */
   boolean receive(int node, Message.Report report, AnswerListener listener) {
+    if (ledger.isDuplicate(node, report)) {
+      return true;
+    }
     nodes.add(node);
     if (!ledger.receive(node, report)) {
       return false;
     }
+    sort(node, report);
     while (ledger.applyNext() instanceof Ledger.Applied(int sender, Message.Report applied)) {
       if (!tally.add(applied)) {
         return false;
@@ -92,6 +100,29 @@ final class Attempt {
           new Message.Release(query, number, id, release.level(), release.throughReport()));
     }
     return true;
+  }
+
+  /** A parcel goes on before its report is applied, as it would have if sent directly. */
+  private void sort(int node, Message.Report report) {
+    long wasDueAt = sortingOffice.dueAt();
+    sortingOffice.receive(node, report, office.nowMillis());
+    if (sortingOffice.dueAt() < wasDueAt) {
+      office.wakeAt(query, sortingOffice.dueAt());
+    }
+  }
+
+  void sendRoundIfDue(long millisLeft) {
+    if (sortingOffice.dueAt() > office.nowMillis()) {
+      return;
+    }
+    SortingOffice.Round round = sortingOffice.takeRound();
+    for (SortingOffice.Bundle bundle : round.bundles()) {
+      nodes.add(bundle.node);
+      send(
+          bundle.node,
+          new Message.Bundle(
+              query, number, terms, bundle.trail, millisLeft, round.isWide(), bundle.parcels));
+    }
   }
 
   boolean isSettled() {
@@ -151,15 +182,20 @@ final class Attempt {
   }
 
   void finish() {
-    nodes.forEach(node -> send(node, new Message.Finish(query, number)));
+    var finish = new Message.Finish(query, number);
+    boolean canWait = ledger.isSettled() && nodes.size() > FEW_NODES;
+    for (int node : nodes) {
+      if (node == office.node() || !office.health().isDown(node)) {
+        count(canWait ? office.sendLater(node, finish) : office.send(node, finish));
+      }
+    }
   }
 
   private void send(int node, Message message) {
-    if (node == office.node()
-        || !office.health().isDown(node)
-        || !(message instanceof Message.Finish)) {
-      int bytes = office.send(node, message);
-      tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
-    }
+    count(office.send(node, message));
+  }
+
+  private void count(int bytes) {
+    tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
   }
 }

@@ -168,6 +168,12 @@ public final class Inquiry {
     }
   }
 
+  public void wake() {
+    if (attempt != null) {
+      attempt.sendRoundIfDue(Math.max(0, deadline - office.nowMillis()));
+    }
+  }
+
   public void tick() {
     long now = office.nowMillis();
     if (now > deadline) { // The clock rounds down, so only now has it surely passed.

@@ -68,8 +68,8 @@ final class Ledger {
   }
 
   /**
-   * Holds the report for {@link #applyNext}. Returns false if it shows that the node has lost its
-   * tables.
+   * Holds a report that is no duplicate for {@link #applyNext}. Returns false if it shows that the
+   * node has lost its tables.
    */
   boolean receive(int node, Message.Report report) {
     Account account = accounts.get(node);
@@ -80,13 +80,17 @@ final class Ledger {
     if (account.site != report.site()) {
       return false;
     }
-    if (report.sequence() >= account.next) {
-      account.held.putIfAbsent(report.sequence(), report);
-    }
+    account.held.put(report.sequence(), report);
     if (report.sequence() == account.next) {
       ready.add(account);
     }
     return true;
+  }
+
+  boolean isDuplicate(int node, Message.Report report) {
+    return accounts.get(node) instanceof Account account
+        && account.site == report.site()
+        && (report.sequence() < account.next || account.held.containsKey(report.sequence()));
   }
 
   /** Applies one report whose turn has come, if there is one. */

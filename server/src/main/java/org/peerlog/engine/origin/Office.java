@@ -18,6 +18,12 @@ public interface Office extends Post {
 
   long nowMillis();
 
+  /** Asks for {@link Inquiry#wake}, which comes after any frames that are already waiting. */
+  void wakeAt(long query, long millis);
+
+  /** Like {@link #send}, for a message that nothing waits for. */
+  int sendLater(int node, Message message);
+
   long freshId();
 
   /** See {@link Links#probe}. */

@@ -36,9 +36,12 @@ final class Outbox {
   /** More than this from one site adds nothing for the reader of a verdict. */
   private static final int MAX_FAILURES = 1000;
 
+  /** A step of a chain sends no more batches than this, and would only lose time at the origin. */
+  private static final int CHAIN_BATCHES = Integer.getInteger("x.chain", 2);
+
   private final Site site;
   private final long siteId;
-  private final Int2ObjectMap<Parcel> parcels = new Int2ObjectLinkedOpenHashMap<>(4);
+  private final Int2ObjectMap<Draft> drafts = new Int2ObjectLinkedOpenHashMap<>(4);
   private final LongArrayList consumed = new LongArrayList();
   private final List<Visit> visits = new ArrayList<>();
   private final List<Message.Failure> failures = new ArrayList<>();
@@ -52,13 +55,14 @@ final class Outbox {
   private long localBytes;
   private int reports;
   private long messagesSent;
+  private boolean isInWideRound;
 
-  private static final class Parcel {
+  private static final class Draft {
     final BatchWriter batch = new BatchWriter();
     final int peer;
     int level;
 
-    Parcel(int peer) {
+    Draft(int peer) {
       this.peer = peer;
     }
   }
@@ -69,16 +73,16 @@ final class Outbox {
   }
 
   Batch batchFor(int node, int peer, int level) {
-    Parcel parcel = parcels.get(node);
-    if (parcel == null) {
-      parcel = new Parcel(peer);
-      parcels.put(node, parcel);
+    Draft draft = drafts.get(node);
+    if (draft == null) {
+      draft = new Draft(peer);
+      drafts.put(node, draft);
     }
-    parcel.level = Math.max(parcel.level, level);
-    if (parcel.batch.size() > site.limits.batchBytes()) {
+    draft.level = Math.max(draft.level, level);
+    if (draft.batch.size() > site.limits.batchBytes()) {
       site.endSlice();
     }
-    return parcel.batch;
+    return draft.batch;
   }
 
   /** The statistics count a message for each pair of peers, as if no two shared a node. */
@@ -119,6 +123,10 @@ final class Outbox {
     consumed.add(id);
   }
 
+  void joinWideRound() {
+    isInWideRound = true;
+  }
+
   int nextReport() {
     return reports;
   }
@@ -129,36 +137,40 @@ final class Outbox {
   }
 
   /** Sends the batches, then the report. */
-  void flush(Post post, Trail trail, long millisLeft, boolean isAwaited) {
+  void flush(Post post, Trail trail, long millisLeft) {
     int origin = site.terms.route().originNode();
-    List<Message.Produced> produced = new ArrayList<>(parcels.size() + 1);
+    List<Message.Produced> produced = new ArrayList<>(drafts.size() + 1);
     byte[] forOrigin = NO_BATCH;
+    List<Message.Parcel> parcels = new ArrayList<>();
+    boolean isWide =
+        isInWideRound || drafts.size() - (drafts.containsKey(origin) ? 1 : 0) > CHAIN_BATCHES;
+    int roomBytes = isWide ? site.limits.batchBytes() : 0;
     long bytes = localBytes;
-    for (Parcel parcel : parcels.values()) {
-      if (parcel.batch.size() > Links.MAX_FRAME_BYTES / 4 * 3) {
+    for (Draft draft : drafts.values()) {
+      if (draft.batch.size() > Links.MAX_FRAME_BYTES / 4 * 3) {
         throw site.tooBig();
       }
     }
-    for (Int2ObjectMap.Entry<Parcel> entry : parcels.int2ObjectEntrySet()) {
+    for (Int2ObjectMap.Entry<Draft> entry : drafts.int2ObjectEntrySet()) {
       int node = entry.getIntKey();
-      Parcel parcel = entry.getValue();
+      Draft draft = entry.getValue();
       long id = siteId + messagesSent++;
-      produced.add(new Message.Produced(id, node, parcel.level, parcel.peer));
+      produced.add(new Message.Produced(id, node, draft.level, draft.peer));
+      byte[] batch = draft.batch.toArray();
       if (node == origin) {
-        forOrigin = parcel.batch.toArray();
+        forOrigin = batch;
+      } else if (batch.length <= Math.min(roomBytes, site.limits.parcelBytes())
+          && post.seals().seal(node, Message.Parcel.context(site.query, id), batch)
+              instanceof byte[] sealed) {
+        parcels.add(new Message.Parcel(node, id, sealed));
+        roomBytes -= sealed.length;
       } else {
         usedLinks.add(node);
         bytes +=
             post.send(
                 node,
                 new Message.Work(
-                    site.query,
-                    site.attempt,
-                    id,
-                    site.encodedTerms,
-                    trail,
-                    millisLeft,
-                    parcel.batch.toArray()));
+                    site.query, site.attempt, id, site.encodedTerms, trail, millisLeft, batch));
       }
     }
     long[] done = consumed.toLongArray();
@@ -188,21 +200,19 @@ final class Outbox {
             peerPairs.size(),
             bytes,
             forOrigin,
+            parcels,
             answer);
-    if (isAwaited) {
-      post.send(origin, report);
-    } else {
-      post.sendSoon(origin, report);
-    }
+    post.send(origin, report);
     reset();
   }
 
   private void reset() {
-    parcels.clear();
+    drafts.clear();
     visits.clear();
     failures.clear();
     cells.clear();
     rows = 0;
+    isInWideRound = false;
     localBytes = 0;
     lastPeerPair = -1;
     if (peerPairs.size() > 32) {

@@ -64,9 +64,6 @@ public final class Site {
   private long vertices;
   private long flushAt;
 
-  /** Whether the origin itself has sent something, and may need the reply for its next step. */
-  private boolean isAwaited;
-
   private long inboxBytes;
 
   record QueryText(Planner planner, boolean isOwners) {}
@@ -134,6 +131,13 @@ public final class Site {
     }
   }
 
+  /**
+   * Many sites are at work side by side, so what this one sends next is best sorted by the origin.
+   */
+  public void joinWideRound() {
+    outbox.joinWideRound();
+  }
+
   public boolean hasWork() {
     return !inbox.isEmpty() || !agenda.isEmpty();
   }
@@ -159,8 +163,7 @@ public final class Site {
     }
     if (!hasWork() || agenda.spent() >= flushAt) {
       flushAt = agenda.spent() + limits.flushFuel();
-      outbox.flush(post, trail, millisLeft, isAwaited);
-      isAwaited = false;
+      outbox.flush(post, trail, millisLeft);
     }
   }
 
@@ -272,7 +275,7 @@ public final class Site {
     }
     inboxBytes -= bytesOf(arrival.message);
     outbox.consume(arrival.message.id());
-    isAwaited |= arrival.sender == originNode();
+
     agenda.spend(1);
     try {
       switch (arrival.message) {

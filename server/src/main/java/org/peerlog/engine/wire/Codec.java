@@ -28,6 +28,7 @@ public final class Codec {
   private static final int FINISH = 6;
   private static final int POLL = 7;
   private static final int SERVING = 8;
+  private static final int BUNDLE = 9;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
   private static final List<Message.Trouble.Cause> CAUSES = List.of(Message.Trouble.Cause.values());
@@ -55,6 +56,15 @@ public final class Codec {
               .putLong(release.id())
               .putVarint(release.level())
               .putVarint(release.throughReport());
+      case Message.Bundle bundle -> {
+        out.putByte(BUNDLE)
+            .putBytes(bundle.terms())
+            .putVarint(bundle.trail().hops())
+            .putVarint(bundle.trail().queuedMillis())
+            .putVarint(bundle.millisLeft())
+            .putByte(bundle.isWide() ? 1 : 0);
+        encodeParcels(bundle.parcels());
+      }
       case Message.Report report -> encodeReport(report);
       case Message.Trouble trouble ->
           out.putByte(TROUBLE)
@@ -81,6 +91,15 @@ public final class Codec {
               query, attempt, in.getLong(), in.getBytes(), trail(in), in.getInt(), in.getBytes());
       case RELEASE ->
           new Message.Release(query, attempt, in.getLong(), in.getInt(MAX_LEVEL), in.getInt());
+      case BUNDLE ->
+          new Message.Bundle(
+              query,
+              attempt,
+              in.getBytes(),
+              trail(in),
+              in.getInt(),
+              in.getInt(1) == 1,
+              parcels(in));
       case REPORT -> decodeReport(query, attempt, in);
       case TROUBLE ->
           new Message.Trouble(
@@ -130,6 +149,14 @@ public final class Codec {
           .putString(missing.detail());
     }
     out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
+    encodeParcels(report.parcels());
+  }
+
+  private void encodeParcels(List<Message.Parcel> parcels) {
+    out.putVarint(parcels.size());
+    for (Message.Parcel parcel : parcels) {
+      out.putVarint(parcel.node()).putLong(parcel.id()).putBytes(parcel.sealed());
+    }
   }
 
   private static Message.Report decodeReport(long query, int attempt, ByteReader in) {
@@ -179,7 +206,12 @@ public final class Codec {
         in.getVarint(),
         in.getVarint(),
         in.getBytes(),
+        parcels(in),
         Page.EMPTY);
+  }
+
+  private static List<Message.Parcel> parcels(ByteReader in) {
+    return list(in, () -> new Message.Parcel(in.getInt(MAX_NODE), in.getLong(), in.getBytes()));
   }
 
   private static <T> List<T> list(ByteReader in, Supplier<T> item) {

@@ -27,6 +27,28 @@ public sealed interface Message {
       implements Ledgered {}
 
   /**
+   * From the origin: the parcels that it has gathered for one node, each standing for a {@link
+   * Work}.
+   *
+   * @param isWide whether the origin expects to save frames by sorting the parcels that these lead
+   *     to
+   */
+  record Bundle(
+      long query,
+      int attempt,
+      byte[] terms,
+      Trail trail,
+      long millisLeft,
+      boolean isWide,
+      List<Parcel> parcels)
+      implements Message {
+    /** What an opened parcel stands for. */
+    public Work work(long id, byte[] batch) {
+      return new Work(query, attempt, id, terms, trail, millisLeft, batch);
+    }
+  }
+
+  /**
    * From the origin: the calls that were awaited at this level, as of that report, are complete.
    */
   record Release(long query, int attempt, long id, int level, int throughReport)
@@ -38,6 +60,7 @@ public sealed interface Message {
    * @param site a fresh id for the site's tables; two from one node mean that tables were lost
    * @param waiting the levels at which the site now has negations or aggregates waiting
    * @param batch the message that {@code produced} lists for the origin's node, if there is one
+   * @param parcels those of the produced messages that the origin is to pass on
    * @param rows of the answer. Only the origin's own site has any, so they never cross the wire.
    */
   record Report(
@@ -54,6 +77,7 @@ public sealed interface Message {
       long messages,
       long bytes,
       byte[] batch,
+      List<Parcel> parcels,
       Page rows)
       implements Message {}
 
@@ -90,6 +114,18 @@ public sealed interface Message {
    * @param peer one that it is for, to be named if it is never consumed
    */
   record Produced(long id, int node, int level, int peer) {}
+
+  /**
+   * A batch that travels by way of the origin, which can't read it.
+   *
+   * @param node the addressee on the way to the origin, and the sender on the way from it
+   */
+  record Parcel(int node, long id, byte[] sealed) {
+    /** Binds a seal to one message of one query. */
+    public static long context(long query, long id) {
+      return query ^ id;
+    }
+  }
 
   record PeerWork(int peer, long version, long factsRead, long tuplesShipped) {}
 

@@ -39,7 +39,9 @@ record Frame(Kind kind, byte[] payload) {
     PONG(7),
     /** The sender is working through a backlog, behind which a ping may be waiting. */
     READING(8),
-    DATA(9);
+    DATA(9),
+    /** See {@link SealKeys}. */
+    SEAL_KEY(10);
 
     final int code;
 

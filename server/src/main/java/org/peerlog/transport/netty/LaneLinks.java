@@ -9,12 +9,13 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.config.Settings;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
+import org.peerlog.transport.Seals;
 import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The links of one lane, each made when it is first named, and the lane's listener. */
-final class LaneLinks implements Links {
+final class LaneLinks implements Links, Seals {
   /** A number this far beyond our directory may be from a newer one; any other is made up. */
   private static final int UNHEARD_OF_NODES = 1024;
 
@@ -75,6 +76,21 @@ final class LaneLinks implements Links {
   public boolean isCongested(int node) {
     Link link = links.get(node);
     return link != null && link.isCongested();
+  }
+
+  @Override
+  public Seals seals() {
+    return this;
+  }
+
+  @Override
+  public byte @Nullable [] seal(int node, long context, byte[] contents) {
+    return links.get(node) instanceof Link link ? link.sealKeys().seal(context, contents) : null;
+  }
+
+  @Override
+  public byte @Nullable [] open(int node, long context, byte[] sealed) {
+    return links.get(node) instanceof Link link ? link.sealKeys().open(context, sealed) : null;
   }
 
   Link link(int node) {

@@ -43,6 +43,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
   private final Flusher flusher;
   private final IoThread thread;
   private final Outbox outbox;
+  private final SealKeys sealKeys = new SealKeys();
   private final AtomicBoolean probed = new AtomicBoolean();
   private final SequencedMap<Connection, Waiting> candidates = new LinkedHashMap<>();
   private volatile @Nullable Session session;
@@ -332,6 +333,10 @@ final class Link implements Connection.Owner, IoThread.Watched {
 
   Lane lane() {
     return lane.lane();
+  }
+
+  SealKeys sealKeys() {
+    return sealKeys;
   }
 
   IoThread thread() {

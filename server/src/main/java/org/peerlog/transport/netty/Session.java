@@ -2,6 +2,7 @@ package org.peerlog.transport.netty;
 
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
 
@@ -39,6 +40,9 @@ final class Session implements Connection.Owner, IoThread.Watched {
   void begin() {
     connection.allowFrames(Links.MAX_FRAME_BYTES);
     connection.adopt(this);
+    if (lane.lane() == Lane.QUERY) {
+      send(link.sealKeys().issue());
+    }
   }
 
   void end(String why) {
@@ -106,6 +110,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
   public void received(Connection from, Frame frame) {
     switch (frame.kind()) {
       case DATA -> lane.deliver(link.node(), frame.payload());
+      case SEAL_KEY -> link.sealKeys().accept(frame);
       case PING -> send(Frame.PONG);
       case PONG -> liveness.ponged();
       case READING -> {}

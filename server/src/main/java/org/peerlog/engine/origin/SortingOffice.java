@@ -1,0 +1,87 @@
+package org.peerlog.engine.origin;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Trail;
+
+/**
+ * Gathers the parcels that come with one attempt's reports, and sends them on in rounds, one frame
+ * to a node. A hub that forty peers call then wakes once, and answers once.
+ *
+ * <p>A round leaves when nearly all the nodes of the last one have reported, so it keeps pace with
+ * the network whatever that is. Stragglers join a later round. Nothing here affects the answer: the
+ * ledger counts each parcel as a message from its sender to its addressee.
+ */
+final class SortingOffice {
+  /** The next round does not wait for the last one in so many. */
+  private static final int STRAGGLERS = Integer.getInteger("x.stragglers", 8);
+
+  private static final long LONGEST_HOLD_MILLIS = Integer.getInteger("x.hold", 25);
+  private static final int MOST_BYTES = 1 << 20;
+
+  /** By addressee. */
+  private final Int2ObjectMap<Bundle> bundles = new Int2ObjectLinkedOpenHashMap<>(0);
+
+  /** The nodes that have not reported since they were sent a bundle in the last round. */
+  private final IntSet awaited = new IntOpenHashSet(0);
+
+  private int lastRoundNodes;
+  private int parcels;
+  private int bytes;
+  private long heldSince;
+
+  /** What one node is to get. Each parcel names its sender. */
+  static final class Bundle {
+    final int node;
+    final List<Message.Parcel> parcels = new ArrayList<>(4);
+    Trail trail = Trail.START;
+
+    private Bundle(int node) {
+      this.node = node;
+    }
+  }
+
+  /**
+   * @param isWide whether sorting saved enough frames to be worth the extra hop again
+   */
+  record Round(List<Bundle> bundles, boolean isWide) {}
+
+  void receive(int sender, Message.Report report, long now) {
+    awaited.remove(sender);
+    if (parcels == 0) {
+      heldSince = now;
+    }
+    for (Message.Parcel parcel : report.parcels()) {
+      Bundle bundle = bundles.computeIfAbsent(parcel.node(), Bundle::new);
+      bundle.parcels.add(new Message.Parcel(sender, parcel.id(), parcel.sealed()));
+      bundle.trail = bundle.trail.longest(report.trail());
+      parcels++;
+      bytes += parcel.sealed().length;
+    }
+  }
+
+  /** When the next round should leave, or {@link Long#MAX_VALUE} if there is nothing to send. */
+  long dueAt() {
+    if (parcels == 0) {
+      return Long.MAX_VALUE;
+    }
+    boolean isReady = awaited.size() <= lastRoundNodes / STRAGGLERS || bytes > MOST_BYTES;
+    return isReady ? heldSince : heldSince + LONGEST_HOLD_MILLIS;
+  }
+
+  Round takeRound() {
+    var round = new Round(List.copyOf(bundles.values()), 2 * parcels >= 3 * bundles.size());
+    awaited.clear();
+    awaited.addAll(bundles.keySet());
+    lastRoundNodes = bundles.size();
+    bundles.clear();
+    parcels = 0;
+    bytes = 0;
+    return round;
+  }
+}
