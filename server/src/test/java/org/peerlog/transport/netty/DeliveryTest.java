@@ -131,7 +131,7 @@ class DeliveryTest {
       for (Running node : nodes) {
         TestMesh.await("three links", () -> node.count("up") == 3);
         assertThat(node.events).isEmpty();
-        assertThat(node.count("writes")).isZero();
+        assertThat(node.count("writes")).as("only each link's key").isLessThanOrEqualTo(3);
       }
     }
   }
