@@ -1,13 +1,16 @@
 package org.peerlog.access;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -33,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Keyrings implements Links.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keyrings.class);
+  private static final int NOBODY = -1;
   private static final Duration OFFER_AGAIN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -40,6 +44,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private final Supplier<Directory> directory;
   private final Links links;
   private final Map<Integer, Exchange> byPeer = new ConcurrentHashMap<>();
+
+  /** The peers that the last directory put here. Guarded by this. */
+  private final Set<Integer> hosted = new HashSet<>();
+
   private final Path nodeFolder;
   private final Path data;
 
@@ -56,7 +64,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     /** Starts at random, so that a reply to an earlier process confirms nothing. */
     long offer = ThreadLocalRandom.current().nextLong();
 
-    boolean confirmed;
+    /** The node that has all of this keyring. A peer's other copy may move to one that has not. */
+    int confirmedBy = NOBODY;
+
     volatile boolean heardFromPartner;
 
     Exchange(int peer, Keyring keyring) {
@@ -76,17 +86,24 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   }
 
   /**
-   * Loads the keyrings of peers that are new to this node. One that moved here fills from its
-   * partner.
+   * Takes in the peers that have come to this node. Each must hear from its partner, even one that
+   * has been here before: tokens may have been revoked while it was away.
    */
   public synchronized void follow(Directory current) throws IOException {
-    for (Peer peer : current.peers()) {
-      if (peer.livesOn(node) && !byPeer.containsKey(peer.id())) {
-        String name = peer.name().toString();
-        var keyring = new Keyring(TokenFile.of(nodeFolder, name), TokenFile.of(data, name));
-        byPeer.put(peer.id(), new Exchange(peer.id(), keyring));
+    List<Peer> here = current.peers().stream().filter(peer -> peer.livesOn(node)).toList();
+    hosted.retainAll(here.stream().map(Peer::id).collect(toSet()));
+    for (Peer peer : here) {
+      if (!hosted.contains(peer.id())) {
+        Keyring known = of(peer);
+        byPeer.put(peer.id(), new Exchange(peer.id(), known != null ? known : load(peer)));
+        hosted.add(peer.id());
       }
     }
+  }
+
+  private Keyring load(Peer peer) throws IOException {
+    String name = peer.name().toString();
+    return new Keyring(TokenFile.of(nodeFolder, name), TokenFile.of(data, name));
   }
 
   /** Call it once the links are up. */
@@ -121,7 +138,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             atBothCopies.completeExceptionally(e);
           }
           exchange.offer++;
-          exchange.confirmed = false;
+          exchange.confirmedBy = NOBODY;
           send(exchange, false, exchange.offer);
         });
     return atBothCopies;
@@ -143,11 +160,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
     Exchange exchange = byPeer.get(message.peer());
     Peer peer = directory.get().peer(message.peer());
-    if (exchange == null || peer == null || peer.partnerOf(node) != from) {
+    if (exchange == null || peer == null || !peer.livesOn(node) || peer.partnerOf(node) != from) {
       LOG.warn("node {} sent tokens for peer {}, and is not its other copy", from, message.peer());
       return;
     }
-    later(() -> merge(exchange, message));
+    later(() -> merge(exchange, from, message));
   }
 
   @Override
@@ -160,7 +177,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     later(this::offerUnconfirmed);
   }
 
-  private void merge(Exchange exchange, KeyringMessage message) {
+  private void merge(Exchange exchange, int partner, KeyringMessage message) {
     try {
       exchange.keyring.merge(message.tokens());
     } catch (IOException e) {
@@ -171,7 +188,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     if (!message.isReply()) {
       send(exchange, true, message.offer());
     } else if (message.offer() == exchange.offer) {
-      exchange.confirmed = true;
+      exchange.confirmedBy = partner;
       exchange.waiting.forEach(change -> change.complete(true));
       exchange.waiting.clear();
     }
@@ -179,7 +196,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   private void offerUnconfirmed() {
     for (Exchange exchange : byPeer.values()) {
-      if (!exchange.confirmed) {
+      Peer peer = directory.get().peer(exchange.peer);
+      if (peer != null && exchange.confirmedBy != peer.partnerOf(node)) {
         exchange.waiting.removeIf(CompletableFuture::isDone);
         send(exchange, false, exchange.offer);
       }

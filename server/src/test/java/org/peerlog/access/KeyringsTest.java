@@ -85,6 +85,21 @@ class KeyringsTest {
   }
 
   @Test
+  void aCopyThatMovesAwayAndBackLearnsOfRevocationsBeforeItIsTrusted() throws IOException {
+    copies.moveReplicaTo(2);
+    copies.restart(2, "data");
+    var _ = copies.at(0).revoke(ACME, dana.token());
+    TwoCopies.eventually(() -> isRevokedAt(2));
+
+    copies.cut(true);
+    copies.moveReplicaTo(1);
+    assertThat(copies.at(1).isCurrent(ACME)).isFalse();
+    copies.cut(false);
+    copies.awaitCurrent(1);
+    assertThat(isRevokedAt(1)).isTrue();
+  }
+
+  @Test
   void onlyThePartnerMayOfferTokens() throws IOException {
     Token intruder = Token.mint("intruder", Role.OWNER, null).token();
     copies.at(0).received(7, new KeyringMessage(ACME.id(), false, 0, List.of(intruder)).encode());

@@ -35,6 +35,7 @@ public final class TwoCopies implements AutoCloseable {
 
   private final Path folder;
   private final Map<Integer, Keyrings> running = new ConcurrentHashMap<>();
+  private volatile Directory directory = DIRECTORY;
   private volatile boolean cut;
 
   public TwoCopies(Path folder) throws IOException {
@@ -65,8 +66,17 @@ public final class TwoCopies implements AutoCloseable {
     }
     Path home = folder.resolve("n" + node);
     running.put(
-        node, new Keyrings(node, () -> DIRECTORY, new Wire(node), home, home.resolve(data)));
+        node, new Keyrings(node, () -> directory, new Wire(node), home, home.resolve(data)));
     at(node).start();
+  }
+
+  /** Puts acme's replica on another node. Every running node hears of it. */
+  public void moveReplicaTo(int node) throws IOException {
+    var moved = new Peer(ACME.id(), ACME.name(), ACME.primary(), node);
+    directory = new Directory(directory.serial() + 1, directory.nodes(), List.of(moved, SMELT));
+    for (Keyrings keyrings : running.values()) {
+      keyrings.follow(directory);
+    }
   }
 
   public void awaitCurrent(int node) {
