@@ -144,6 +144,20 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return atBothCopies;
   }
 
+  /**
+   * As {@link #add}, for a token whose secret is handed out only if both copies have it. Otherwise
+   * it is revoked again, or it would pass for an owner's way in when the real one is revoked.
+   */
+  public CompletableFuture<Boolean> addOrWithdraw(Peer peer, Token token) {
+    return add(peer, token)
+        .whenComplete(
+            (atBothCopies, failure) -> {
+              if (failure != null || !atBothCopies) {
+                var _ = revoke(peer, token);
+              }
+            });
+  }
+
   /** Completes as {@link #add} does. */
   public CompletableFuture<Boolean> revoke(Peer peer, Token token) {
     return add(peer, token.revoke());

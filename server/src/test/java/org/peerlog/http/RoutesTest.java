@@ -1,5 +1,6 @@
 package org.peerlog.http;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.http.TestApi.QUERY;
 
@@ -12,10 +13,12 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.access.Issuer;
 import org.peerlog.access.Role;
+import org.peerlog.access.Token;
 import org.peerlog.access.TwoCopies;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.replication.State;
@@ -96,6 +99,23 @@ class RoutesTest {
     assertThat(listed.at("/tokens/3/name").asText()).isEqualTo("owner");
     assertThat(api.asOwner("DELETE /tokens/" + listed.at("/tokens/3/id").asText(), "").status())
         .isEqualTo(400);
+  }
+
+  @Test
+  @Tag("long")
+  void aTokenWhoseSecretWasNeverShownDoesNotStandInForTheLastOwner() throws Exception {
+    String own = api.asOwner("GET /tokens", "").json().at("/tokens/1/id").asText();
+    api.tokens.cut(true);
+    assertThat(api.asOwner("POST /tokens", "{\"name\": \"new\", \"role\": \"owner\"}").status())
+        .isEqualTo(503);
+    api.tokens.cut(false);
+
+    TwoCopies.eventually(
+        () ->
+            requireNonNull(api.tokens.at(0).of(TwoCopies.ACME)).tokens().stream()
+                .anyMatch(Token::revoked));
+    assertThat(api.asOwner("DELETE /tokens/" + own, "").json().at("/error/message").asText())
+        .contains("last owner");
   }
 
   @Test

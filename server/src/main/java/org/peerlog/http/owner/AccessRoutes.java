@@ -62,7 +62,7 @@ public final class AccessRoutes {
     call.exchange().response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     return replyOnceAtBothCopies(
         call,
-        keyrings.add(call.peer(), minted.token()),
+        keyrings.addOrWithdraw(call.peer(), minted.token()),
         describe(minted.token()).put("token", minted.secret()),
         "the other copy is out of reach, so the new token's secret was thrown away; try again"
             + " later");
