@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -61,7 +62,12 @@ public final class Proof {
     return of(new Claim(By.WITHHELD, peer, "", List.of()), List.of());
   }
 
-  /** Uses no recursion, since a chain may be thousands of steps long. */
+  /**
+   * Uses no recursion, since a chain may be thousands of steps long.
+   *
+   * @throws MalformedException unless the bytes, some of which other members wrote, are one whole
+   *     tree
+   */
   public static void visit(Text proof, Visitor visitor) {
     var in = new ByteReader(proof.utf8());
     var premisesLeft = new IntArrayList();
@@ -83,5 +89,8 @@ public final class Proof {
         premisesLeft.push(premisesLeft.popInt() - 1);
       }
     } while (!premisesLeft.isEmpty());
+    if (in.remaining() > 0) {
+      throw new MalformedException("there is more after the last step");
+    }
   }
 }

@@ -14,9 +14,11 @@ import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.Refusal;
+import org.peerlog.http.format.ProofJson;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
+import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -32,7 +34,7 @@ final class Prover {
   }
 
   /** Fails with a {@link Refusal} if the row is not in the answer, or if that can't be told. */
-  CompletableFuture<Text> prove(Question question, Value[] row) {
+  CompletableFuture<Value> prove(Question question, Value[] row) {
     Query query = question.query();
     if (row.length != query.columns().size()) {
       throw Refusal.invalid(
@@ -60,6 +62,20 @@ final class Prover {
             });
   }
 
+  /** Premises travel unread from member to member, so only here does a damaged one show. */
+  static String toJson(Value proof) {
+    try {
+      if (proof instanceof Text bytes) {
+        return ProofJson.of(bytes);
+      }
+      throw new MalformedException("it is a number");
+    } catch (MalformedException e) {
+      throw Refusal.unavailable(
+          "a member that took part sent a malformed proof (%s); the query's verdict lists those that did"
+              .formatted(e.getMessage()));
+    }
+  }
+
   /** Frees the work at all peers. Any thread may call. */
   void cancel() {
     abandoned.complete(null);
@@ -67,8 +83,8 @@ final class Prover {
 
   private record Found(Value[] row, Map<String, Long> versions) {}
 
-  private CompletableFuture<Text> proofOf(Question question) {
-    return firstRow(question).thenApply(found -> (Text) found.row[0]);
+  private CompletableFuture<Value> proofOf(Question question) {
+    return firstRow(question).thenApply(found -> found.row[0]);
   }
 
   /** A row is true whatever the verdict, so a proof need not wait for one. */

@@ -20,7 +20,6 @@ import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Limits;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.AnswerLines;
-import org.peerlog.http.format.ProofJson;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
@@ -142,7 +141,7 @@ public final class QueryRoutes {
     }
     return exchange
         .await(prover.prove(question(call, checked), row))
-        .compose(proof -> exchange.inBackground(() -> Buffer.buffer(ProofJson.of(proof))))
+        .compose(proof -> exchange.inBackground(() -> Buffer.buffer(Prover.toJson(proof))))
         .compose(json -> exchange.reply("application/json", json));
   }
 
