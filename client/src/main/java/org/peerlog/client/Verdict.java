@@ -31,13 +31,18 @@ public record Verdict(
       long attempts,
       long elapsedMillis) {}
 
+  /** Whether the rows are the whole answer. */
+  public boolean isComplete() {
+    return missing.isEmpty();
+  }
+
   static Outcome outcomeOf(JsonNode line) throws IOException {
     Verdict verdict = from(line);
     String status = line.path("status").asText();
-    if (status.equals("complete") && verdict.missing.isEmpty()) {
+    if (status.equals("complete") && verdict.isComplete()) {
       return new Outcome.Complete(verdict);
     }
-    if (status.equals("incomplete")) {
+    if (status.equals("incomplete") && !verdict.isComplete()) {
       return new Outcome.Incomplete(verdict);
     }
     throw new IOException("a verdict that makes no sense: " + line);

@@ -64,6 +64,17 @@ class PeerClientTest {
   }
 
   @Test
+  void aVerdictThatContradictsItselfIsNoVerdict() throws IOException {
+    for (String verdict :
+        List.of(
+            COMPLETE.replace("complete", "incomplete"),
+            COMPLETE.replace("[]", "[{\"peer\":\"smelt\"}]"))) {
+      assertThat(client(node(200, COLUMNS + NEW_ROWS + verdict)).ask("?- q.").outcome())
+          .isInstanceOf(Outcome.Failed.class);
+    }
+  }
+
+  @Test
   void aRetryNeverMixesTwoCopiesRows() throws IOException {
     PeerClient client = client(node(200, COLUMNS + OLD_ROWS), healthy());
 

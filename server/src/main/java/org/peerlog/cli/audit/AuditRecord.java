@@ -43,7 +43,7 @@ public record AuditRecord(
         peer,
         query,
         askedAt.truncatedTo(ChronoUnit.MILLIS).toString(),
-        verdict.missing().isEmpty() ? "complete" : "incomplete",
+        verdict.isComplete() ? "complete" : "incomplete",
         verdict.missing(),
         verdict.versions(),
         answer.columns(),

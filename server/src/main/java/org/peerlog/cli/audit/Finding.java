@@ -19,7 +19,7 @@ record Finding(int exitCode, String message, Difference difference) {
 
   static Finding of(AuditRecord record, Answer again) {
     Verdict verdict = Verdicts.require(again.outcome());
-    if (!verdict.missing().isEmpty()) {
+    if (!verdict.isComplete()) {
       return new Finding(
           Exit.INCOMPLETE,
           "NOT VERIFIED: the query can't be answered in full now.\n" + Verdicts.describe(verdict));

@@ -104,7 +104,7 @@ public final class DemoCommand implements Callable<Integer> {
     Table.print(Screen.OUT, answer.columns(), shown);
     Screen.say("... and %d more, all certified.\n".formatted(rows.size() - shown.size()));
     Screen.say(Verdicts.describe(verdict) + " Uncertified: " + uncertified.size() + ".");
-    return verdict.missing().isEmpty() ? Exit.OK : Exit.INCOMPLETE;
+    return verdict.isComplete() ? Exit.OK : Exit.INCOMPLETE;
   }
 
   private void invite(Cluster cluster, boolean stays) {

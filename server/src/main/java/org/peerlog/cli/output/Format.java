@@ -29,7 +29,7 @@ public enum Format {
       printJson(out, columns, rows, verdict);
     } else if (columns.isEmpty()) {
       // No row in an incomplete answer does not make the query false.
-      out.println(!rows.isEmpty() ? "true" : verdict.missing().isEmpty() ? "false" : "unknown");
+      out.println(!rows.isEmpty() ? "true" : verdict.isComplete() ? "false" : "unknown");
     } else if (this == TABLE) {
       Table.print(out, columns, rows);
     } else {

@@ -25,7 +25,7 @@ public final class Verdicts {
   /** Prints the verdict, and returns its exit code. */
   public static int report(Verdict verdict) {
     Screen.note(describe(verdict));
-    return verdict.missing().isEmpty() ? Exit.OK : Exit.INCOMPLETE;
+    return verdict.isComplete() ? Exit.OK : Exit.INCOMPLETE;
   }
 
   public static String describe(Verdict verdict) {
@@ -36,7 +36,7 @@ public final class Verdicts {
                 Screen.count(stats.rows(), "row"),
                 Screen.count(stats.peers(), "peer"),
                 stats.elapsedMillis());
-    if (verdict.missing().isEmpty()) {
+    if (verdict.isComplete()) {
       return "Complete: " + size + ".";
     }
     var text = new StringBuilder("INCOMPLETE: " + size + ". Rows may be missing, because of:");

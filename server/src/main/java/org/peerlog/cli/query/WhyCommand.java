@@ -61,7 +61,7 @@ public final class WhyCommand implements Callable<Integer> {
       throws IOException {
     Verdict verdict = Verdicts.require(answer.outcome());
     List<List<Object>> rows = matching(answer, wanted);
-    if (rows.isEmpty() && !verdict.missing().isEmpty()) {
+    if (rows.isEmpty() && !verdict.isComplete()) {
       Screen.note("No such row was found, but the answer is not whole.");
       return Verdicts.report(verdict);
     }
