@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 
 /** The one mapper, which is costly to make and safe to share. */
 final class Json {
-  /** A proof nests two levels for each step of a supply chain. */
-  private static final int MAX_DEPTH = 10_000;
+  /** A proof nests two levels for each step of a supply chain; a node bounds only its bytes. */
+  private static final int MAX_DEPTH = Integer.MAX_VALUE;
 
   static final ObjectMapper MAPPER =
       new ObjectMapper(

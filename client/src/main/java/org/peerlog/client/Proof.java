@@ -1,6 +1,9 @@
 package org.peerlog.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -17,13 +20,23 @@ public record Proof(String peer, String relation, List<Object> args, String by, 
     ANY
   }
 
-  static Proof of(JsonNode step) {
-    return new Proof(
-        step.path("peer").asText(""),
-        step.path("relation").asText(""),
-        step.path("args").valueStream().map(Proof::argument).toList(),
-        step.path("by").asText(),
-        step.path("from").valueStream().map(Proof::of).toList());
+  /** Uses no recursion, since a chain may be thousands of steps long. */
+  static Proof of(JsonNode root) {
+    record Unread(JsonNode step, List<Proof> siblings) {}
+    var top = new ArrayList<Proof>();
+    var unread = new ArrayDeque<>(List.of(new Unread(root, top)));
+    while (unread.poll() instanceof Unread(JsonNode step, List<Proof> siblings)) {
+      var premises = new ArrayList<Proof>();
+      step.path("from").forEach(premise -> unread.add(new Unread(premise, premises)));
+      siblings.add(
+          new Proof(
+              step.path("peer").asText(""),
+              step.path("relation").asText(""),
+              step.path("args").valueStream().map(Proof::argument).toList(),
+              step.path("by").asText(),
+              Collections.unmodifiableList(premises)));
+    }
+    return top.getFirst();
   }
 
   private static Object argument(JsonNode value) {

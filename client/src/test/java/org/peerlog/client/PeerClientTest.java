@@ -75,6 +75,20 @@ class PeerClientTest {
   }
 
   @Test
+  void aProofMayBeDeeperThanTheStack() throws IOException {
+    int steps = 20_000;
+    String chain =
+        "{\"by\":\"rule\",\"from\":[{\"by\":\"fact\"},".repeat(steps) + "{}" + "]}".repeat(steps);
+
+    Proof step = client(node(200, "{\"proof\":" + chain + "}")).why(Query.of("?- q."), List.of());
+    for (int i = 0; i < steps; i++) {
+      assertThat(step.from().getFirst().by()).isEqualTo("fact");
+      step = step.from().getLast();
+    }
+    assertThat(step.from()).isEmpty();
+  }
+
+  @Test
   void aRetryNeverMixesTwoCopiesRows() throws IOException {
     PeerClient client = client(node(200, COLUMNS + OLD_ROWS), healthy());
 

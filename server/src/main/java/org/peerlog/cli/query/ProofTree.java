@@ -3,6 +3,8 @@ package org.peerlog.cli.query;
 import static java.util.stream.Collectors.joining;
 
 import java.io.PrintWriter;
+import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import org.peerlog.cli.output.Rows;
 import org.peerlog.cli.output.Screen;
@@ -10,19 +12,28 @@ import org.peerlog.client.Proof;
 
 /** Draws a proof: each step, and under it the steps that it rests on. */
 final class ProofTree {
+  private static final int INDENT = 3;
+
   private ProofTree() {}
 
+  /** Uses no recursion, since a chain may be thousands of steps long. */
   static void print(PrintWriter out, Proof root) {
-    printSteps(out, root.from(), "");
-    out.flush();
-  }
-
-  private static void printSteps(PrintWriter out, List<Proof> steps, String indent) {
-    for (int i = 0; i < steps.size(); i++) {
-      boolean isLast = i == steps.size() - 1;
-      out.println(indent + (isLast ? "└─ " : "├─ ") + Screen.harmless(describe(steps.get(i))));
-      printSteps(out, steps.get(i).from(), indent + (isLast ? "   " : "│  "));
+    var path = new ArrayDeque<>(List.of(root.from().iterator()));
+    var indent = new StringBuilder();
+    while (!path.isEmpty()) {
+      Iterator<Proof> siblings = path.getLast();
+      if (siblings.hasNext()) {
+        Proof step = siblings.next();
+        out.println(
+            indent + (siblings.hasNext() ? "├─ " : "└─ ") + Screen.harmless(describe(step)));
+        indent.append(siblings.hasNext() ? "│  " : "   ");
+        path.addLast(step.from().iterator());
+      } else {
+        path.removeLast();
+        indent.setLength(Math.max(0, indent.length() - INDENT));
+      }
     }
+    out.flush();
   }
 
   private static String describe(Proof step) {
