@@ -53,11 +53,12 @@ class DemoIT {
 
   @Test
   void theDemoDeletesNoFolderButItsOwn(@TempDir Path folder) throws Exception {
-    Path precious = Files.writeString(folder.resolve("cluster.json"), "{}");
+    Path precious = Files.writeString(folder.resolve("notes.txt"), "{}");
 
     Launcher.run("demo", "--dir", folder).expect(2);
 
     assertThat(precious).hasContent("{}");
+    assertThat(folder.toFile().list()).containsExactly("notes.txt");
   }
 
   private static List<Long> pids(Path folder) throws IOException {

@@ -22,7 +22,10 @@ import org.peerlog.client.PeerClient;
 import org.peerlog.keelworks.demo.Demo;
 import org.peerlog.membership.ClusterInit;
 
-/** The demo's folder and data. It replaces only a folder that an earlier demo has marked. */
+/**
+ * The demo's folder and data. It replaces only a folder that an earlier demo found empty, and
+ * marked.
+ */
 final class DemoConsortium {
   private static final int NODES = 3;
   private static final int PORTS = 4 * NODES;
@@ -49,9 +52,9 @@ final class DemoConsortium {
     if (Files.exists(mark)) {
       stop();
       deleteContents();
-    } else if (Files.exists(folder.resolve("cluster.json"))) {
+    } else if (Files.exists(folder) && !isEmptyFolder()) {
       throw Failure.badInput(
-          folder + " holds a cluster that is not the demo's; choose another with --dir");
+          folder + " holds files that are not the demo's; name a new or empty folder with --dir");
     }
     List<String> peers = Demo.members().stream().map(Demo.Member::name).toList();
     new ClusterInit(
@@ -82,6 +85,15 @@ final class DemoConsortium {
       }
     }
     return facts;
+  }
+
+  private boolean isEmptyFolder() throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return false;
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.findAny().isEmpty();
+    }
   }
 
   private void deleteContents() throws IOException {
