@@ -4,15 +4,18 @@ import { button, fill, h, plainTable } from "../ui/dom.js";
 import { problem } from "../ui/notice.js";
 import { moment, number, visible } from "../ui/text.js";
 
-/** An entry with `lost` marks a gap in the log, and has only a time besides. */
-const unlessGap = (cell) => (entry) => !entry.lost && cell(entry);
+/** A gap in the log has only a time, and how many entries were `lost`: 0 if nobody knows. */
+const isGap = (entry) => "lost" in entry;
+const unlessGap = (cell) => (entry) => !isGap(entry) && cell(entry);
 
 const COLUMNS = [
   { title: "When", cell: ({ time }) => moment(time) },
   {
     title: "Asked at",
-    cell: ({ origin, lost }) =>
-      lost ? h("strong.flag", {}, `${number(lost)} not logged`) : visible(origin),
+    cell: (entry) =>
+      isGap(entry)
+        ? h("strong.flag", {}, `${entry.lost ? number(entry.lost) : "Some"} not logged`)
+        : visible(entry.origin),
   },
   { title: "By", cell: unlessGap(({ asker }) => visible(asker)) },
   { title: "Relation", cell: unlessGap(({ relation }) => h("code", {}, visible(relation))) },

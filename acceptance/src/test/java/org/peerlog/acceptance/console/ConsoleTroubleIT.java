@@ -114,6 +114,18 @@ class ConsoleTroubleIT extends ConsoleFixture {
   }
 
   @Test
+  void aTornDisclosureLogIsShownWithItsGap() throws IOException {
+    Path log = cluster.primaryOf(Demo.ORIGIN).data().resolve("disclosures/" + Demo.ORIGIN);
+    Files.writeString(Files.createDirectories(log).resolve("999999999.log"), "torn by a crash");
+    try {
+      console.open(asOwner() + "&view=disclosures");
+      assertThat(console.find("tbody tr").first()).containsText("Some not logged");
+    } finally {
+      Files.delete(log.resolve("999999999.log"));
+    }
+  }
+
+  @Test
   void hostileTextIsOnlyEverText() throws Exception {
     String markup = "<img src=x onerror=alert(1)>";
     String maker = "<script>alert(2)</script>";
