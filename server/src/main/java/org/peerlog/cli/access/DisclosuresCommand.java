@@ -34,7 +34,8 @@ public final class DisclosuresCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var lines = new ArrayList<JsonNode>();
     // Each copy logs only what it answered itself, so one that is down fails the command.
-    for (PeerClient copy : target.connect().eachCopy()) {
+    List<PeerClient> copies = target.connect().eachCopy();
+    for (PeerClient copy : copies) {
       copy.get("/disclosures?limit=" + limit).path("disclosures").forEach(lines::add);
     }
     lines.sort(
@@ -44,6 +45,11 @@ public final class DisclosuresCommand implements Callable<Integer> {
         Screen.OUT,
         List.of("Time", "Origin", "Asker", "Relation", "Bindings", "Tuples", "Query"),
         lines.stream().limit(limit).map(DisclosuresCommand::row).toList());
+    if (copies.size() == 1) {
+      Screen.note(
+          "That is only what this copy answered. For all of it, give --url both copies'"
+              + " addresses.");
+    }
     return Exit.OK;
   }
 
