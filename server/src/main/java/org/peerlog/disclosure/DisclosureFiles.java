@@ -21,9 +21,9 @@ import org.slf4j.LoggerFactory;
  * One peer's disclosure log on disk: numbered segments, of which the oldest go when the budget is
  * used up. Not thread-safe.
  *
- * <p>A process never appends to a segment that another began, or after a failed write, so a torn
- * block is always a segment's last. A place in the log is a segment's number in the upper half of a
- * long, and a line's number in the lower.
+ * <p>A process never appends to what another wrote, or after a failed write, so a torn block is
+ * always a segment's last. A place in the log is a segment's number in the upper half of a long,
+ * and a line's number in the lower.
  */
 final class DisclosureFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DisclosureFiles.class);
@@ -105,9 +105,11 @@ final class DisclosureFiles implements AutoCloseable {
         LOG.info("removed {}, the oldest part of a full disclosure log", path(segment));
       }
     }
+    // A full disk leaves the newest empty. Another for each retry would use up the inodes too.
+    int newest = segments.isEmpty() ? 0 : segments.getLast();
     return FileChannel.open(
-        path(segments.isEmpty() ? 1 : segments.getLast() + 1),
-        Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+        path(newest > 0 && Files.size(path(newest)) == 0 ? newest : newest + 1),
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 

@@ -77,6 +77,17 @@ class DisclosureLogTest {
   }
 
   @Test
+  void aSegmentThatAFullDiskLeftEmptyIsUsedAgain() throws IOException {
+    Path empty =
+        Files.createFile(Files.createDirectories(folder.resolve("acme")).resolve("000000007.log"));
+    try (var log = open(1 << 30)) {
+      record(log, 0, 1);
+      assertThat(readAll(log, 10)).containsExactly(entry(0));
+    }
+    assertThat(folder.resolve("acme").toFile().listFiles()).containsExactly(empty.toFile());
+  }
+
+  @Test
   void aTornBlockShowsAsAGap() throws IOException {
     try (var log = open(1 << 30)) {
       record(log, 0, 1);
