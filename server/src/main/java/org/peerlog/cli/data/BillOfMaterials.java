@@ -91,8 +91,10 @@ final class BillOfMaterials {
         new Item(
             component.getName() + version,
             companyOf(component).map(this::peerFor).orElse(usualMaker));
-    if (component.getBomRef() != null) {
-      itemsByReference.put(component.getBomRef(), item);
+    String reference = component.getBomRef();
+    if (reference != null && !itemsByReference.computeIfAbsent(reference, _ -> item).equals(item)) {
+      throw Failure.badInput(
+          "two components have the bom-ref '%s'; give each its own".formatted(reference));
     }
     orEmpty(component.getComponents()).forEach(inner -> link(item, add(inner, item.maker)));
     return item;

@@ -68,6 +68,16 @@ class BillOfMaterialsTest {
   }
 
   @Test
+  void aReferenceToEitherOfTwoComponentsIsNotGuessedAt() {
+    String document =
+"""
+{"bomFormat": "CycloneDX", "specVersion": "1.6", "metadata": {"component": {"name": "WING"}},
+ "components": [{"name": "RIB", "bom-ref": "a"}, {"name": "SPAR", "bom-ref": "a"}]}
+""";
+    assertThatThrownBy(() -> bill.read("wing.json", document)).hasMessageContaining("bom-ref 'a'");
+  }
+
+  @Test
   void aBrokenDocumentIsRefusedWithItsName() {
     assertThatThrownBy(() -> bill.read("a.json", "{"))
         .hasMessageStartingWith("a.json is not CycloneDX");
