@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.peerlog.language.ast.Declaration;
@@ -34,6 +33,7 @@ import org.peerlog.language.grammar.DatalogParser.StatementContext;
 import org.peerlog.language.parser.ClauseReader;
 import org.peerlog.language.parser.StatementParser;
 import org.peerlog.language.parser.Tokens;
+import org.peerlog.value.Names;
 import org.peerlog.value.Text;
 import org.peerlog.value.Type;
 
@@ -42,7 +42,6 @@ import org.peerlog.value.Type;
  * resolved only once the whole text has been read.
  */
 final class ProgramReader {
-  private static final Pattern PEER_NAME = Pattern.compile("[a-z][a-z0-9_-]{0,62}");
 
   private record Name(String text, Span span) {
     Name(ParserRuleContext context) {
@@ -205,7 +204,7 @@ final class ProgramReader {
 
   private static Text peerName(PeerNameContext context) {
     Text name = Tokens.text(context.getStart());
-    if (!PEER_NAME.matcher(name.toString()).matches()) {
+    if (!Names.isValid(name.toString())) {
       throw new InvalidException(
           "bad_peer_name",
           Tokens.span(context),

@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
+import org.peerlog.value.Names;
 
 /**
  * What a certificate says of its holder: the node's name and the peers that it may speak for. It
  * travels as one alternative name, such as {@code peerlog:n0:acme,rivet-co}.
  */
 public record Claims(String node, SortedSet<String> peers) {
-  private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_-]{0,62}");
+
   private static final String SCHEME = "peerlog:";
   private static final Integer URI_NAME = 6;
 
@@ -53,7 +53,7 @@ public record Claims(String node, SortedSet<String> peers) {
   }
 
   public static void checkName(String kind, String name) {
-    if (!NAME.matcher(name).matches()) {
+    if (!Names.isValid(name)) {
       throw new TrustException(
           "\"%s\" cannot name a %s: use up to 63 of a-z, 0-9, _ and -, starting with a letter"
               .formatted(name, kind));

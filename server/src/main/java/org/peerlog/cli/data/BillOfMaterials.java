@@ -20,6 +20,7 @@ import org.cyclonedx.parsers.JsonParser;
 import org.cyclonedx.parsers.XmlParser;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.value.Names;
 
 /**
  * A CycloneDX document as one peer's facts: the parts that it makes, and what goes into them.
@@ -135,7 +136,7 @@ final class BillOfMaterials {
         company.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9_]+", "-").replaceAll("^-|-$", "");
     String peer =
         peersBySupplier.getOrDefault(company, ownNames.contains(company) ? owner : simplified);
-    if (!peer.matches("[a-z][a-z0-9_-]{0,62}")) {
+    if (!Names.isValid(peer)) {
       throw Failure.badInput(
           "no peer's name can be made from the supplier '%s'; give one with --supplier '%s=PEER'"
               .formatted(company, company));
