@@ -1,6 +1,7 @@
 package org.peerlog.config;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -42,7 +43,10 @@ public final class TextFiles {
     }
   }
 
-  /** Writes a new file that only its owner can read, from the moment that it exists. */
+  /**
+   * Writes a new file that only its owner can read, from the moment that it exists. It is synced,
+   * since a key can't be made again.
+   */
   public static void createSecret(Path file, String text) {
     try {
       Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
@@ -50,7 +54,8 @@ public final class TextFiles {
         var ownerOnly = PosixFilePermissions.fromString("rw-------");
         Files.createFile(file, PosixFilePermissions.asFileAttribute(ownerOnly));
       }
-      Files.writeString(file, text);
+      Files.writeString(file, text, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+      syncFolderOf(file);
     } catch (IOException e) {
       throw failure("write", file, e);
     }
@@ -72,11 +77,19 @@ public final class TextFiles {
     rename(draft, file);
   }
 
+  /** Durable when it returns, or a power cut could make the authority use a serial twice. */
   public static void rename(Path from, Path to) {
     try {
       Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+      syncFolderOf(to);
     } catch (IOException e) {
       throw failure("write", to, e);
+    }
+  }
+
+  private static void syncFolderOf(Path file) throws IOException {
+    try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
+      folder.force(true);
     }
   }
 
