@@ -65,6 +65,26 @@ class AnswerStreamTest {
     }
   }
 
+  /** A busy machine delays any one row, so this looks for one that was held up only by design. */
+  @Test
+  void aRowIsNotHeldBackForMuchOverThirtyMilliseconds() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      var answer = api.query("{\"query\": \"?- e(N, T).\", \"deadline_ms\": 600000}");
+      TestApi.Asked asked = api.asked();
+      Iterator<JsonNode> lines = answer.get();
+      assertThat(lines.next().has("columns")).isTrue();
+
+      eventually(
+          () -> {
+            long foundNanos = System.nanoTime();
+            produce(asked, 1);
+            assertThat(lines.next().get("rows")).hasSize(1);
+            return Duration.ofNanos(System.nanoTime() - foundNanos).toMillis() < 45;
+          });
+      asked.listener().verdict(COMPLETE);
+    }
+  }
+
   @Test
   void aClientThatFallsBehindStillGetsEveryRowBeforeTheVerdict() throws Exception {
     try (var api = new TestApi(folder, ROOMY)) {
