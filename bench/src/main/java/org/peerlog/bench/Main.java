@@ -3,12 +3,12 @@ package org.peerlog.bench;
 import java.io.IOException;
 import org.peerlog.bench.command.Burst;
 import org.peerlog.bench.command.Guards;
-import org.peerlog.bench.command.Keep;
 import org.peerlog.bench.command.Merge;
 import org.peerlog.bench.command.Overload;
 import org.peerlog.bench.command.Peak;
 import org.peerlog.bench.command.Run;
 import org.peerlog.bench.command.Sizes;
+import org.peerlog.bench.command.TestbedCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -27,10 +27,10 @@ import picocli.CommandLine.ScopeType;
       Burst.class,
       Overload.class,
       Guards.class,
-      Keep.Init.class,
-      Keep.Up.class,
-      Keep.Load.class,
-      Keep.Down.class,
+      TestbedCommand.Init.class,
+      TestbedCommand.Up.class,
+      TestbedCommand.Load.class,
+      TestbedCommand.Down.class,
       Merge.class
     })
 public final class Main {

@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 
 /** Every auditor asks at the same moment. */
 @Command(name = "burst", description = "Many audits at once.")
-public final class Burst extends Shared {
+public final class Burst extends ShardedScenario {
   @Option(names = "--audits", description = "Over all shards. Default: 2000.")
   int audits = 2000;
 

@@ -23,11 +23,11 @@ public final class Merge implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Saved first = Saved.read(files.getFirst());
+    ShardResult first = ShardResult.read(files.getFirst());
     var shards = new HashSet<>(List.of(first.shard()));
     Result result = first.result();
     for (Path file : files.subList(1, files.size())) {
-      Saved next = Saved.read(file);
+      ShardResult next = ShardResult.read(file);
       if (next.startAt() != first.startAt() || !shards.add(next.shard())) {
         throw new IOException(file + " is from another run, or repeats a shard");
       }
@@ -38,7 +38,7 @@ public final class Merge implements Callable<Integer> {
           "only %s of the run's %s shards were given"
               .formatted(shards.size(), first.shard().count()));
     }
-    Figures figures = Site.describe("merge", first.setup()).put("drivers", shards.size());
+    Figures figures = Testbed.describe("merge", first.setup()).put("drivers", shards.size());
     figures.put("rate", result.samples().size() / result.seconds()).run(result);
     timeline.addTo(figures, result);
     Printer.print(figures, System.out);

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 
 /** The main job. With a timeline it is also the soak, and the record of a kill or a pause. */
 @Command(name = "run", description = "Audits at a fixed rate, with writes running.")
-public final class Run extends Shared {
+public final class Run extends ShardedScenario {
   @Option(names = "--rate", description = "Audits a second, over all shards. Default: 200.")
   double rate = 200;
 

@@ -52,17 +52,18 @@ public abstract class Scenario implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    Site site = kept == null ? temporary() : Site.open(kept);
-    String cpus = site.setup().cpus();
+    Testbed testbed = kept == null ? temporary() : Testbed.open(kept);
+    String cpus = testbed.setup().cpus();
     if (cpus != null) {
       Shell.keepOff(cpus);
     }
-    try (Target target = site.deployment().connect()) {
+    try (Target target = testbed.deployment().connect()) {
       long chosen = stream == null ? defaultStream() : stream;
       var conditions = new Driver.Conditions(writes, seconds(deadline));
-      var session = new Session(site, target, conditions, chosen);
+      var session = new Session(testbed, target, conditions, chosen);
       session.warmUp(warmUpRate, seconds(warmUp));
-      Figures figures = Site.describe(getClass().getAnnotation(Command.class).name(), site.setup());
+      Figures figures =
+          Testbed.describe(getClass().getAnnotation(Command.class).name(), testbed.setup());
       measure(session, figures.put("stream", chosen));
       Printer.print(figures.put("wrong_in_all", session.wrong()), System.out);
       return session.wrong() == 0 ? 0 : WRONG_ANSWER;
@@ -73,22 +74,22 @@ public abstract class Scenario implements Callable<Integer> {
     return Duration.ofNanos((long) (seconds * 1e9));
   }
 
-  private Site temporary() throws IOException {
+  private Testbed temporary() throws IOException {
     Path folder = Path.of(System.getProperty("java.io.tmpdir"), "bench-" + UUID.randomUUID());
-    Site site = Site.create(folder, options.toSetup());
+    Testbed testbed = Testbed.create(folder, options.toSetup());
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
                 () -> {
                   try {
-                    site.discard();
+                    testbed.discard();
                   } catch (IOException e) {
                     System.err.println("could not clear " + folder + ": " + e.getMessage());
                   }
                 }));
     System.err.println("starting and loading in " + folder);
-    site.deployment().start();
-    System.err.println(site.load(null).asMap());
-    return site;
+    testbed.deployment().start();
+    System.err.println(testbed.load(null).asMap());
+    return testbed;
   }
 }

@@ -19,7 +19,7 @@ import org.peerlog.keelworks.Keelworks;
 
 /** A scenario's runs against one system. It counts wrong answers in all of them, warm-up too. */
 final class Session {
-  private final Site site;
+  private final Testbed testbed;
   private final Target target;
   private final Driver driver;
   private final Driver.Conditions conditions;
@@ -27,20 +27,20 @@ final class Session {
   private int schedules;
   private long wrong;
 
-  Session(Site site, Target target, Driver.Conditions conditions, long stream) {
-    this.site = site;
+  Session(Testbed testbed, Target target, Driver.Conditions conditions, long stream) {
+    this.testbed = testbed;
     this.target = target;
     this.conditions = conditions;
     this.stream = stream;
-    driver = new Driver(site.world(), target, site.deployment()::processes);
+    driver = new Driver(testbed.world(), target, testbed.deployment()::processes);
   }
 
   Keelworks world() {
-    return site.world();
+    return testbed.world();
   }
 
   Setup setup() {
-    return site.setup();
+    return testbed.setup();
   }
 
   Driver.Conditions conditions() {

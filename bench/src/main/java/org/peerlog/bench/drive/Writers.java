@@ -94,8 +94,8 @@ final class Writers {
           waitMillis.add((int) ((now - due) / 1_000_000));
         } catch (IOException _) {
           failed++;
-          taken =
-              UNKNOWN; // It may have taken effect, or may yet; the version check makes that safe.
+          // It may have taken effect, or may yet; the version check makes that safe.
+          taken = UNKNOWN;
         } catch (InterruptedException _) {
           return;
         }

@@ -11,10 +11,10 @@ import org.peerlog.bench.report.Json;
 import org.peerlog.bench.report.Result;
 
 /** One driver's result file: gzipped JSON, about 30 bytes for each audit. */
-record Saved(Setup setup, long startAt, Schedule.Shard shard, Result result) {
-  static Saved read(Path file) throws IOException {
+record ShardResult(Setup setup, long startAt, Schedule.Shard shard, Result result) {
+  static ShardResult read(Path file) throws IOException {
     try (var in = new GZIPInputStream(Files.newInputStream(file))) {
-      return Json.MAPPER.readValue(in, Saved.class);
+      return Json.MAPPER.readValue(in, ShardResult.class);
     } catch (IOException e) {
       throw new IOException(file + " is not a result that --out saved: " + e, e);
     }

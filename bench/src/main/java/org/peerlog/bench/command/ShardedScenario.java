@@ -10,7 +10,7 @@ import org.peerlog.bench.report.Result;
 import picocli.CommandLine.Option;
 
 /** A scenario of one schedule, which drivers on several machines can share. */
-public abstract class Shared extends Scenario {
+public abstract class ShardedScenario extends Scenario {
   @Option(names = "--shard", paramLabel = "I/N", description = "This driver's part, I from 0.")
   String shard = "0/1";
 
@@ -44,7 +44,7 @@ public abstract class Shared extends Scenario {
     Result result =
         session.run(schedule, new Driver.Conditions(writes, seconds(deadline), part, start));
     if (out != null) {
-      new Saved(session.setup(), startAt == null ? 0 : startAt, part, result).write(out);
+      new ShardResult(session.setup(), startAt == null ? 0 : startAt, part, result).write(out);
     }
     return result;
   }

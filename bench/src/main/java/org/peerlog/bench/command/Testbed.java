@@ -16,22 +16,22 @@ import org.peerlog.bench.report.Figures;
 import org.peerlog.keelworks.Keelworks;
 
 /** A folder with a system in it, and the world that it holds. */
-record Site(Path folder, Setup setup, Keelworks world, Deployment deployment) {
-  static Site open(Path folder) throws IOException {
+record Testbed(Path folder, Setup setup, Keelworks world, Deployment deployment) {
+  static Testbed open(Path folder) throws IOException {
     return of(folder, Setup.read(folder));
   }
 
-  static Site create(Path folder, Setup setup) throws IOException {
+  static Testbed create(Path folder, Setup setup) throws IOException {
     if (Setup.existsIn(folder)) {
       throw new IOException(folder + " already holds a system; name a new folder");
     }
-    Site site = of(folder, setup);
-    site.deployment.init();
+    Testbed testbed = of(folder, setup);
+    testbed.deployment.init();
     setup.save(folder);
-    return site;
+    return testbed;
   }
 
-  private static Site of(Path folder, Setup setup) {
+  private static Testbed of(Path folder, Setup setup) {
     Keelworks world = setup.world();
     Path launcher = Path.of(System.getenv().getOrDefault("PEERLOG", "./peerlog"));
     Deployment deployment =
@@ -39,7 +39,7 @@ record Site(Path folder, Setup setup, Keelworks world, Deployment deployment) {
           case PEERLOG -> new PeerlogDeployment(launcher, folder, setup, world);
           case POSTGRES -> new PostgresDeployment(folder, setup, world);
         };
-    return new Site(folder, setup, world, deployment);
+    return new Testbed(folder, setup, world, deployment);
   }
 
   /** The labels that every honest figure needs. */

@@ -12,52 +12,52 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that keep a loaded system in a folder, for scenarios to use with {@code --in}. */
-public abstract class Keep implements Callable<Integer> {
+public abstract class TestbedCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "The system's folder.")
   Path folder = Path.of("");
 
   @Command(name = "init", description = "Writes a system's folder, to copy to its machines.")
-  public static final class Init extends Keep {
+  public static final class Init extends TestbedCommand {
     @Mixin SetupOptions options = new SetupOptions();
 
     @Override
     public Integer call() throws IOException {
-      Site.create(folder, options.toSetup());
+      Testbed.create(folder, options.toSetup());
       return 0;
     }
   }
 
   @Command(name = "up", description = "Starts and loads a system here, making it if need be.")
-  public static final class Up extends Keep {
+  public static final class Up extends TestbedCommand {
     @Mixin SetupOptions options = new SetupOptions();
 
     @Override
     public Integer call() throws IOException {
-      Site site =
-          Setup.existsIn(folder) ? Site.open(folder) : Site.create(folder, options.toSetup());
-      site.deployment().start();
-      Printer.print(site.load(null), System.out);
+      Testbed testbed =
+          Setup.existsIn(folder) ? Testbed.open(folder) : Testbed.create(folder, options.toSetup());
+      testbed.deployment().start();
+      Printer.print(testbed.load(null), System.out);
       return 0;
     }
   }
 
   @Command(name = "load", description = "Loads a running system's peers from the generator.")
-  public static final class Load extends Keep {
+  public static final class Load extends TestbedCommand {
     @Option(names = "--node", description = "Only the peers whose primary is on this node.")
     @Nullable String node;
 
     @Override
     public Integer call() throws IOException {
-      Printer.print(Site.open(folder).load(node), System.out);
+      Printer.print(Testbed.open(folder).load(node), System.out);
       return 0;
     }
   }
 
   @Command(name = "down", description = "Stops a system, and keeps its data.")
-  public static final class Down extends Keep {
+  public static final class Down extends TestbedCommand {
     @Override
     public Integer call() throws IOException {
-      Site.open(folder).deployment().stop();
+      Testbed.open(folder).deployment().stop();
       return 0;
     }
   }
