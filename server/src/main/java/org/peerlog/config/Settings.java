@@ -62,9 +62,17 @@ public final class Settings {
       add(
           duration(
               "links.patience",
-              "1s",
+              "3s",
               "How long a node may stay silent after it was asked for a sign of life, before its"
-                  + " other copy is used instead."));
+                  + " link is closed and writes that need it are refused."));
+
+  public static final Setting<Duration> LINKS_SUSPICION =
+      add(
+          duration(
+              "links.suspicion",
+              "250ms",
+              "How long such a silence may last, beyond two round trips, before queries turn to"
+                  + " other copies. The link stays open."));
 
   public static final Setting<Long> LINKS_BACKLOG =
       add(

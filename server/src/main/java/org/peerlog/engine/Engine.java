@@ -45,7 +45,7 @@ public final class Engine {
     this.surroundings = surroundings;
     this.host = host;
     this.mailroom = new Mailroom(host);
-    this.sites = new Sites(surroundings, host, office);
+    this.sites = new Sites(surroundings, host, office, health);
   }
 
   /**
@@ -80,6 +80,16 @@ public final class Engine {
 
   public void restored(int node) {
     health.restored(node);
+  }
+
+  /** See {@link Links.Listener#suspected}. */
+  public void suspected(int node) {
+    health.suspected(node, host.nowMillis());
+    sites.suspected(node);
+  }
+
+  public void cleared(int node) {
+    health.cleared(node);
   }
 
   public void tick() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.origin.Health;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.site.TroubleException;
@@ -33,6 +34,7 @@ final class Sites {
   private final Surroundings surroundings;
   private final Host host;
   private final Post post;
+  private final Health health;
   private final Lookahead lookahead;
   private final RunQueue runQueue;
   private final Long2ObjectMap<Residence> living = new Long2ObjectLinkedOpenHashMap<>();
@@ -44,10 +46,11 @@ final class Sites {
   /** Those that wait for a congested link to drain. */
   private final Set<Residence> heldBack = new LinkedHashSet<>();
 
-  Sites(Surroundings surroundings, Host host, Post post) {
+  Sites(Surroundings surroundings, Host host, Post post, Health health) {
     this.surroundings = surroundings;
     this.host = host;
     this.post = post;
+    this.health = health;
     this.lookahead = surroundings.snapshots().lookahead();
     this.runQueue = new RunQueue(surroundings.limits().sliceFuel());
   }
@@ -98,7 +101,12 @@ final class Sites {
   void check(int sender, Message.Check check) {
     if (find(sender, check) instanceof Residence residence) {
       if (residence.site != null) {
-        residence.site.usedLinks().forEach(host.links()::probe);
+        for (int node : residence.site.usedLinks().toIntArray()) {
+          host.links().probe(node);
+          if (health.isSilent(node)) {
+            warn(residence, node);
+          }
+        }
       }
       repeatTrouble(residence);
     }
@@ -131,6 +139,14 @@ final class Sites {
           && residence.originNode != surroundings.node()
           && residence.site.usedLinks().contains(node)) {
         giveUp(residence, Message.Trouble.Cause.LINK_LOST, node);
+      }
+    }
+  }
+
+  void suspected(int node) {
+    for (Residence residence : living.values()) {
+      if (residence.site != null && residence.site.usedLinks().contains(node)) {
+        warn(residence, node);
       }
     }
   }
@@ -258,6 +274,16 @@ final class Sites {
 
   private boolean isCongested(Site site) {
     return site.usedLinks().intStream().anyMatch(host.links()::isCongested);
+  }
+
+  /** The origin watches its own links. */
+  private void warn(Residence residence, int silent) {
+    if (residence.originNode != surroundings.node() && residence.originNode != silent) {
+      post.send(
+          residence.originNode,
+          new Message.Trouble(
+              residence.query, residence.attempt, Message.Trouble.Cause.LINK_SILENT, silent));
+    }
   }
 
   private void giveUp(Residence residence, Message.Trouble.Cause cause, int subject) {

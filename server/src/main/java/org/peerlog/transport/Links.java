@@ -19,7 +19,7 @@ public interface Links {
   void flush();
 
   /**
-   * Asks for a sign of life, unless one came just now. Without one soon, the link is lost. Cheap to
+   * Asks for a sign of life, unless one came just now. Without one the node is soon suspected, and later lost. Cheap to
    * repeat.
    */
   void probe(int node);
@@ -46,5 +46,14 @@ public interface Links {
 
     /** A node that was lost has answered again. */
     void restored(int node);
+
+    /**
+     * The node is slow to answer a probe or a dial. Nothing has been lost, and the link stays open.
+     * Either {@link #cleared} or {@link #lost} follows.
+     */
+    default void suspected(int node) {}
+
+    /** A node that was suspected has answered after all. */
+    default void cleared(int node) {}
   }
 }

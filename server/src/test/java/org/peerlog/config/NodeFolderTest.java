@@ -31,7 +31,7 @@ class NodeFolderTest {
   @Test
   void everyLineOfTheTemplateCanBeUncommented() throws IOException {
     String all = Configuration.template().replaceAll("(?m)^# ([a-z.-]+ = )", "$1");
-    assertThat(all).contains("\nlinks.patience = 1s\n");
+    assertThat(all).contains("\nlinks.patience = 3s\n");
     Files.writeString(home.resolve(NodeFolder.CONFIGURATION), all + "links.patience = 250ms\n");
     assertThat(NodeFolder.open(home).get(Settings.LINKS_PATIENCE))
         .isEqualTo(Duration.ofMillis(250));

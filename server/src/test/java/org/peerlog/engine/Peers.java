@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,6 +48,8 @@ final class Peers {
   private final Directory directory;
   private UnaryOperator<Message> tamper = UnaryOperator.identity();
   private long nowMillis;
+  private BiPredicate<Integer, Integer> isHeld = (_, _) -> false;
+  private final List<Runnable> held = new ArrayList<>();
 
   static final class Answer implements AnswerListener {
     final List<List<Value>> cells = new ArrayList<>();
@@ -73,6 +76,10 @@ final class Peers {
     @Override
     public void verdict(Verdict reached) {
       verdict = reached;
+    }
+
+    boolean isOver() {
+      return verdict != null;
     }
 
     Verdict verdict() {
@@ -158,8 +165,29 @@ final class Peers {
     engines.forEach(Engine::tick);
   }
 
+  void pass(int millis) {
+    for (int i = 0; i < millis; i++) {
+      step();
+    }
+  }
+
   Engine origin() {
-    return engines.getFirst();
+    return node(0);
+  }
+
+  Engine node(int id) {
+    return engines.get(id);
+  }
+
+  /** From now on, frames from the first node to the second wait for {@link #release}. */
+  void hold(BiPredicate<Integer, Integer> which) {
+    isHeld = which;
+  }
+
+  void release() {
+    isHeld = (_, _) -> false;
+    network.addAll(held);
+    held.clear();
   }
 
   void installAtOrigin(String rules) {
@@ -204,7 +232,7 @@ final class Peers {
     public void send(int to, byte[] honest) {
       byte[] frame = new Codec().encode(tamper.apply(Codec.decode(honest)));
       heard.get(to / 2).append(new String(frame, ISO_8859_1));
-      network.add(() -> engines.get(to).receive(node, frame));
+      (isHeld.test(node, to) ? held : network).add(() -> engines.get(to).receive(node, frame));
     }
 
     @Override

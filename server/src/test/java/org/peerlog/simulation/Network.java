@@ -45,6 +45,8 @@ final class Network {
     /** The sender last heard that it is lost. */
     private boolean down;
 
+    private final Suspicion suspicion;
+
     private boolean used;
     private boolean probing;
     private long lastArrival;
@@ -55,6 +57,7 @@ final class Network {
     private Link(SimulatedNode from, SimulatedNode to) {
       this.from = from;
       this.to = to;
+      suspicion = new Suspicion(from, to, () -> down, this::answers, doubts);
       key = dice.chance(keylessShare) ? NO_KEY : dice.chance(0.5) ? to.incarnation() : 0;
     }
 
@@ -122,6 +125,7 @@ final class Network {
       used = true;
       if (!probing) {
         probing = true;
+        suspicion.consider(patience, falseAlarmRate);
         from.later(
             patience,
             () -> {
@@ -153,6 +157,7 @@ final class Network {
       broken = false;
       from.suspect = true;
       to.suspect = true;
+      suspicion.forget();
       from.lost(to.id);
       if (!down) {
         down = true;
@@ -193,6 +198,8 @@ final class Network {
   private final Scheduler scheduler;
   private final Wiretap wiretap;
   private final Dice dice;
+  private final Dice doubts;
+  private final double falseAlarmRate;
   private final Map<Ends, Link> links = new LinkedHashMap<>();
   private final boolean reorders;
   private final double duplicateRate;
@@ -203,10 +210,12 @@ final class Network {
   private final long patience;
   private int carried;
 
-  Network(Scheduler scheduler, Wiretap wiretap, Dice dice) {
+  Network(Scheduler scheduler, Wiretap wiretap, Dice dice, Dice doubts) {
     this.scheduler = scheduler;
     this.wiretap = wiretap;
     this.dice = dice;
+    this.doubts = doubts;
+    falseAlarmRate = doubts.pick(0, 0, 5, 30) / 100.0;
     latency = dice.magnitude(10 * MICROSECOND, 2 * MILLISECOND);
     reorders = dice.chance(0.7);
     duplicateRate = dice.pick(0, 0, 2, 10, 40) / 100.0;
@@ -231,6 +240,7 @@ final class Network {
         link.broken = false;
         link.down = false;
         link.probing = false;
+        link.suspicion.forget();
       } else if (link.to.id == node.id && link.used) {
         link.broken = true;
         if (!silently) {

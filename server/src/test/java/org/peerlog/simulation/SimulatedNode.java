@@ -25,7 +25,7 @@ final class SimulatedNode implements Host, Links, Seals {
   final int id;
   final Copies copies;
 
-  /** A link to or from it has been lost at some time, so it may be taken for down. */
+  /** A link to or from it has been lost, or long silent, at some time, so it may be taken for down. */
   boolean suspect;
 
   private final Scheduler scheduler;
@@ -98,6 +98,14 @@ final class SimulatedNode implements Host, Links, Seals {
 
   void restored(int node) {
     handle(running -> running.restored(node));
+  }
+
+  void suspected(int node) {
+    handle(running -> running.suspected(node));
+  }
+
+  void cleared(int node) {
+    handle(running -> running.cleared(node));
   }
 
   void crash(boolean silently) {

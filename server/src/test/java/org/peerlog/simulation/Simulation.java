@@ -43,7 +43,7 @@ final class Simulation {
     scheduler = new Scheduler(tracing);
     consortium = new Consortium(dice.split(), workloads.apply(dice.split()));
     wiretap = new Wiretap(scheduler);
-    network = new Network(scheduler, wiretap, dice.split());
+    network = new Network(scheduler, wiretap, dice.split(), new Dice(~seed));
     Tuning tuning = Tuning.draw(dice.split());
     for (int id = 0; id < consortium.directory.nodes().size(); id++) {
       network.nodes.add(

@@ -10,6 +10,7 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.engine.wire.Trail;
 
@@ -27,6 +28,8 @@ final class Attempt {
   private static final int FEW_NODES = 16;
 
   final int number;
+  final Route route;
+  final long startedAt;
 
   private final Office office;
   private final long query;
@@ -38,6 +41,7 @@ final class Attempt {
   private final Set<Missing> missing = new LinkedHashSet<>();
   private long nextId;
   private long stallMillis = STALL_MILLIS;
+  private long movedAt;
   private long checkAt;
 
   Attempt(Office office, long query, int number, Terms terms, Tally tally) {
@@ -47,7 +51,10 @@ final class Attempt {
     this.tally = tally;
     this.terms = terms.encode();
     this.nextId = office.freshId();
-    this.checkAt = office.nowMillis() + stallMillis;
+    this.route = terms.route();
+    this.startedAt = office.nowMillis();
+    this.movedAt = startedAt;
+    this.checkAt = startedAt + stallMillis;
   }
 
   void start(Question question, long millisLeft) {
@@ -77,7 +84,8 @@ final class Attempt {
         return false;
       }
       stallMillis = STALL_MILLIS;
-      checkAt = office.nowMillis() + stallMillis;
+      movedAt = office.nowMillis();
+      checkAt = movedAt + stallMillis;
       applied.failures().forEach(failure -> missing.add(failure.missing()));
       for (Message.Produced message : applied.produced()) {
         nodes.add(message.node());
@@ -150,6 +158,26 @@ final class Attempt {
     return peers;
   }
 
+  /** The longest that any node at either end of an outstanding message has been suspected. */
+  long suspectedMillis(long now) {
+    Health health = office.health();
+    long longest = -1;
+    for (Ledger.Debt debt : ledger.debts()) {
+      longest = Math.max(longest, health.suspectedMillis(debt.sender(), now));
+      longest = Math.max(longest, health.suspectedMillis(debt.message().node(), now));
+    }
+    return longest;
+  }
+
+  boolean hasOutstanding(int sender, int receiver) {
+    return ledger.debts().stream()
+        .anyMatch(debt -> debt.sender() == sender && debt.message().node() == receiver);
+  }
+
+  long stalledMillis(long now) {
+    return now - movedAt;
+  }
+
   /**
    * Finds out why nothing moves, if nothing does. A fault can only hide at one end of an
    * outstanding message, or between them. Nothing is probed while a query makes progress, so a
@@ -185,7 +213,7 @@ final class Attempt {
     var finish = new Message.Finish(query, number);
     boolean canWait = ledger.isSettled() && nodes.size() > FEW_NODES;
     for (int node : nodes) {
-      if (node == office.node() || !office.health().isDown(node)) {
+      if (node == office.node() || !office.health().isLost(node)) {
         count(canWait ? office.sendLater(node, finish) : office.send(node, finish));
       }
     }

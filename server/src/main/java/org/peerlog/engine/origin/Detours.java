@@ -10,6 +10,8 @@ import org.peerlog.engine.wire.Route;
 
 /** What one query's attempts have run into, and so which copies its next attempt should use. */
 final class Detours {
+  private static final int FAILURES_TO_GIVE_UP = 4;
+
   private final int originNode;
   private final int originPeer;
   private final Health health;
@@ -33,11 +35,14 @@ final class Detours {
   }
 
   void linkLost(int reporter, int silent, long now) {
-    var reversed = new Cut(silent, reporter);
-    Cut cut =
-        cuts.containsKey(reversed) || silent == originNode ? reversed : new Cut(reporter, silent);
+    Cut cut = cutBetween(reporter, silent);
     cuts.merge(cut, 1, Integer::sum);
     health.shun(cut.silent, now);
+  }
+
+  /** Whether that link can be gone round without giving up an end, which suspicion may not do. */
+  boolean hasWayRound(int reporter, int silent) {
+    return cuts.getOrDefault(cutBetween(reporter, silent), 0) + 1 < FAILURES_TO_GIVE_UP;
   }
 
   /** Gives another chance to all that is not known to be down. */
@@ -51,12 +56,12 @@ final class Detours {
    * even so, one end is given up.
    */
   Route route(long now) {
-    IntSet down = health.down();
+    IntSet down = health.down(now);
     IntSet shunned = cuts.isEmpty() ? health.shunned(now) : new IntOpenHashSet();
     cuts.forEach(
         (cut, failures) -> {
           if (failures != 2) {
-            (failures >= 4 ? down : shunned).add(cut.silent);
+            (failures >= FAILURES_TO_GIVE_UP ? down : shunned).add(cut.silent);
           }
           if (failures == 2 || failures == 3) {
             shunned.add(cut.reporter);
@@ -64,6 +69,11 @@ final class Detours {
         });
     down.remove(originNode);
     shunned.remove(originNode);
-    return new Route(originNode, originPeer, down, shunned, new LongOpenHashSet(unavailable));
+    return new Route(originNode, originPeer, down, health.suspects(), shunned, new LongOpenHashSet(unavailable));
+  }
+
+  private Cut cutBetween(int reporter, int silent) {
+    var reversed = new Cut(silent, reporter);
+    return cuts.containsKey(reversed) || silent == originNode ? reversed : new Cut(reporter, silent);
   }
 }

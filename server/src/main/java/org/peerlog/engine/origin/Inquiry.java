@@ -16,6 +16,7 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.store.Pin;
 import org.peerlog.value.Value;
@@ -44,6 +45,7 @@ public final class Inquiry {
   private final long deadline;
   private final Tally tally;
   private final Detours detours;
+  private final Hedging hedging = new Hedging();
 
   /** Null between attempts. */
   private @Nullable Attempt attempt;
@@ -124,8 +126,9 @@ public final class Inquiry {
     requireNonNull(attempt).involve(node);
     int subject = trouble.subject();
     switch (trouble.cause()) {
+      case LINK_SILENT -> hedgeRoundLink(requireNonNull(attempt), node, subject);
       case LINK_LOST -> {
-        if (!office.health().isDown(subject)) {
+        if (!office.health().isDown(subject, office.nowMillis())) {
           detours.linkLost(node, subject, office.nowMillis());
         }
         retry();
@@ -178,6 +181,8 @@ public final class Inquiry {
     long now = office.nowMillis();
     if (now > deadline) { // The clock rounds down, so only now has it surely passed.
       end(lastMissing.isEmpty() ? missingAtDeadline() : lastMissing);
+    } else if (attempt != null && isHeldUpBySuspect(attempt, now)) {
+      hedge();
     } else if (attempt != null) {
       attempt.checkIfStalled();
     } else if (now >= retryAt && awaitsReturn) {
@@ -229,12 +234,40 @@ public final class Inquiry {
     if (missing.reason() == Missing.Reason.UNREACHABLE
         && office.directory().peer(Value.of(missing.peer())) instanceof Peer peer) {
       for (int node : List.of(peer.primary(), peer.replica())) {
-        if (!office.health().isDown(node)) {
+        if (!office.health().isDown(node, office.nowMillis())) {
           int bytes = office.send(node, new Message.Poll(query, attempts, peer.id()));
           tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
         }
       }
     }
+  }
+
+  /** An attempt that owes nothing to a suspect goes on, and so does one with no better route. */
+  private boolean isHeldUpBySuspect(Attempt current, long now) {
+    long suspected = office.health().hasSuspects() ? current.suspectedMillis(now) : -1;
+    if (suspected < 0 || !hedging.isDue(suspected, now - current.startedAt)) {
+      return false;
+    }
+    Route next = detours.route(now);
+    return !next.suspected().equals(current.route.suspected())
+        || !next.down().equals(current.route.down());
+  }
+
+  /** If the origin suspects that node too, the link is not what is at fault. */
+  private void hedgeRoundLink(Attempt current, int reporter, int silent) {
+    long now = office.nowMillis();
+    if (!office.health().isSilent(silent)
+        && current.hasOutstanding(reporter, silent)
+        && hedging.isDue(current.stalledMillis(now), now - current.startedAt)
+        && detours.hasWayRound(reporter, silent)) {
+      detours.linkLost(reporter, silent, now);
+      hedge();
+    }
+  }
+
+  private void hedge() {
+    hedging.made();
+    retry();
   }
 
   private void retry() {
@@ -258,7 +291,7 @@ public final class Inquiry {
     debtors.forEach(
         id ->
             missing.add(
-                office.directory().peer(id) instanceof Peer peer && office.health().isDown(peer)
+                office.directory().peer(id) instanceof Peer peer && office.health().isDown(peer, office.nowMillis())
                     ? Missing.unreachable(peer)
                     : late(id)));
     return missing.isEmpty() ? List.of(late(question.origin().id())) : missing;

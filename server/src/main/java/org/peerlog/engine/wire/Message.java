@@ -81,7 +81,7 @@ public sealed interface Message {
       Page rows)
       implements Message {}
 
-  /** To the origin: the site has given up this attempt, and dropped its tables. */
+  /** To the origin: the site has met a fault. But for a silent link, it has dropped its tables. */
   record Trouble(long query, int attempt, Cause cause, int subject) implements Message {
     public enum Cause {
       /** Frames to or from the subject, a node, were lost or garbled. */
@@ -91,7 +91,9 @@ public sealed interface Message {
       /** The query outgrew its memory, at the subject, a peer. */
       TOO_BIG,
       /** A bug, met while working for the subject, a peer. */
-      INTERNAL_ERROR
+      INTERNAL_ERROR,
+      /** The subject, a node, is slow to answer. The site carries on, and the origin decides. */
+      LINK_SILENT
     }
   }
 

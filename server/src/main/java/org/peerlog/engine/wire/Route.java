@@ -13,11 +13,12 @@ import org.peerlog.value.ByteWriter;
  * copy.
  *
  * @param down nodes that are not to be used
- * @param shunned nodes to be used only where there is no other choice
+ * @param suspected nodes that are silent just now, to be used only where there is no other choice
+ * @param shunned nodes that gave trouble of late, and are next to last
  * @param unavailable single copies that are not to be used, by {@link #copy}
  */
 public record Route(
-    int originNode, int originPeer, IntSet down, IntSet shunned, LongSet unavailable) {
+    int originNode, int originPeer, IntSet down, IntSet suspected, IntSet shunned, LongSet unavailable) {
   /** Neither copy may be used. */
   public static final int NOWHERE = -1;
 
@@ -46,6 +47,9 @@ public record Route(
         || (!unavailable.isEmpty() && unavailable.contains(copy(peer.id(), node)))) {
       return UNUSABLE;
     }
+    if (!suspected.isEmpty() && suspected.contains(node)) {
+      return 4;
+    }
     if (!shunned.isEmpty() && shunned.contains(node)) {
       return 3;
     }
@@ -54,10 +58,9 @@ public record Route(
 
   void writeTo(ByteWriter out) {
     out.putVarint(originNode).putVarint(originPeer);
-    out.putVarint(down.size());
-    down.forEach(out::putVarint);
-    out.putVarint(shunned.size());
-    shunned.forEach(out::putVarint);
+    writeNodes(down, out);
+    writeNodes(suspected, out);
+    writeNodes(shunned, out);
     out.putVarint(unavailable.size());
     unavailable.forEach(out::putVarint);
   }
@@ -66,12 +69,18 @@ public record Route(
     int originNode = in.getInt(Codec.MAX_NODE);
     int originPeer = in.getInt();
     IntSet down = readNodes(in);
+    IntSet suspected = readNodes(in);
     IntSet shunned = readNodes(in);
     LongSet unavailable = new LongOpenHashSet(0);
     for (int left = in.getCount(); left > 0; left--) {
       unavailable.add(in.getVarint());
     }
-    return new Route(originNode, originPeer, down, shunned, unavailable);
+    return new Route(originNode, originPeer, down, suspected, shunned, unavailable);
+  }
+
+  private static void writeNodes(IntSet nodes, ByteWriter out) {
+    out.putVarint(nodes.size());
+    nodes.forEach(out::putVarint);
   }
 
   private static IntSet readNodes(ByteReader in) {

@@ -156,7 +156,7 @@ final class Worker implements Host {
         originNode,
         trouble.attempt() + 1,
         switch (trouble.cause()) {
-          case LINK_LOST -> "frames were lost between this node and node";
+          case LINK_LOST, LINK_SILENT -> "frames were lost between this node and node";
           case COPY_UNAVAILABLE -> "this node has no serving copy of peer";
           case TOO_BIG -> "it ran out of memory at peer";
           case INTERNAL_ERROR -> "it met a bug at peer";

@@ -119,6 +119,16 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   }
 
   @Override
+  public void suspected(int node) {
+    workers.forEach(worker -> worker.submit(engine -> engine.suspected(node)));
+  }
+
+  @Override
+  public void cleared(int node) {
+    workers.forEach(worker -> worker.submit(engine -> engine.cleared(node)));
+  }
+
+  @Override
   public void close() {
     try {
       for (Worker worker : workers) {

@@ -22,10 +22,10 @@ import org.peerlog.value.MalformedException;
  */
 final class Greeting implements Connection.Owner, IoThread.Watched {
   /** In units of patience. A cold JVM on a busy core may owe hundreds of handshakes at once. */
-  static final int HANDSHAKE_PATIENCE = 5;
+  static final int HANDSHAKE_PATIENCE = 3;
 
   /** In units of patience: the end even for one that keeps sending a byte now and then. */
-  private static final int LIFETIME = 20;
+  private static final int LIFETIME = 10;
 
   private enum Stage {
     HELLO,

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.Settings;
 import org.peerlog.transport.Lane;
@@ -106,7 +107,7 @@ final class LaneLinks implements Links, Seals {
     if (node >= 0 && node < beyond) {
       return link(node);
     }
-    flusherOf(node).thread().execute(() -> lost(node));
+    flusherOf(node).thread().execute(() -> tell(node, Listener::lost));
     return null;
   }
 
@@ -130,25 +131,15 @@ final class LaneLinks implements Links, Seals {
     }
   }
 
-  void lost(int node) {
+  /** Gives the listener news of a link. */
+  void tell(int node, ObjIntConsumer<Listener> news) {
     try {
       Listener current = listener;
       if (current != null) {
-        current.lost(node);
+        news.accept(current, node);
       }
     } catch (RuntimeException e) {
-      LOG.error("The loss of the {} link to node {} could not be handled", lane, node, e);
-    }
-  }
-
-  void restored(int node) {
-    try {
-      Listener current = listener;
-      if (current != null) {
-        current.restored(node);
-      }
-    } catch (RuntimeException e) {
-      LOG.error("The return of the {} link to node {} could not be handled", lane, node, e);
+      LOG.error("A change in the {} link to node {} could not be handled", lane, node, e);
     }
   }
 

@@ -12,6 +12,7 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.transport.Lane;
+import org.peerlog.transport.Links;
 import org.peerlog.trust.TrustException;
 import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;
@@ -31,6 +32,9 @@ final class Link implements Connection.Owner, IoThread.Watched {
 
   /** A refusal costs both ends a handshake, and takes a person to put right. */
   private static final long REFUSED_REDIAL_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** How long frames wait for a dial before the listener is told, in units of suspicion. */
+  private static final int DIAL_SUSPICION = 4;
 
   private static final int MAX_CANDIDATES = 4;
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
@@ -53,6 +57,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
   private long losses;
   private long redialDelay = SOONEST_REDIAL_NANOS;
   private boolean redialPlanned;
+  private boolean suspected;
   private @Nullable Long neededSince;
   private String lastRefusal = "";
 
@@ -128,11 +133,14 @@ final class Link implements Connection.Owner, IoThread.Watched {
         // Direct memory, whose shortage does not end the process. The other links must go on.
         lose("there is no memory for its buffers");
       }
-    } else if (isNeeded() && !down) {
-      dial();
-    } else if (isNeeded() && neededSince == null) {
-      neededSince = thread.now();
-      thread.watch(this);
+    } else if (isNeeded()) {
+      if (!down) {
+        dial();
+      }
+      if (neededSince == null) {
+        neededSince = thread.now();
+        thread.watch(this);
+      }
     }
   }
 
@@ -144,9 +152,14 @@ final class Link implements Connection.Owner, IoThread.Watched {
         waiting.candidate().connection().abort("the handshake took too long");
       }
     }
-    // Whoever sends to a lost node should not have to wait out a redial that hangs.
-    if (neededSince != null && now - neededSince >= patience) {
-      lose("it still does not answer");
+    // Whoever sends should not have to wait out a dial that hangs.
+    if (neededSince != null
+        && now - neededSince >= DIAL_SUSPICION * lane.lobby().suspicionNanos()) {
+      if (down) {
+        lose("it still does not answer");
+      } else {
+        suspect();
+      }
     }
     return neededSince != null || !candidates.isEmpty();
   }
@@ -229,10 +242,11 @@ final class Link implements Connection.Owner, IoThread.Watched {
     }
     redialDelay = SOONEST_REDIAL_NANOS;
     lastRefusal = "";
+    clear();
     if (down) {
       down = false;
       LOG.info("The {} link to {} is up", lane(), name());
-      lane.restored(node);
+      lane.tell(node, Links.Listener::restored);
     }
     wake();
   }
@@ -278,6 +292,21 @@ final class Link implements Connection.Owner, IoThread.Watched {
     }
   }
 
+  void suspect() {
+    if (!suspected) {
+      suspected = true;
+      lane.metrics().suspicions().increment();
+      lane.tell(node, Links.Listener::suspected);
+    }
+  }
+
+  void clear() {
+    if (suspected) {
+      suspected = false;
+      lane.tell(node, Links.Listener::cleared);
+    }
+  }
+
   /** Drops the connection and all that waits, and says so: again, if the link was down already. */
   void lose(String why) {
     Session current = session;
@@ -291,6 +320,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
     }
     probed.set(false);
     outbox.clear();
+    suspected = false;
     neededSince = null;
     if (!down && !lane.isClosed()) {
       down = true;
@@ -298,7 +328,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
       LOG.info("The {} link to {} is down: {}", lane(), name(), why);
     }
     planRedial();
-    lane.lost(node);
+    lane.tell(node, Links.Listener::lost);
   }
 
   /** A node that is not in the directory is left alone until the directory changes. */

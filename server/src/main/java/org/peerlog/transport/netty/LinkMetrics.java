@@ -18,6 +18,7 @@ record LinkMetrics(MeterRegistry registry, Counter handshakes, Counter refusals)
       Counter bytesReceived,
       Counter writes,
       Counter pings,
+      Counter suspicions,
       Counter losses) {}
 
   static LinkMetrics register(MeterRegistry registry, NodeFolder folder) {
@@ -48,6 +49,7 @@ record LinkMetrics(MeterRegistry registry, Counter handshakes, Counter refusals)
         count(name, "received.bytes", "Bytes received, before decryption"),
         count(name, "writes", "Writes to sockets; each may hold many frames"),
         count(name, "pings", "Signs of life asked for"),
+        count(name, "suspicions", "Times that a node was slow to answer"),
         count(name, "losses", "Times that a link went down"));
   }
 

@@ -23,14 +23,23 @@ final class Liveness {
   /** Less than this cannot be a backlog worth telling the sender about. */
   private static final int BACKLOG_BYTES = 4096;
 
+  /** A link that is probed without pause is pinged once in so many suspicions. */
+  private static final int BUSY_PING_GAP = 4;
+
+  private final long suspicion;
   private final long patience;
   private State state = State.RESTING;
   private long stateSince;
   private long heardAt;
   private long unansweredBytes;
   private long unansweredSince;
+  private long lastRoundTrip;
 
-  Liveness(long patience, long now) {
+  /** The lesser of the last two, so that one stall does not pass for distance. */
+  private long roundTrip;
+
+  Liveness(long suspicion, long patience, long now) {
+    this.suspicion = suspicion;
     this.patience = patience;
     this.heardAt = now;
   }
@@ -52,7 +61,7 @@ final class Liveness {
       unansweredSince = now;
     }
     unansweredBytes += bytes;
-    if (unansweredBytes < BACKLOG_BYTES || now - unansweredSince < patience / 4) {
+    if (unansweredBytes < BACKLOG_BYTES || now - unansweredSince < Math.min(suspicion / 2, patience / 4)) {
       return false;
     }
     unansweredBytes = 0;
@@ -63,26 +72,35 @@ final class Liveness {
     unansweredBytes = 0;
   }
 
-  void ponged() {
+  void ponged(long now) {
     if (state == State.PINGED) {
       state = State.RESTING;
+      roundTrip = Math.min(lastRoundTrip, now - stateSince);
+      lastRoundTrip = now - stateSince;
     }
   }
 
+  boolean isSuspect(long now) {
+    return state == State.PINGED && silence(now) >= suspicion + 2 * roundTrip;
+  }
+
   Step step(long now) {
-    long quiet = now - heardAt;
     return switch (state) {
       case RESTING -> Step.REST;
       case ASKED -> {
-        // While bytes keep coming there is no hurry, so a busy link pays one ping each patience.
-        if (quiet < patience / 7 && now - stateSince < patience) {
+        // While bytes keep coming there is no hurry, so a busy link is seldom pinged.
+        if (now - heardAt < suspicion / 2 && now - stateSince < BUSY_PING_GAP * suspicion) {
           yield Step.WAIT;
         }
         state = State.PINGED;
         stateSince = now;
         yield Step.PING;
       }
-      case PINGED -> Math.min(quiet, now - stateSince) >= patience ? Step.GIVE_UP : Step.WAIT;
+      case PINGED -> silence(now) >= patience ? Step.GIVE_UP : Step.WAIT;
     };
+  }
+
+  private long silence(long now) {
+    return Math.min(now - heardAt, now - stateSince);
   }
 }

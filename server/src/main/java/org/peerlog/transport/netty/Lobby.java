@@ -50,6 +50,7 @@ final class Lobby {
   private final LinkMetrics metrics;
   private final Consumer<Candidate> admitted;
   private final long patienceNanos;
+  private final long suspicionNanos;
   private final SequencedSet<Greeting> visitors = new LinkedHashSet<>();
   private final Map<Greeting, PublicKey> awaitedDirectories = new HashMap<>();
   private volatile Tls tls;
@@ -68,6 +69,7 @@ final class Lobby {
     this.metrics = metrics;
     this.admitted = admitted;
     this.patienceNanos = folder.get(Settings.LINKS_PATIENCE).toNanos();
+    this.suspicionNanos = folder.get(Settings.LINKS_SUSPICION).toNanos();
     this.tls = Tls.of(folder.credentials(), stack.tls());
   }
 
@@ -207,6 +209,10 @@ final class Lobby {
 
   Gossip gossip() {
     return gossip;
+  }
+
+  long suspicionNanos() {
+    return suspicionNanos;
   }
 
   long patienceNanos() {

@@ -33,7 +33,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
     this.outbox = outbox;
     this.probed = probed;
     this.thread = link.thread();
-    this.liveness = new Liveness(lane.lobby().patienceNanos(), thread.now());
+    this.liveness = new Liveness(lane.lobby().suspicionNanos(), lane.lobby().patienceNanos(), thread.now());
     this.gossip = lane.lobby().gossip().new Exchange(thread, this::send, chosen.sharedSerial());
   }
 
@@ -81,6 +81,9 @@ final class Session implements Connection.Owner, IoThread.Watched {
     if (probed.get()) {
       liveness.ask(now);
     }
+    if (liveness.isSuspect(now)) {
+      link.suspect();
+    }
     return switch (liveness.step(now)) {
       case REST -> false;
       case WAIT -> true;
@@ -112,7 +115,10 @@ final class Session implements Connection.Owner, IoThread.Watched {
       case DATA -> lane.deliver(link.node(), frame.payload());
       case SEAL_KEY -> link.sealKeys().accept(frame);
       case PING -> send(Frame.PONG);
-      case PONG -> liveness.ponged();
+      case PONG -> {
+        liveness.ponged(thread.now());
+        link.clear();
+      }
       case READING -> {}
       case SERIAL -> gossip.receivedSerial(frame);
       case DIRECTORY -> gossip.receivedDirectory(frame);

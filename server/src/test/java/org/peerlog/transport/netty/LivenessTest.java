@@ -8,10 +8,11 @@ import org.peerlog.transport.netty.Liveness.Step;
 
 /** The detector's timing, on a made-up clock whose unit is a millisecond. */
 class LivenessTest {
+  private static final long SUSPICION = 250;
   private static final long PATIENCE = 1000;
   private static final long TICK = 50;
 
-  private final Liveness liveness = new Liveness(PATIENCE, 0);
+  private final Liveness liveness = new Liveness(SUSPICION, PATIENCE, 0);
 
   @Test
   void aQuietLinkIsPingedAtOnceAndGivenTheWholePatience() {
@@ -20,6 +21,26 @@ class LivenessTest {
     assertThat(liveness.step(5000)).isEqualTo(Step.PING);
     assertThat(liveness.step(5999)).isEqualTo(Step.WAIT);
     assertThat(liveness.step(6000)).isEqualTo(Step.GIVE_UP);
+  }
+
+  @Test
+  void aSilentNodeIsSuspectedLongBeforeItIsGivenUp() {
+    ping(5000);
+    assertThat(liveness.isSuspect(5249)).isFalse();
+    assertThat(liveness.isSuspect(5250)).isTrue();
+    assertThat(liveness.step(5250)).isEqualTo(Step.WAIT);
+  }
+
+  @Test
+  void distanceIsAllowedForButOneStallIsNot() {
+    ping(1000);
+    liveness.ponged(1300);
+    ping(2000);
+    assertThat(liveness.isSuspect(2250)).isTrue();
+    liveness.ponged(2300);
+    ping(3000);
+    assertThat(liveness.isSuspect(3849)).isFalse();
+    assertThat(liveness.isSuspect(3850)).isTrue();
   }
 
   @Test
@@ -41,7 +62,7 @@ class LivenessTest {
       liveness.heard(1, now);
     }
     assertThat(liveness.step(11_000)).isEqualTo(Step.GIVE_UP);
-    liveness.ponged();
+    liveness.ponged(11_000);
     assertThat(liveness.step(11_000)).isEqualTo(Step.REST);
   }
 
@@ -53,7 +74,7 @@ class LivenessTest {
       liveness.ask(now);
       if (liveness.step(now) == Step.PING) {
         pings++;
-        liveness.ponged();
+        liveness.ponged(now);
       }
     }
     assertThat(pings).isBetween(9, 10);
@@ -83,5 +104,10 @@ class LivenessTest {
       real.addAndGet(TICK);
     }
     assertThat(ticks * TICK).as("time awake after the pause").isEqualTo(PATIENCE - 2 * TICK);
+  }
+
+  private void ping(long now) {
+    liveness.ask(now);
+    assertThat(liveness.step(now)).isEqualTo(Step.PING);
   }
 }

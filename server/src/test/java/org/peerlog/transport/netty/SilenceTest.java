@@ -14,7 +14,7 @@ import org.peerlog.transport.netty.TestMesh.Restored;
 import org.peerlog.transport.netty.TestMesh.Running;
 
 /** A node that falls silent is lost, and one that is merely slow is not. */
-@SuppressWarnings("NullAway.Init") // Each test begins with connect.
+@SuppressWarnings("NullAway.Init") // Each test begins with connect or prepare.
 class SilenceTest {
   @TempDir Path folder;
   private TestMesh cluster;
@@ -24,14 +24,18 @@ class SilenceTest {
 
   /** Leaves one link up, through the relay. */
   private void connect(int nearNode, String... settings) throws Exception {
+    prepare(nearNode, settings);
+    near.send(1 - nearNode, (byte) 1);
+    assertThat(far.nextFrame()).containsExactly(1);
+  }
+
+  private void prepare(int nearNode, String... settings) throws IOException {
     int farNode = 1 - nearNode;
     int hidden = TestMesh.freePorts(1);
     cluster = new TestMesh(folder, 2);
     far = cluster.start(farNode, "links.port = " + hidden, "links.patience = 1s");
     relay = new Relay(far.folder.address().linkPort(), hidden);
     near = cluster.start(nearNode, settings);
-    near.send(farNode, (byte) 1);
-    assertThat(far.nextFrame()).containsExactly(1);
   }
 
   @AfterEach
@@ -58,6 +62,33 @@ class SilenceTest {
     assertThat(far.next()).as("the old connection's end").isEqualTo(new Lost(nearNode));
     assertThat(far.next()).isEqualTo(new Restored(nearNode));
     assertThat(far.nextFrame()).containsExactly(2);
+  }
+
+  @Test
+  void aPathThatStallsIsSuspectedButLosesNothing() throws Exception {
+    connect(0);
+    relay.holdsInbound = true;
+    near.send(1, (byte) 2);
+    near.links().probe(1);
+    TestMesh.await("suspicion", () -> near.suspects.contains(1));
+
+    relay.holdsInbound = false;
+    assertThat(far.nextFrame()).containsExactly(2);
+    TestMesh.await("its end", near.suspects::isEmpty);
+    assertThat(near.events).isEmpty();
+  }
+
+  @Test
+  void aDialThatHangsIsSuspectedButLosesNothing() throws Exception {
+    prepare(0);
+    relay.holdsInbound = true;
+    near.send(1, (byte) 2);
+    TestMesh.await("suspicion", () -> near.suspects.contains(1));
+
+    relay.holdsInbound = false;
+    assertThat(far.nextFrame()).containsExactly(2);
+    TestMesh.await("its end", near.suspects::isEmpty);
+    assertThat(near.events).isEmpty();
   }
 
   @Test

@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +43,7 @@ public final class TestMesh implements AutoCloseable {
     final NodeFolder folder;
     final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    final Set<Integer> suspects = ConcurrentHashMap.newKeySet();
     final Mesh mesh;
 
     Running(Path home) {
@@ -88,6 +91,16 @@ public final class TestMesh implements AutoCloseable {
     @Override
     public void restored(int node) {
       events.add(new Restored(node));
+    }
+
+    @Override
+    public void suspected(int node) {
+      suspects.add(node);
+    }
+
+    @Override
+    public void cleared(int node) {
+      suspects.remove(node);
     }
   }
 

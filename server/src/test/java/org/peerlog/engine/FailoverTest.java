@@ -1,0 +1,117 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Peer a asks from node 0, and so prefers b on node 2 to node 3, and c on node 4 to node 5. */
+class FailoverTest {
+  private final Peers peers = new Peers("", ".export p. p(X) :- p@c(X).", ".export p. p(1).");
+
+  @Test
+  void aQueryThatWaitsForASuspectTurnsToTheOtherCopyThoughNoLinkIsLost() {
+    var answer = askWhileHolding(4);
+    peers.origin().suspected(4);
+    peers.pass(20);
+    assertComplete(answer, 2);
+  }
+
+  @Test
+  void aNewQueryAvoidsASuspect() {
+    peers.origin().suspected(4);
+    assertComplete(askWhileHolding(4), 1);
+  }
+
+  @Test
+  void aQueryThatOwesASuspectNothingGoesOn() {
+    var answer = askWhileHolding(4);
+    peers.origin().suspected(5);
+    peers.pass(20);
+    peers.release();
+    assertComplete(peers.finish(answer), 1);
+  }
+
+  @Test
+  void anAttemptThatHasRunForLongOutlastsAHiccup() {
+    var answer = askWhileHolding(4);
+    peers.pass(4000);
+    peers.origin().suspected(4);
+    peers.pass(500);
+    assertThat(answer.isOver()).isFalse();
+    peers.pass(1000);
+    assertComplete(answer, 2);
+  }
+
+  @Test
+  void aSuspectIsStillUsedIfThereIsNoOtherCopy() {
+    peers.origin().lost(5);
+    peers.origin().suspected(4);
+    assertComplete(peers.asAuditor("?- p@b(X)."), 1);
+  }
+
+  @Test
+  void twoCopiesThatStaySilentAreNamedAtTheDeadlineAndNobodyElse() {
+    var answer = askWhileHolding(4, 5);
+    peers.origin().suspected(4);
+    peers.origin().suspected(5);
+    assertThat(peers.finish(answer).missing()).containsExactly("c unreachable");
+  }
+
+  @Test
+  void twoCopiesThatAnswerAfterAllAreNotNamed() {
+    var answer = askWhileHolding(4, 5);
+    peers.origin().suspected(4);
+    peers.origin().suspected(5);
+    peers.pass(2000);
+    peers.release();
+    peers.origin().cleared(5);
+    assertThat(peers.finish(answer).missing()).isEmpty();
+  }
+
+  @Test
+  void aStalledPathBetweenTwoOthersIsGoneRound() {
+    peers.hold((from, to) -> from == 2 && to == 4);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(20);
+    peers.node(2).suspected(4);
+    peers.pass(20);
+    assertComplete(answer, 2);
+  }
+
+  @Test
+  void endlessFalseAlarmsCauseFewAttempts() {
+    var answer = askWhileHolding(4, 5);
+    for (int alarm = 0; alarm < 100; alarm++) {
+      peers.origin().suspected(4 + alarm % 2);
+      peers.pass(300);
+      peers.origin().cleared(4 + alarm % 2);
+    }
+    peers.release();
+    assertComplete(peers.finish(answer), 3);
+  }
+
+  @Test
+  void aNodeThatIsKnownOnlyByItsTroubleIsToldThatTheAttemptIsOver() {
+    peers.hold((_, to) -> to == 0);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(20);
+    peers.hold((_, _) -> false);
+    peers.node(4).shedLargest();
+    assertThat(peers.finish(answer).missing()).containsExactly("c limit");
+    assertThat(peers.node(4).footprint().sites()).isZero();
+  }
+
+  private Peers.Answer askWhileHolding(Integer... nodes) {
+    peers.hold((_, to) -> List.of(nodes).contains(to));
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(20);
+    return answer;
+  }
+
+  private static void assertComplete(Peers.Answer answer, int attempts) {
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.rows()).containsExactly("1");
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(attempts);
+  }
+}
