@@ -8,11 +8,15 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.directory.NodeAddress;
 
 /**
- * Dials every other node once, a few at a time and in random order, on the lobby's thread. A node
- * that is not up needs no second try: it will dial us when it starts.
+ * Dials every other node, a few at a time and in random order, on the lobby's thread. Rounds
+ * repeat, ever more seldom, until none is left out: when many nodes start at once, both ends' dials
+ * may fail, and no query should be the one to try again.
  */
 final class Predialler {
   private static final long GAP_NANOS = Duration.ofMillis(20).toNanos();
+
+  private static final long SHORTEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** Slow handshakes, here or there, then slow the round down. */
   private static final int AT_ONCE = 2;
@@ -23,6 +27,8 @@ final class Predialler {
   private final List<NodeAddress> remaining = new ArrayList<>();
   private final List<Link> underWay = new ArrayList<>();
   private boolean running;
+  private boolean resting;
+  private long restNanos;
 
   Predialler(NodeFolder folder, LaneLinks lane, IoThread thread) {
     this.folder = folder;
@@ -34,22 +40,26 @@ final class Predialler {
   void beginRound() {
     thread.execute(
         () -> {
-          remaining.clear();
-          remaining.addAll(folder.get().nodes());
-          remaining.removeIf(node -> node.id() == folder.id());
-          Collections.shuffle(remaining);
-          if (!running) {
-            running = true;
-            step();
-          }
+          restNanos = SHORTEST_REST_NANOS;
+          dialTheUnlinked();
         });
+  }
+
+  private void dialTheUnlinked() {
+    remaining.clear();
+    remaining.addAll(folder.get().nodes());
+    remaining.removeIf(node -> node.id() == folder.id() || !isUnlinked(lane.link(node.id())));
+    Collections.shuffle(remaining);
+    if (!running && !remaining.isEmpty()) {
+      step();
+    }
   }
 
   private void step() {
     underWay.removeIf(link -> !link.isDialling());
     while (underWay.size() < AT_ONCE && !remaining.isEmpty()) {
       Link link = lane.link(remaining.removeLast().id());
-      if (!link.isUp() && !link.isDown()) {
+      if (isUnlinked(link)) {
         link.predial();
         underWay.add(link);
         break;
@@ -58,6 +68,24 @@ final class Predialler {
     running = !remaining.isEmpty();
     if (running) {
       thread.after(GAP_NANOS, this::step);
+    } else if (!resting) {
+      rest();
     }
+  }
+
+  private void rest() {
+    resting = true;
+    thread.after(
+        restNanos,
+        () -> {
+          resting = false;
+          dialTheUnlinked();
+        });
+    restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
+  }
+
+  /** A link that is down redials by itself. */
+  private static boolean isUnlinked(Link link) {
+    return !link.isUp() && !link.isDown();
   }
 }

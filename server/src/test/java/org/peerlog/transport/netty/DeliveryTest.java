@@ -3,6 +3,9 @@ package org.peerlog.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.config.ConfigException;
+import org.peerlog.config.NodeFolder;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.netty.TestMesh.Lost;
@@ -133,6 +137,21 @@ class DeliveryTest {
         assertThat(node.events).isEmpty();
         assertThat(node.count("writes")).as("only each link's key").isLessThanOrEqualTo(3);
       }
+    }
+  }
+
+  @Test
+  void aFirstDialThatFailsIsRepeatedThoughNobodyNeedsTheLink() throws IOException {
+    try (var cluster = new TestMesh(folder, 2)) {
+      int port = NodeFolder.open(cluster.home(1)).linkPort();
+      Running dialler;
+      try (var impostor = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        dialler = cluster.start(0, "links.predial = true");
+        impostor.accept().close();
+      }
+      cluster.start(1, "links.predial = false");
+      TestMesh.await("the link", () -> dialler.count("up") == 1);
+      assertThat(dialler.events).isEmpty();
     }
   }
 
