@@ -19,8 +19,8 @@ public interface Links {
   void flush();
 
   /**
-   * Asks for a sign of life, unless one came just now. Without one the node is soon suspected, and later lost. Cheap to
-   * repeat.
+   * Asks for a sign of life, unless one came just now. Without one the node is soon suspected, and
+   * later lost. Cheap to repeat.
    */
   void probe(int node);
 

@@ -3,6 +3,7 @@ package org.peerlog.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Peer a asks from node 0, and so prefers b on node 2 to node 3, and c on node 4 to node 5. */
@@ -77,6 +78,25 @@ class FailoverTest {
     peers.node(2).suspected(4);
     peers.pass(20);
     assertComplete(answer, 2);
+  }
+
+  @Test
+  void theOriginLooksForItselfAtANodeThatAnotherHasLost() {
+    var answer = askWhileHolding(4);
+    peers.node(2).lost(4);
+    assertComplete(peers.finish(answer), 2);
+    assertThat(peers.hasProbed(0, 4)).isTrue();
+  }
+
+  @Test
+  void aPeerThatHasComeBackIsNotNamedBesideOneThatHasNot() {
+    var three = new Peers("", ".export p. p(1).", ".export p. p(2).", ".export p. p(3).");
+    IntStream.rangeClosed(2, 5).forEach(three.origin()::lost);
+    var answer = three.start("at(b). at(c). at(d). ?- at(S), p@S(X).", true, false);
+    three.pass(100);
+    three.hold((_, to) -> to >= 6); // So no later attempt runs to its end.
+    three.origin().restored(2);
+    assertThat(three.finish(answer).missing()).containsExactly("c unreachable");
   }
 
   @Test

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
@@ -48,6 +50,7 @@ final class Peers {
   private final Directory directory;
   private UnaryOperator<Message> tamper = UnaryOperator.identity();
   private long nowMillis;
+  private final Set<List<Integer>> probes = new HashSet<>();
   private BiPredicate<Integer, Integer> isHeld = (_, _) -> false;
   private final List<Runnable> held = new ArrayList<>();
 
@@ -184,6 +187,10 @@ final class Peers {
     isHeld = which;
   }
 
+  boolean hasProbed(int from, int to) {
+    return probes.contains(List.of(from, to));
+  }
+
   void release() {
     isHeld = (_, _) -> false;
     network.addAll(held);
@@ -239,7 +246,9 @@ final class Peers {
     public void flush() {}
 
     @Override
-    public void probe(int other) {}
+    public void probe(int other) {
+      probes.add(List.of(node, other));
+    }
 
     @Override
     public boolean isCongested(int other) {

@@ -25,7 +25,9 @@ final class SimulatedNode implements Host, Links, Seals {
   final int id;
   final Copies copies;
 
-  /** A link to or from it has been lost, or long silent, at some time, so it may be taken for down. */
+  /**
+   * A link to or from it has been lost, or long silent, at some time, so it may be taken for down.
+   */
   boolean suspect;
 
   private final Scheduler scheduler;

@@ -69,11 +69,14 @@ final class Detours {
         });
     down.remove(originNode);
     shunned.remove(originNode);
-    return new Route(originNode, originPeer, down, health.suspects(), shunned, new LongOpenHashSet(unavailable));
+    return new Route(
+        originNode, originPeer, down, health.suspects(), shunned, new LongOpenHashSet(unavailable));
   }
 
   private Cut cutBetween(int reporter, int silent) {
     var reversed = new Cut(silent, reporter);
-    return cuts.containsKey(reversed) || silent == originNode ? reversed : new Cut(reporter, silent);
+    return cuts.containsKey(reversed) || silent == originNode
+        ? reversed
+        : new Cut(reporter, silent);
   }
 }

@@ -110,6 +110,9 @@ public final class Inquiry {
   public void receive(int node, Message.Report report, int bytes) {
     Attempt current = requireNonNull(attempt);
     tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
+    if (!lastMissing.isEmpty()) {
+      report.peers().forEach(work -> absolve(nameOf(work.peer())));
+    }
     if (!speaksForItself(node, report)) {
       detours.linkLost(office.node(), node, office.nowMillis());
       retry();
@@ -126,8 +129,12 @@ public final class Inquiry {
     requireNonNull(attempt).involve(node);
     int subject = trouble.subject();
     switch (trouble.cause()) {
-      case LINK_SILENT -> hedgeRoundLink(requireNonNull(attempt), node, subject);
+      case LINK_SILENT -> {
+        lookInto(subject);
+        hedgeRoundLink(requireNonNull(attempt), node, subject);
+      }
       case LINK_LOST -> {
+        lookInto(subject);
         if (!office.health().isDown(subject, office.nowMillis())) {
           detours.linkLost(node, subject, office.nowMillis());
         }
@@ -215,8 +222,23 @@ public final class Inquiry {
     return true;
   }
 
+  /** A peer that is back is no longer named, unless its absence is all that made the query late. */
+  private void absolve(String peer) {
+    List<Missing> others =
+        lastMissing.stream()
+            .filter(each -> !isUnreachable(each) || !each.peer().equals(peer))
+            .toList();
+    if (others.stream().anyMatch(Inquiry::isUnreachable)) {
+      lastMissing = others;
+    }
+  }
+
+  private static boolean isUnreachable(Missing missing) {
+    return missing.reason() == Missing.Reason.UNREACHABLE;
+  }
+
   private void settle(List<Missing> missing) {
-    if (missing.stream().noneMatch(each -> each.reason() == Missing.Reason.UNREACHABLE)) {
+    if (missing.stream().noneMatch(Inquiry::isUnreachable)) {
       end(missing);
       return;
     }
@@ -231,7 +253,7 @@ public final class Inquiry {
    * A node may be up long before its copy serves, and a whole attempt is a dear way to find out.
    */
   private void poll(Missing missing) {
-    if (missing.reason() == Missing.Reason.UNREACHABLE
+    if (isUnreachable(missing)
         && office.directory().peer(Value.of(missing.peer())) instanceof Peer peer) {
       for (int node : List.of(peer.primary(), peer.replica())) {
         if (!office.health().isDown(node, office.nowMillis())) {
@@ -239,6 +261,16 @@ public final class Inquiry {
           tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
         }
       }
+    }
+  }
+
+  /**
+   * Others may always find a dead node before this ledger stalls. The origin must see for itself,
+   * or it would try one link to that node after another.
+   */
+  private void lookInto(int node) {
+    if (node != office.node() && !office.health().isSilent(node)) {
+      office.probe(node);
     }
   }
 
@@ -291,7 +323,8 @@ public final class Inquiry {
     debtors.forEach(
         id ->
             missing.add(
-                office.directory().peer(id) instanceof Peer peer && office.health().isDown(peer, office.nowMillis())
+                office.directory().peer(id) instanceof Peer peer
+                        && office.health().isDown(peer, office.nowMillis())
                     ? Missing.unreachable(peer)
                     : late(id)));
     return missing.isEmpty() ? List.of(late(question.origin().id())) : missing;
@@ -313,7 +346,7 @@ public final class Inquiry {
   private void giveUp(Missing cause) {
     Stream<Missing> lasting =
         (attempt == null ? lastMissing : attempt.missing())
-            .stream().filter(each -> each.reason() != Missing.Reason.UNREACHABLE);
+            .stream().filter(each -> !isUnreachable(each));
     end(Stream.concat(lasting, Stream.of(cause)).toList());
   }
 

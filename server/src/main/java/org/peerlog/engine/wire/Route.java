@@ -18,7 +18,12 @@ import org.peerlog.value.ByteWriter;
  * @param unavailable single copies that are not to be used, by {@link #copy}
  */
 public record Route(
-    int originNode, int originPeer, IntSet down, IntSet suspected, IntSet shunned, LongSet unavailable) {
+    int originNode,
+    int originPeer,
+    IntSet down,
+    IntSet suspected,
+    IntSet shunned,
+    LongSet unavailable) {
   /** Neither copy may be used. */
   public static final int NOWHERE = -1;
 

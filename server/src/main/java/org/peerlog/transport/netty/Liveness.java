@@ -61,7 +61,8 @@ final class Liveness {
       unansweredSince = now;
     }
     unansweredBytes += bytes;
-    if (unansweredBytes < BACKLOG_BYTES || now - unansweredSince < Math.min(suspicion / 2, patience / 4)) {
+    if (unansweredBytes < BACKLOG_BYTES
+        || now - unansweredSince < Math.min(suspicion / 2, patience / 4)) {
       return false;
     }
     unansweredBytes = 0;

@@ -33,7 +33,8 @@ final class Session implements Connection.Owner, IoThread.Watched {
     this.outbox = outbox;
     this.probed = probed;
     this.thread = link.thread();
-    this.liveness = new Liveness(lane.lobby().suspicionNanos(), lane.lobby().patienceNanos(), thread.now());
+    this.liveness =
+        new Liveness(lane.lobby().suspicionNanos(), lane.lobby().patienceNanos(), thread.now());
     this.gossip = lane.lobby().gossip().new Exchange(thread, this::send, chosen.sharedSerial());
   }
 
