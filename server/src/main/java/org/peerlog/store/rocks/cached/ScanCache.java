@@ -67,11 +67,33 @@ public final class ScanCache {
       page = changed == null ? null : kept.patched(index, source.version(), changed);
     }
     if (page == null || page.rows() > Snapshot.PAGE_ROWS) {
-      page = source.replay(index, prefix, from);
+      page =
+          kept == null
+              ? source.replay(index, prefix, from)
+              : replayOnce(source, index, prefix, from, key);
     }
     if (kept == null || kept.version() < page.version()) {
       pages.put(key, page.encode(), pages.ticket());
     }
+    return page;
+  }
+
+  /**
+   * For a page that can't be patched, such as that of one busy key. Its history may be far longer
+   * than its facts, and the queries under way are spread over its last few versions.
+   */
+  private ScannedPage replayOnce(
+      Source source, StoredIndex index, byte[] prefix, byte[] from, byte[] key) {
+    byte[] dated =
+        new ByteWriter(key.length + 8)
+            .putRaw(key, 0, key.length)
+            .putVarint(source.version())
+            .toArray();
+    if (pages.find(dated) instanceof Cached hit) {
+      return ScannedPage.decode(hit, index);
+    }
+    ScannedPage page = source.replay(index, prefix, from);
+    pages.put(dated, page.encode(), pages.ticket());
     return page;
   }
 
