@@ -23,6 +23,11 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
   static final String PREFIX = "plg_";
 
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** Finding the algorithm costs twice as much as hashing a secret. */
+  private static final ThreadLocal<MessageDigest> DIGEST =
+      ThreadLocal.withInitial(Token::newDigest);
+
   private static final int SECRET_BYTES = 32;
   private static final int ID_DIGITS = 12;
 
@@ -62,9 +67,12 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
   }
 
   static String hash(String secret) {
+    return HexFormat.of().formatHex(DIGEST.get().digest(secret.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private static MessageDigest newDigest() {
     try {
-      var digest = MessageDigest.getInstance("SHA-256");
-      return HexFormat.of().formatHex(digest.digest(secret.getBytes(StandardCharsets.UTF_8)));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }

@@ -69,6 +69,9 @@ public final class ApiServer implements AutoCloseable {
     var options =
         new HttpServerOptions().setHost(host).setPort(port).setHttp2ClearTextEnabled(false);
     options.setAcceptBacklog(ACCEPT_BACKLOG).setMaxChunkSize(64 << 10).setMaxHeaderSize(16 << 10);
+    // There are no web sockets, and these would put a handler in every request's way.
+    options.setPerFrameWebSocketCompressionSupported(false);
+    options.setPerMessageWebSocketCompressionSupported(false);
     if (credentials != null) {
       options.setSsl(true).setUseAlpn(false).setKeyCertOptions(keys(credentials));
     }

@@ -63,6 +63,8 @@ public final class WriteRoutes {
     Exchange exchange = call.exchange();
     return exchange
         .await(call.copy().write(write))
-        .compose(version -> exchange.reply(Json.object().put("version", version)));
+        .compose(
+            version ->
+                exchange.sent(Json.send(exchange.response(), "{\"version\":" + version + "}")));
   }
 }

@@ -23,7 +23,11 @@ public sealed interface Change {
       case Rules(var program) ->
           new ByteWriter(64).putByte(RULES).putString(program.source()).toArray();
       case Facts(var parts) -> {
-        var out = new ByteWriter(64 + parts.stream().mapToInt(Rows::bytes).sum());
+        int bytes = 0;
+        for (Rows part : parts) {
+          bytes += 64 + part.bytes();
+        }
+        var out = new ByteWriter(bytes);
         out.putByte(FACTS).putVarint(parts.size());
         parts.forEach(part -> part.encode(out));
         yield out.toArray();

@@ -44,7 +44,10 @@ public final class Rows {
       throw new MalformedException("a log entry has facts of the undeclared " + relation);
     }
     boolean added = in.getByte() == 1;
-    Type[] types = types(declaration).toArray(Type[]::new);
+    var types = new Type[declaration.columns().size()];
+    for (int column = 0; column < types.length; column++) {
+      types[column] = declaration.columns().get(column).type();
+    }
     int count = in.getInt(Math.max(1, in.remaining()));
     int from = in.position();
     for (int row = 0; row < count; row++) {
