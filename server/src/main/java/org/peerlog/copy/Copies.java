@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -52,8 +54,14 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   private boolean closed;
 
   /** Hosts nothing until {@link #follow} is called. */
-  public Copies(int node, Path dataFolder, Stores stores, Links links, MeterRegistry registry) {
-    this(node, dataFolder, stores, links, registry, Limits.DEFAULTS);
+  public Copies(
+      int node,
+      Path dataFolder,
+      Stores stores,
+      Links links,
+      MeterRegistry registry,
+      Duration commitDelay) {
+    this(node, dataFolder, stores, links, registry, commitDelay, Limits.DEFAULTS);
   }
 
   Copies(
@@ -62,6 +70,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
       Stores stores,
       Links links,
       MeterRegistry registry,
+      Duration commitDelay,
       Limits limits) {
     this.dataFolder = dataFolder;
     pool =
@@ -70,7 +79,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
             THREADS,
             IDLE_THREAD_SECONDS,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(), // At most one task for each copy.
+            new LinkedBlockingQueue<>(), // A task for each copy, and for each convoy.
             Thread.ofPlatform().name("replication-", 0).daemon().factory());
     pool.allowCoreThreadTimeOut(true);
     timer =
@@ -79,7 +88,16 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     timer.setRemoveOnCancelPolicy(true);
     timer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     var meters = new CopyMeters(registry, this::all);
-    facilities = new Facilities(node, stores, links, pool, timer, meters, limits);
+    facilities =
+        new Facilities(
+            node,
+            stores,
+            links,
+            pool,
+            new Platform(commitDelay, pool, links),
+            timer,
+            meters,
+            limits);
     var _ =
         timer.scheduleWithFixedDelay(
             () -> hosted.values().forEach(HostedCopy::tick),
@@ -124,13 +142,26 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   @Override
   public void received(int node, byte[] frame) {
-    HostedCopy copy = addressee(frame);
-    if (copy == null || copy.partner() != node) {
+    List<Mailbox> addressees = new ArrayList<>();
+    try {
+      boolean isBundle = Replicator.peerOf(frame) == Bundle.NO_PEER;
+      for (byte[] one : isBundle ? Bundle.unpack(frame) : List.of(frame)) {
+        HostedCopy copy = hosted.get(Replicator.peerOf(one));
+        if (copy == null || copy.partner() != node) {
+          facilities.meters().framesRejected.increment();
+        } else {
+          facilities.meters().bytesReceived.increment(one.length);
+          addressees.add(copy.received(node, one));
+        }
+      }
+    } catch (MalformedException _) {
       facilities.meters().framesRejected.increment();
-      return;
     }
-    facilities.meters().bytesReceived.increment(frame.length);
-    copy.received(node, frame);
+    if (addressees.size() > 1) {
+      facilities.platform().dispatch(addressees);
+    } else {
+      addressees.forEach(Mailbox::wake);
+    }
   }
 
   @Override
@@ -181,14 +212,6 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   private Path folderOf(Peer peer) {
     return folderOf(dataFolder, HostedCopy.nameOf(peer));
-  }
-
-  private @Nullable HostedCopy addressee(byte[] frame) {
-    try {
-      return hosted.get(Replicator.peerOf(frame));
-    } catch (MalformedException e) {
-      return null;
-    }
   }
 
   private Stream<HostedCopy> partneredWith(int node) {

@@ -12,6 +12,7 @@ record Facilities(
     Stores stores,
     Links links,
     Executor pool,
+    Platform platform,
     ScheduledExecutorService timer,
     CopyMeters meters,
     Limits limits) {}

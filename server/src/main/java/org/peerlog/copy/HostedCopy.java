@@ -32,10 +32,13 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: the replicator is touched only from the mailbox. Queries never go there: they read
  * the status that it last published.
  */
-final class HostedCopy implements Copy {
+final class HostedCopy implements Copy, Mailbox.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(HostedCopy.class);
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Reading UNAVAILABLE = new Reading.Unavailable();
+
+  /** A write of more rows than this is too much work to share a thread. */
+  private static final int FEW_ROWS = 64;
 
   private final Facilities node;
   private final Mailbox mailbox;
@@ -48,11 +51,17 @@ final class HostedCopy implements Copy {
   /** Null until the store is open, if it would not open, and once closed. */
   private @Nullable Replicator replicator;
 
+  /** Set during a flush that is part of one. */
+  private @Nullable Convoy convoy;
+
+  /** When a write was last answered; until then, long ago. */
+  private volatile long answeredNanos = System.nanoTime() - Long.MAX_VALUE / 4;
+
   HostedCopy(Peer peer, Facilities node) {
     this.peer = peer;
     this.node = node;
     this.status = without(State.WAITING_FOR_PARTNER, "opening its store");
-    this.mailbox = new Mailbox(node.pool(), this::flush, this::crashed);
+    this.mailbox = new Mailbox(node.pool(), this);
   }
 
   static String nameOf(Peer peer) {
@@ -84,8 +93,8 @@ final class HostedCopy implements Copy {
 
   @Override
   public CompletableFuture<Long> write(Write write) {
-    var pending = new PendingWrite(write, node.timer(), node.meters());
-    mailbox.post(
+    var pending = new PendingWrite(write, node.timer(), node.meters(), this::answered);
+    mailbox.leave(
         () -> {
           if (replicator == null) {
             pending.failed(new UnavailableException(status.reason()));
@@ -93,7 +102,18 @@ final class HostedCopy implements Copy {
             replicator.write(write, pending);
           }
         });
+    if (!isSmall(write) || !node.platform().admits(mailbox, answeredNanos)) {
+      mailbox.wake();
+    }
     return pending.outcome();
+  }
+
+  private void answered() {
+    answeredNanos = System.nanoTime();
+  }
+
+  private static boolean isSmall(Write write) {
+    return write instanceof Write.Facts facts && facts.rows() <= FEW_ROWS;
   }
 
   @Override
@@ -144,18 +164,20 @@ final class HostedCopy implements Copy {
         });
   }
 
-  void received(int from, byte[] frame) {
-    post(
-        copy -> {
+  /** Returns the mailbox, which the caller must see gets a turn. */
+  Mailbox received(int from, byte[] frame) {
+    mailbox.leave(
+        () -> {
           try {
-            if (from == partner()) {
-              copy.received(frame);
+            if (replicator != null && from == partner()) {
+              replicator.received(frame);
             }
           } catch (MalformedException e) {
             node.meters().framesRejected.increment();
             LOG.warn("{}: node {} sent a malformed frame: {}", nameOf(peer), from, e.getMessage());
           }
         });
+    return mailbox;
   }
 
   void lost() {
@@ -204,17 +226,29 @@ final class HostedCopy implements Copy {
         });
   }
 
-  private boolean flush() {
+  @Override
+  public boolean stage() {
+    return replicator == null || replicator.stage();
+  }
+
+  @Override
+  public boolean flush(@Nullable Convoy company) {
     if (replicator == null) {
       return false;
     }
-    boolean more = replicator.flush();
-    wantsTick.set(!replicator.isIdle());
-    return more;
+    convoy = company;
+    try {
+      boolean more = replicator.flush();
+      wantsTick.set(!replicator.isIdle());
+      return more;
+    } finally {
+      convoy = null;
+    }
   }
 
   /** Our own invariant broke, or memory ran out. Neither leaves a state that can be trusted. */
-  private void crashed(Throwable bug) {
+  @Override
+  public void crashed(Throwable bug) {
     LOG.error("{}: replication failed", nameOf(peer), bug);
     String reason = "replication failed (%s); restart the node".formatted(bug);
     if (status.state() == State.STOPPED) {
@@ -262,8 +296,12 @@ final class HostedCopy implements Copy {
     @Override
     public void send(byte[] frame) {
       node.meters().bytesSent.increment(frame.length);
-      node.links().send(partner(), frame);
-      node.links().flush();
+      if (convoy != null) {
+        convoy.send(partner(), frame);
+      } else {
+        node.links().send(partner(), frame);
+        node.links().flush();
+      }
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,6 +31,7 @@ import org.peerlog.node.query.Workers;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Stores;
 import org.peerlog.store.rocks.RocksStores;
+import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.netty.Mesh;
 import org.slf4j.Logger;
@@ -100,13 +102,15 @@ public final class Node implements AutoCloseable {
     InstantSource clock = InstantSource.system();
     int id = folder.id();
 
-    Stores stores = own(new RocksStores(budget.stores()));
+    Stores stores = own(new RocksStores(budget.stores(), new CommitLog(data.resolve("commits"))));
     DisclosureLog disclosures =
         own(
             new DisclosureLog(
                 data.resolve("disclosures"), folder.get(Settings.DISCLOSURE_LOG), clock, metrics));
     Mesh mesh = own(new Mesh(folder, metrics));
-    Copies copies = own(new Copies(id, data, stores, mesh.links(Lane.REPLICATION), metrics));
+    Duration commitDelay = folder.get(Settings.STORE_COMMIT_DELAY);
+    Copies copies =
+        own(new Copies(id, data, stores, mesh.links(Lane.REPLICATION), metrics, commitDelay));
     Keyrings keyrings = own(new Keyrings(id, folder, mesh.links(Lane.ACCESS), folder.root(), data));
     Workers workers =
         own(

@@ -73,10 +73,14 @@ final class Intake implements AutoCloseable {
     taken++;
   }
 
+  List<Entry> unsynced() {
+    return List.copyOf(unsynced);
+  }
+
   /** Syncs what has arrived. Null if nothing has since the last call. */
   @Nullable Confirm sync() {
     if (!unsynced.isEmpty()) {
-      store.append(List.copyOf(unsynced));
+      store.append(unsynced());
       unsynced.clear();
     }
     if (taken == confirmed) {

@@ -44,6 +44,9 @@ final class Pipeline {
   private final Queue<Decided> decided = new ArrayDeque<>();
   private long unconfirmedBytes;
 
+  /** The next group, if it has been prepared already. */
+  private @Nullable List<Entry> prepared;
+
   Pipeline(Store store, Limits limits, Executor outbox) {
     this.store = store;
     this.limits = limits;
@@ -68,11 +71,28 @@ final class Pipeline {
   }
 
   boolean canCommit() {
-    return !queued.isEmpty() && unconfirmedBytes < limits.unconfirmedBytes();
+    return prepared != null || (!queued.isEmpty() && unconfirmedBytes < limits.unconfirmedBytes());
   }
 
   /** Logs one frame's worth of writes with one sync, and returns their entries. */
   List<Entry> commitGroup(long epoch) {
+    List<Entry> group = nextGroup(epoch);
+    prepared = null;
+    if (!group.isEmpty()) {
+      store.append(group);
+    }
+    return group;
+  }
+
+  /** The entries that {@link #commitGroup} will log. */
+  List<Entry> nextGroup(long epoch) {
+    if (prepared == null) {
+      prepared = prepareGroup(epoch);
+    }
+    return prepared;
+  }
+
+  private List<Entry> prepareGroup(long epoch) {
     var group = new ArrayList<Entry>();
     long version = store.lastVersion();
     long limit = unconfirmedBytes + limits.frameBytes();
@@ -89,9 +109,6 @@ final class Pipeline {
         decided.add(new Decided(version, 0, false, next.receipt, refusal));
       }
       queued.remove();
-    }
-    if (!group.isEmpty()) {
-      store.append(group);
     }
     return group;
   }
@@ -111,6 +128,7 @@ final class Pipeline {
     queued.forEach(write -> fail(write.receipt, reason));
     decided.clear();
     queued.clear();
+    prepared = null;
     unconfirmedBytes = 0;
   }
 

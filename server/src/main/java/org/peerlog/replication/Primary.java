@@ -106,6 +106,11 @@ final class Primary extends Replicator {
   }
 
   @Override
+  List<Entry> nextAppend(Meeting current) {
+    return pipeline.canCommit() ? pipeline.nextGroup(current.epoch) : List.of();
+  }
+
+  @Override
   void sync() {
     Meeting current = meeting;
     if (current != null && current.phase == Phase.MATCHING) {

@@ -72,6 +72,11 @@ final class Replica extends Replicator {
   }
 
   @Override
+  List<Entry> nextAppend(Meeting current) {
+    return current.intake.unsynced();
+  }
+
+  @Override
   void sync() {
     Meeting current = meeting;
     Confirm confirm = current == null ? null : current.intake.sync();

@@ -13,5 +13,16 @@ public sealed interface Write {
   /** Rows by relation. Removals come first. */
   record Facts(
       Map<String, List<Value[]>> remove, Map<String, List<Value[]>> add, OptionalLong ifVersion)
-      implements Write {}
+      implements Write {
+    public long rows() {
+      long rows = 0;
+      for (List<Value[]> some : remove.values()) {
+        rows += some.size();
+      }
+      for (List<Value[]> some : add.values()) {
+        rows += some.size();
+      }
+      return rows;
+    }
+  }
 }

@@ -64,6 +64,32 @@ class CopiesTest {
   }
 
   @Test
+  void smallWritesToManyPeersTravelTogetherAndEachHasItsOwnOutcome() throws InterruptedException {
+    Peer[] peers =
+        IntStream.rangeClosed(1, 20)
+            .mapToObj(id -> id == 1 ? ACME : new Peer(id, Value.of("p" + id), 0, 1))
+            .toArray(Peer[]::new);
+    rack.place(peers);
+    rack.awaitPaired();
+    List<Peer> ruled = List.of(peers).subList(1, peers.length - 1);
+    ruled.forEach(peer -> rack.copy(0, peer).write(RULES).join());
+
+    int rounds = 0;
+    for (; rack.bundles.get() < 10; rounds++) {
+      assertThat(rounds).isLessThan(500);
+      Thread.sleep(30); // An owner in a hurry travels alone.
+      Write write = add(rounds, rounds + 1);
+      var undeclared = rack.copy(0, peers[peers.length - 1]).write(write);
+      var outcomes = ruled.stream().map(peer -> rack.copy(0, peer).write(write)).toList();
+      assertThat(outcomes.stream().map(CompletableFuture::join)).containsOnly(rounds + 2L);
+      assertThatThrownBy(undeclared::join).hasCauseInstanceOf(InvalidException.class);
+    }
+    for (Peer peer : ruled) {
+      assertThat(facts(rack.copy(1, peer), LATEST)).isEqualTo(range(0, rounds));
+    }
+  }
+
+  @Test
   void aWriteThatNoFrameCouldCarryIsRefusedAndStopsNothing() {
     save(new Write.Rules(".decl n(value: int). .decl note(body: text)."));
     Value[] row = {Value.of("x".repeat(1 << 20))};

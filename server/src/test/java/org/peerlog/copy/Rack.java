@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,12 +14,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.replication.Limits;
+import org.peerlog.replication.Replicator;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -25,6 +29,7 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Write;
 import org.peerlog.store.rocks.RocksStores;
+import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.transport.Links;
 import org.peerlog.value.Int;
 import org.peerlog.value.Value;
@@ -33,12 +38,19 @@ import org.peerlog.value.Value;
 final class Rack implements AutoCloseable {
   static final Write RULES = new Write.Rules(".decl n(value: int).");
 
+  private static final Duration COMMIT_DELAY = Duration.ofMillis(25);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** The log keeps only its last append, so a copy that is further behind needs a checkpoint. */
-  final RocksStores stores =
-      new RocksStores(new StoreSettings(64 << 20, true, Duration.ofDays(1), 1));
+  private static final StoreSettings SETTINGS =
+      new StoreSettings(64 << 20, true, Duration.ofDays(1), 1);
 
+  /** For folders that no node has open. */
+  final RocksStores stores = new RocksStores(SETTINGS);
+
+  final AtomicInteger bundles = new AtomicInteger();
+
+  private final Map<Integer, RocksStores> disks = new ConcurrentHashMap<>();
   private final Map<Integer, Copies> running = new ConcurrentHashMap<>();
   private final Map<Integer, MeterRegistry> meters = new ConcurrentHashMap<>();
   private Directory directory;
@@ -82,7 +94,14 @@ final class Rack implements AutoCloseable {
 
   void start(int node, Path data, Limits limits) {
     meters.put(node, new SimpleMeterRegistry());
-    var copies = new Copies(node, data, stores, new Wire(node), meters(node), limits);
+    RocksStores own;
+    try {
+      own = new RocksStores(SETTINGS, new CommitLog(data.resolve("commits")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    disks.put(node, own);
+    var copies = new Copies(node, data, own, new Wire(node), meters(node), COMMIT_DELAY, limits);
     running.put(node, copies);
     copies.follow(directory);
     running.values().forEach(other -> other.restored(node));
@@ -90,6 +109,7 @@ final class Rack implements AutoCloseable {
 
   void stop(int node) {
     Objects.requireNonNull(running.remove(node)).close();
+    Objects.requireNonNull(disks.remove(node)).close();
     running.values().forEach(other -> other.lost(node));
   }
 
@@ -137,6 +157,7 @@ final class Rack implements AutoCloseable {
 
     @Override
     public void send(int node, byte[] frame) {
+      bundles.addAndGet(Replicator.peerOf(frame) == Bundle.NO_PEER ? 1 : 0);
       Copies to = running.get(node);
       if (to != null) {
         to.received(self, frame);

@@ -38,6 +38,7 @@ final class SimulatedNode implements Host {
   private final Limits limits;
   private final int logEntries;
   private SimulatedStore store;
+  private int flushes;
   private @Nullable Replicator replicator;
   private Status status;
 
@@ -105,7 +106,11 @@ final class SimulatedNode implements Host {
     }
   }
 
+  /** Every other flush is staged first, as it is in a convoy. */
   void flush() {
+    if (flushes++ % 2 == 0) {
+      event(Replicator::stage);
+    }
     event(Replicator::flush);
   }
 

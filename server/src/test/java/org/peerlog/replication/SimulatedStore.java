@@ -60,6 +60,7 @@ final class SimulatedStore implements Store {
   private final int logEntries;
   private final Runnable hazard;
   private Image image;
+  private List<Entry> staged = List.of();
   private int prepared;
   private int openFiles;
 
@@ -121,7 +122,15 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+  public boolean stage(List<Entry> entries) {
+    staged = List.copyOf(entries);
+    return true;
+  }
+
+  @Override
   public void append(List<Entry> entries) {
+    check(staged.isEmpty() || staged.equals(entries), "other entries were staged");
+    staged = List.of();
     var all = new ArrayList<>(image.entries);
     for (Entry entry : entries) {
       check(entry.version() == all.size() + 1, "version %d is out of order", entry.version());

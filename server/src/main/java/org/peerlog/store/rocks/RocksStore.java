@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Installation;
@@ -20,6 +21,7 @@ import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Preparer;
 import org.peerlog.store.rocks.cached.ReadCache;
+import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.Health;
 import org.peerlog.store.rocks.database.StoreFolder;
@@ -34,6 +36,7 @@ final class RocksStore implements Store {
   private final StoreSettings settings;
   private final Tuning tuning;
   private final ReadCache.Factory caches;
+  private final @Nullable CommitLog commitLog;
   private final Consumer<RocksStore> onClose;
   private final Health health;
   private final StoreFolder folder;
@@ -45,6 +48,7 @@ final class RocksStore implements Store {
   private final Preparer preparer = new Preparer();
 
   private volatile State state;
+  private volatile Appender appender;
   private volatile byte[] metadata;
 
   /** It may lag the last version for as long as the partner is down, and must stay readable. */
@@ -55,17 +59,20 @@ final class RocksStore implements Store {
       StoreSettings settings,
       Tuning tuning,
       ReadCache.Factory caches,
+      @Nullable CommitLog commitLog,
       Consumer<RocksStore> onClose) {
     this.settings = settings;
     this.tuning = tuning;
     this.caches = caches;
+    this.commitLog = commitLog;
     this.onClose = onClose;
     this.health = new Health(root);
     this.folder = new StoreFolder(root, health);
     try {
       Path database = folder.recover();
       this.metadata = folder.readMetadata();
-      this.state = openState(database);
+      this.appender = open(database);
+      this.state = appender.state();
     } catch (IOException e) {
       throw health.stop(e);
     }
@@ -73,10 +80,13 @@ final class RocksStore implements Store {
     folder.clearScratch();
   }
 
-  private State openState(Path path) {
+  private Appender open(Path path) throws IOException {
     var database = new Database(path, tuning, health);
     try {
-      return new State(database, caches, settings.logBytes());
+      return new Appender(new State(database, caches, settings.logBytes()), folder, commitLog);
+    } catch (IOException e) {
+      database.close();
+      throw e;
     } catch (RuntimeException e) {
       database.close();
       throw health.stop(StoreFolder.CORRUPT + " (" + e.getMessage() + ")", e);
@@ -127,11 +137,24 @@ final class RocksStore implements Store {
   public void append(List<Entry> entries) {
     inTurn(
         () -> {
-          state.append(entries);
+          appender.append(entries);
           synchronized (preparer) {
             preparer.forgetThrough(lastVersion());
           }
         });
+  }
+
+  @Override
+  public boolean stage(List<Entry> entries) {
+    if (!writing.tryLock()) {
+      return false; // A checkpoint or a sweep has its turn.
+    }
+    try {
+      state.database().checkOpen();
+      return appender.stage(entries);
+    } finally {
+      writing.unlock();
+    }
   }
 
   @Override
@@ -190,9 +213,11 @@ final class RocksStore implements Store {
   private void replaceState(Path replacement) throws IOException {
     synchronized (preparer) {
       preparer.abandon();
+      appender.settle();
       state.database().close();
       folder.supersede(replacement);
-      state = openState(folder.recover());
+      appender = open(folder.recover());
+      state = appender.state();
       newestShown = Long.MAX_VALUE;
     }
   }
@@ -235,6 +260,10 @@ final class RocksStore implements Store {
     health.onFailure(listener);
   }
 
+  Database database() {
+    return state.database();
+  }
+
   /** One pass of {@link Retention}. Passes must not overlap. */
   void forgetOldVersions(long nowMillis) {
     try {
@@ -244,10 +273,30 @@ final class RocksStore implements Store {
     }
   }
 
+  /** Lets the commit log drop its full segments. A store that is busy is asked again later. */
+  void settleIfRecalled() {
+    if (appender.isRecalled() && writing.tryLock()) {
+      try {
+        settle();
+      } finally {
+        writing.unlock();
+      }
+    }
+  }
+
+  private void settle() {
+    try {
+      appender.settle();
+    } catch (StoreFailedException _) {
+      // It is closed, or has stopped. Either way the commit log keeps what it has for it.
+    }
+  }
+
   @Override
   public void close() {
     writing.lock();
     try {
+      settle();
       state.database().close();
     } finally {
       writing.unlock();

@@ -16,6 +16,7 @@ import org.peerlog.store.Stores;
 import org.peerlog.store.cache.FactCache;
 import org.peerlog.store.rocks.cached.ReadCache;
 import org.peerlog.store.rocks.cached.ScanCache;
+import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.NativeLibrary;
 import org.peerlog.store.rocks.database.Tuning;
@@ -32,6 +33,7 @@ public final class RocksStores implements Stores {
 
   private final StoreSettings settings;
   private final Tuning tuning;
+  private final @Nullable CommitLog commitLog;
   private final @Nullable FactCache cache;
   private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService upkeep =
@@ -42,7 +44,16 @@ public final class RocksStores implements Stores {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("store-warmer").daemon().factory());
 
+  /** Each store syncs its own writes. Not for writing to the folders of a node that has crashed. */
   public RocksStores(StoreSettings settings) {
+    this(settings, null);
+  }
+
+  /**
+   * @param commitLog closes with these stores
+   */
+  public RocksStores(StoreSettings settings, @Nullable CommitLog commitLog) {
+    this.commitLog = commitLog;
     NativeLibrary.load();
     this.settings = settings;
     long memory = settings.memoryBytes();
@@ -50,10 +61,18 @@ public final class RocksStores implements Stores {
     this.cache = settings.factCache() ? new FactCache(cacheBytes) : null;
     this.tuning = new Tuning(memory / 6 + (settings.factCache() ? 0 : memory / 2), memory / 3);
     repeat(1000, tuning.writeBuffers()::flushIdle);
+    repeat(1000, this::trimCommitLog);
     long sweepMillis = settings.retention().toMillis() / Retention.SWEEPS_PER_RETENTION;
     repeat(
         Math.clamp(sweepMillis, 100, Duration.ofHours(1).toMillis()),
         () -> open.forEach(store -> store.forgetOldVersions(System.currentTimeMillis())));
+  }
+
+  void trimCommitLog() {
+    if (commitLog != null) {
+      open.forEach(RocksStore::settleIfRecalled);
+      commitLog.trim();
+    }
   }
 
   private void repeat(long periodMillis, Runnable chore) {
@@ -71,7 +90,7 @@ public final class RocksStores implements Stores {
 
   @Override
   public Store open(Path folder) {
-    var store = new RocksStore(folder, settings, tuning, this::newCache, open::remove);
+    var store = new RocksStore(folder, settings, tuning, this::newCache, commitLog, open::remove);
     open.add(store);
     return store;
   }
@@ -89,6 +108,9 @@ public final class RocksStores implements Stores {
     upkeep.close();
     warmer.close();
     tuning.close();
+    if (commitLog != null) {
+      commitLog.close();
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.peerlog.store.UnreadableException;
 import org.peerlog.store.entry.Change;
 import org.peerlog.store.entry.Rows;
 import org.peerlog.store.rocks.cached.ReadCache;
+import org.peerlog.store.rocks.database.Batch;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.Keys;
 import org.peerlog.store.rocks.facts.FactWriter;
@@ -22,7 +23,8 @@ import org.peerlog.store.rocks.facts.StoredIndex;
  * store's state by another. One thread at a time changes it, while any may read.
  *
  * <p>Invariant: an entry, its effects and the new {@link Progress} reach the disk in one atomic
- * write, and its version is shown only after the sync and after the cache has been invalidated.
+ * write, and its version is shown only once the entry is durable and the cache has been
+ * invalidated.
  */
 final class State {
   /** About what the log spends on an entry, besides its payload. */
@@ -82,8 +84,11 @@ final class State {
     }
   }
 
-  void append(List<Entry> entries) {
-    List<Change> changes = decode(entries);
+  /**
+   * @param changes what {@link #decode} made of the entries
+   * @param isDurable whether they are facts that the commit log has synced, and so need no sync
+   */
+  void append(List<Entry> entries, List<Change> changes, boolean isDurable) {
     for (int from = 0, to = 0; from < entries.size(); from = to) {
       if (changes.get(from) instanceof Change.Rules(var program)) {
         appendRules(entries.get(to++), program);
@@ -96,13 +101,13 @@ final class State {
             }
           }
         }
-        appendFacts(entries.subList(from, to), writer);
+        appendFacts(entries.subList(from, to), writer, isDurable);
       }
     }
   }
 
   /** Decodes them all first, so that a malformed one changes nothing. */
-  private List<Change> decode(List<Entry> entries) {
+  List<Change> decode(List<Entry> entries) {
     List<Change> changes = new ArrayList<>();
     Program program = catalog.newest().program();
     long version = progress.lastVersion();
@@ -122,40 +127,47 @@ final class State {
     catalog.buildIndexes(schema);
     Progress next =
         commit(
-            List.of(entry), batch -> batch.put(Keys.SCHEMA.at(entry.version()), schema.encode()));
+            List.of(entry),
+            batch -> batch.put(Keys.SCHEMA.at(entry.version()), schema.encode()),
+            false);
     catalog.installed(schema);
     progress = next;
   }
 
-  private void appendFacts(List<Entry> entries, FactWriter writer) {
-    Progress next = commit(entries, writer::writeTo);
+  private void appendFacts(List<Entry> entries, FactWriter writer, boolean isDurable) {
+    Progress next = commit(entries, writer::writeTo, isDurable);
     if (cache != null) {
       cache.written(writer.touched(), next.lastVersion());
     }
     progress = next;
   }
 
-  private Progress commit(List<Entry> entries, Database.Changes effects) {
+  private Progress commit(List<Entry> entries, Database.Changes effects, boolean isDurable) {
     long bytes = 0;
     for (Entry entry : entries) {
       bytes += ENTRY_OVERHEAD + entry.payload().length;
     }
     Progress next = progress.appended(entries.size(), bytes, logBudgetBytes);
-    save(
-        next,
+    Database.Changes changes =
         batch -> {
           effects.writeTo(batch);
           for (Entry entry : entries) {
             log.append(batch, entry);
           }
-        });
+          record(batch, next);
+        };
+    if (isDurable) {
+      database.writeUnsynced(changes);
+    } else {
+      database.write(changes);
+    }
     return next;
   }
 
   void trimLog(long throughVersion) {
     Progress next = progress.trimmed(throughVersion);
     if (!next.equals(progress)) {
-      save(next, _ -> {});
+      database.write(batch -> record(batch, next));
       progress = next;
     }
   }
@@ -163,17 +175,13 @@ final class State {
   /** Gives up the versions before one. Only after this may their events be dropped. */
   void retainFrom(long version) {
     Progress next = progress.retaining(version);
-    save(next, _ -> {});
+    database.write(batch -> record(batch, next));
     oldestVersion = version;
     progress = next;
   }
 
-  private void save(Progress next, Database.Changes changes) {
-    database.write(
-        batch -> {
-          changes.writeTo(batch);
-          log.trim(batch, progress.firstLogged(), next.firstLogged());
-          batch.put(Keys.PROGRESS.prefix(), next.encode());
-        });
+  private void record(Batch batch, Progress next) {
+    log.trim(batch, progress.firstLogged(), next.firstLogged());
+    batch.put(Keys.PROGRESS.prefix(), next.encode());
   }
 }

@@ -5,6 +5,7 @@
  *   <li>A copy: {@code RocksStore} owns a folder, and the {@code State} open in it.
  *   <li>A state is a {@code Log} of entries, a {@code Catalog} of rules, and {@code facts}, all in
  *       one {@code database}.
+ *   <li>An {@code Appender} makes entries durable: small ones in the node's {@code commit} log.
  *   <li>{@code RocksSnapshot} reads a version, and {@code Retention} forgets old ones.
  * </ul>
  */

@@ -154,6 +154,15 @@ public final class Database implements AutoCloseable {
     write(tuning.unsyncedWrites(), changes);
   }
 
+  /** Makes all the writes so far durable. */
+  public void sync() {
+    call(
+        db -> {
+          db.flushWal(true);
+          return db;
+        });
+  }
+
   private void write(WriteOptions options, Changes changes) {
     long bytes =
         call(
@@ -207,7 +216,7 @@ public final class Database implements AutoCloseable {
   }
 
   /** Starts to move the write buffers to disk, and returns about how many bytes that frees. */
-  long startFlush() {
+  public long startFlush() {
     long bytes = bufferedBytes.getAndSet(0);
     try (var options = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
       return call(

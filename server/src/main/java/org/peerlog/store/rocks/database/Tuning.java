@@ -4,6 +4,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -46,12 +48,14 @@ public final class Tuning implements AutoCloseable {
     syncedWrites = own(new WriteOptions()).setSync(true).setMemtableInsertHintPerBatch(true);
     unsyncedWrites = own(new WriteOptions()).setMemtableInsertHintPerBatch(true);
     database =
-        own(new DBOptions())
+        own(verifyingLogs())
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             // Power loss may tear the last record. Damage further back looks like an old disk,
             // which a copy finds out when it meets its partner.
             .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+            // A write that is not synced makes no system call, and dies with the process.
+            .setManualWalFlush(true)
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 4))
             .setMaxFileOpeningThreads(1)
             .setAllowFAllocate(false)
@@ -81,6 +85,16 @@ public final class Tuning implements AutoCloseable {
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, facts),
             new ColumnFamilyDescriptor("log".getBytes(StandardCharsets.UTF_8), log));
+  }
+
+  /**
+   * Each write-ahead log then describes the one before. Without that, RocksDB replays a later log
+   * over a missing one, or over the table that a damaged manifest forgot, and leaves a silent hole.
+   */
+  private static DBOptions verifyingLogs() {
+    var options = new Properties();
+    options.setProperty("track_and_verify_wals", "true"); // It has no setter in Java.
+    return Objects.requireNonNull(DBOptions.getDBOptionsFromProps(options));
   }
 
   /** {@link WriteBuffers} flushes before RocksDB would. */
