@@ -7,6 +7,8 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalNode {
   private final Path folder;
   private volatile @Nullable Process process;
+  private final Map<String, String> environment = new HashMap<>();
   private String javaOptions = Launcher.QUICK_START;
 
   public LocalNode(Path folder) {
@@ -34,6 +37,15 @@ public final class LocalNode {
   /** For each start from now on, in place of {@link Launcher#QUICK_START}. */
   public void useJavaOptions(String options) {
     javaOptions = options;
+  }
+
+  /** For each start from now on. */
+  public void setEnvironment(String name, String value) {
+    environment.put(name, value);
+  }
+
+  public long pid() {
+    return started().pid();
   }
 
   public String log() throws IOException {
@@ -56,6 +68,7 @@ public final class LocalNode {
     assertThat(isRunning()).as("%s is already running", folder).isFalse();
     ProcessBuilder command = Launcher.command("node", folder, "--until-input-ends");
     command.environment().put("PEERLOG_JAVA_OPTS", javaOptions);
+    command.environment().putAll(environment);
     process =
         command
             .redirectErrorStream(true)
