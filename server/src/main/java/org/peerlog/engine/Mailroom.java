@@ -9,7 +9,7 @@ import java.util.List;
  * the same node. A busy origin then pays no packets for telling sites that a query is over.
  */
 final class Mailroom {
-  private static final int HOLD_MILLIS = Integer.getInteger("x.finish", 400);
+  private static final int HOLD_MILLIS = 400;
 
   private final Host host;
 

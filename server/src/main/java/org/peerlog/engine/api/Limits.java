@@ -14,7 +14,6 @@ package org.peerlog.engine.api;
 public record Limits(
     int sliceFuel, int flushFuel, int batchBytes, int parcelBytes, int spotFuel, long queryBytes) {
   public static Limits withMemory(long queryBytes) {
-    return new Limits(
-        4096, 65_536, 1 << 20, Integer.getInteger("x.parcel", 8 << 10), 32_768, queryBytes);
+    return new Limits(4096, 65_536, 1 << 20, 8 << 10, 32_768, queryBytes);
   }
 }

@@ -113,9 +113,9 @@ final class Attempt {
   /** A parcel goes on before its report is applied, as it would have if sent directly. */
   private void sort(int node, Message.Report report) {
     long wasDueAt = sortingOffice.dueAt();
-    sortingOffice.receive(node, report, office.nowMillis());
+    sortingOffice.receive(node, report.parcels(), report.trail(), office.nowMillis());
     if (sortingOffice.dueAt() < wasDueAt) {
-      office.wakeAt(query, sortingOffice.dueAt());
+      office.wakeAt(query, Math.max(office.nowMillis(), sortingOffice.dueAt()));
     }
   }
 
@@ -123,7 +123,7 @@ final class Attempt {
     if (sortingOffice.dueAt() > office.nowMillis()) {
       return;
     }
-    SortingOffice.Round round = sortingOffice.takeRound();
+    SortingOffice.Round round = sortingOffice.takeRound(office.nowMillis());
     for (SortingOffice.Bundle bundle : round.bundles()) {
       nodes.add(bundle.node);
       send(

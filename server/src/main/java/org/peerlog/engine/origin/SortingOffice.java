@@ -19,9 +19,12 @@ import org.peerlog.engine.wire.Trail;
  */
 final class SortingOffice {
   /** The next round does not wait for the last one in so many. */
-  private static final int STRAGGLERS = Integer.getInteger("x.stragglers", 8);
+  private static final int STRAGGLERS = 16;
 
-  private static final long LONGEST_HOLD_MILLIS = Integer.getInteger("x.hold", 25);
+  /** Nor for any that takes this long, and three times as long as the median did. */
+  private static final long SLACK_MILLIS = 20;
+
+  private static final long LONGEST_ROUND_MILLIS = 200;
   private static final int MOST_BYTES = 1 << 20;
 
   /** By addressee. */
@@ -31,9 +34,10 @@ final class SortingOffice {
   private final IntSet awaited = new IntOpenHashSet(0);
 
   private int lastRoundNodes;
+  private long leftAt;
+  private long givesUpAt;
   private int parcels;
   private int bytes;
-  private long heldSince;
 
   /** What one node is to get. Each parcel names its sender. */
   static final class Bundle {
@@ -51,15 +55,15 @@ final class SortingOffice {
    */
   record Round(List<Bundle> bundles, boolean isWide) {}
 
-  void receive(int sender, Message.Report report, long now) {
-    awaited.remove(sender);
-    if (parcels == 0) {
-      heldSince = now;
+  /** For each report, even one without parcels. */
+  void receive(int sender, List<Message.Parcel> reported, Trail trail, long now) {
+    if (awaited.remove(sender) && awaited.size() == lastRoundNodes / 2) {
+      givesUpAt = Math.min(givesUpAt, leftAt + 3 * (now - leftAt) + SLACK_MILLIS);
     }
-    for (Message.Parcel parcel : report.parcels()) {
+    for (Message.Parcel parcel : reported) {
       Bundle bundle = bundles.computeIfAbsent(parcel.node(), Bundle::new);
       bundle.parcels.add(new Message.Parcel(sender, parcel.id(), parcel.sealed()));
-      bundle.trail = bundle.trail.longest(report.trail());
+      bundle.trail = bundle.trail.longest(trail);
       parcels++;
       bytes += parcel.sealed().length;
     }
@@ -71,14 +75,16 @@ final class SortingOffice {
       return Long.MAX_VALUE;
     }
     boolean isReady = awaited.size() <= lastRoundNodes / STRAGGLERS || bytes > MOST_BYTES;
-    return isReady ? heldSince : heldSince + LONGEST_HOLD_MILLIS;
+    return isReady ? Long.MIN_VALUE : givesUpAt;
   }
 
-  Round takeRound() {
+  Round takeRound(long now) {
     var round = new Round(List.copyOf(bundles.values()), 2 * parcels >= 3 * bundles.size());
     awaited.clear();
     awaited.addAll(bundles.keySet());
     lastRoundNodes = bundles.size();
+    leftAt = now;
+    givesUpAt = now + LONGEST_ROUND_MILLIS;
     bundles.clear();
     parcels = 0;
     bytes = 0;

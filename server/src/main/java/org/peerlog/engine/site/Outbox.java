@@ -37,7 +37,7 @@ final class Outbox {
   private static final int MAX_FAILURES = 1000;
 
   /** A step of a chain sends no more batches than this, and would only lose time at the origin. */
-  private static final int CHAIN_BATCHES = Integer.getInteger("x.chain", 2);
+  private static final int CHAIN_BATCHES = 2;
 
   private final Site site;
   private final long siteId;
