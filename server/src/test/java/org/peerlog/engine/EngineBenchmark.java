@@ -1,0 +1,287 @@
+package org.peerlog.engine;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.sun.management.ThreadMXBean;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Snapshots;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.site.Surroundings;
+import org.peerlog.http.format.AnswerLines;
+import org.peerlog.keelworks.Ask;
+import org.peerlog.keelworks.Audits;
+import org.peerlog.keelworks.Facts;
+import org.peerlog.keelworks.Guard;
+import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Relation;
+import org.peerlog.keelworks.graph.Scale;
+import org.peerlog.language.Program;
+import org.peerlog.language.Query;
+import org.peerlog.plan.Planner;
+import org.peerlog.store.Lookahead;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Stores;
+import org.peerlog.store.Write;
+import org.peerlog.store.rocks.RocksStores;
+import org.peerlog.transport.Links;
+import org.peerlog.value.Value;
+
+/**
+ * What evaluation alone costs: real engines, stores, frames and JSON, on one thread and with no
+ * network. Every round asks the same questions. See journal/evaluator-cost.md.
+ *
+ * <p>Arguments: a folder for the stores, which are loaded once; the number of nodes; the number of
+ * rounds; and "audits", or the names of guards.
+ */
+public final class EngineBenchmark implements Snapshots {
+  private static final Keelworks WORLD = new Keelworks(1, new Scale(400, 20_000_000));
+  private static final int AUDITS = 200;
+  private static final int AT_ONCE = 8;
+  private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final Stores stores;
+  private final List<Store> copies;
+  private final Directory directory;
+  private final List<Machine> machines = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Verdict.Stats> finished = new ArrayList<>();
+  private long micros;
+  private long frames;
+
+  private EngineBenchmark(Stores stores, Path folder, int nodes) {
+    this.stores = stores;
+    int peers = WORLD.scale().peers();
+    copies =
+        IntStream.range(0, peers)
+            .parallel()
+            .mapToObj(peer -> loaded(stores.open(folder.resolve("p" + peer)), peer))
+            .toList();
+    directory =
+        new Directory(
+            1,
+            IntStream.range(0, nodes)
+                .mapToObj(i -> new NodeAddress(i, "n" + i, "", 0, ""))
+                .toList(),
+            IntStream.range(0, peers)
+                .mapToObj(
+                    i -> new Peer(i, Value.of(WORLD.peers().get(i)), i % nodes, (i + 1) % nodes))
+                .toList());
+    IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node)));
+  }
+
+  public static void main(String[] arguments) {
+    var settings = new StoreSettings(3L << 30, true, Duration.ofDays(30), 1 << 20);
+    try (var stores = new RocksStores(settings)) {
+      var benchmark =
+          new EngineBenchmark(stores, Path.of(arguments[0]), Integer.parseInt(arguments[1]));
+      for (String name : Arrays.asList(arguments).subList(3, arguments.length)) {
+        for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
+          if (name.equals("audits")) {
+            benchmark.measure(name, AUDITS, new Audits(WORLD, Audits.Subjects.ZIPF, 1)::next);
+          } else {
+            Guard guard = Guard.valueOf(name.toUpperCase(Locale.ROOT));
+            benchmark.measure(name, AT_ONCE, () -> guard.ask(WORLD, Guard.AIRFRAME_TIER, 0));
+          }
+        }
+      }
+    }
+  }
+
+  @Override
+  public Reading open(Peer peer, Pin pin) {
+    Store store = copies.get(peer.id());
+    return store.snapshot(store.lastVersion(), store.lastVersion());
+  }
+
+  @Override
+  public Lookahead lookahead() {
+    return stores.lookahead();
+  }
+
+  private void measure(String name, int count, Supplier<Ask> asks) {
+    List<Question> questions = IntStream.range(0, count).mapToObj(_ -> read(asks.get())).toList();
+    finished.clear();
+    frames = 0;
+    long nanos = THREAD.getCurrentThreadCpuTime();
+    long bytes = THREAD.getCurrentThreadAllocatedBytes();
+    for (int asked = 0; finished.size() < count; micros += 10) {
+      if (asked < count && asked - finished.size() < AT_ONCE) {
+        ask(questions.get(asked++));
+      }
+      machines.get(random.nextInt(machines.size())).run();
+    }
+    System.out.printf(
+        "%s: %.2f ms, %d KB, %d frames, %d rows, %d facts, %d tuples, %d bytes sent%n",
+        name,
+        (THREAD.getCurrentThreadCpuTime() - nanos) / 1e6 / count,
+        (THREAD.getCurrentThreadAllocatedBytes() - bytes) / 1000 / count,
+        frames / count,
+        finished.stream().mapToLong(Verdict.Stats::rows).sum() / count,
+        finished.stream().mapToLong(Verdict.Stats::factsRead).sum() / count,
+        finished.stream().mapToLong(Verdict.Stats::tuplesShipped).sum() / count,
+        finished.stream().mapToLong(Verdict.Stats::bytes).sum() / count);
+  }
+
+  private Question read(Ask ask) {
+    Program rules = Program.parse(WORLD.practice(ask.origin()).rules());
+    return new Question(
+        directory.peers().get(ask.origin()),
+        new Question.Asker("bench", ask.form().needsOwner()),
+        Query.parse(ask.text(WORLD), rules, ask.form().needsOwner()),
+        Map.of(),
+        Duration.ofHours(1));
+  }
+
+  private void ask(Question question) {
+    var lines = new AnswerLines(List.of());
+    int width = question.answerWidth();
+    var listener =
+        new AnswerListener() {
+          @Override
+          public void rows(Value[] cells, int count) {
+            for (int row = 0; row < count; row++) {
+              lines.row(cells, row * width, width);
+              if (lines.size() >= 56 << 10) {
+                var _ = lines.take();
+              }
+            }
+          }
+
+          @Override
+          public void verdict(Verdict verdict) {
+            if (!verdict.isComplete()) {
+              throw new AssertionError(verdict.missing());
+            }
+            var _ = lines.finish(verdict, null, false);
+            finished.add(verdict.stats());
+          }
+        };
+    machines.get(question.origin().primary()).engine.ask(random.nextLong(), question, listener);
+  }
+
+  private static Store loaded(Store store, int peer) {
+    if (store.lastVersion() == 0) {
+      store.append(List.of(store.prepare(new Write.Rules(WORLD.practice(peer).rules()), 1)));
+      for (Relation relation : Facts.relations(WORLD, peer)) {
+        var add = Map.of(relation.id(), facts(peer, relation));
+        store.append(
+            List.of(store.prepare(new Write.Facts(Map.of(), add, OptionalLong.empty()), 1)));
+      }
+    }
+    return store;
+  }
+
+  private static List<Value[]> facts(int peer, Relation relation) {
+    var csv = new ByteArrayOutputStream();
+    try {
+      Facts.write(WORLD, peer, relation, csv);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return csv.toString(US_ASCII)
+        .lines()
+        .skip(1)
+        .map(line -> Arrays.stream(line.split(",")).map(EngineBenchmark::cell))
+        .map(cells -> cells.toArray(Value[]::new))
+        .toList();
+  }
+
+  private static Value cell(String text) {
+    return text.chars().allMatch(Character::isDigit)
+        ? Value.of(Long.parseLong(text))
+        : Value.of(text);
+  }
+
+  private final class Machine implements Host, Links {
+    private final int node;
+    private final Engine engine;
+    private final Queue<Runnable> arrivals = new ArrayDeque<>();
+
+    Machine(int node) {
+      this.node = node;
+      Map<Program, Planner> planners = new HashMap<>();
+      var surroundings =
+          new Surroundings(
+              node,
+              () -> directory,
+              EngineBenchmark.this,
+              program -> planners.computeIfAbsent(program, Planner::new),
+              _ -> {},
+              Limits.withMemory(1L << 30));
+      engine = new Engine(surroundings, this);
+    }
+
+    void run() {
+      while (arrivals.poll() instanceof Runnable arrival) {
+        arrival.run();
+      }
+      for (int slices = 0; slices < AT_ONCE && engine.hasWork(); slices++) {
+        engine.work();
+      }
+    }
+
+    @Override
+    public void send(int to, byte[] frame) {
+      frames++;
+      Machine other = machines.get(to);
+      other.arrivals.add(() -> other.engine.receive(node, frame));
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void probe(int other) {}
+
+    @Override
+    public boolean isCongested(int other) {
+      return false;
+    }
+
+    @Override
+    public Links links() {
+      return this;
+    }
+
+    @Override
+    public long nowMillis() {
+      return micros / 1000;
+    }
+
+    @Override
+    public long randomLong() {
+      return random.nextLong();
+    }
+
+    @Override
+    public void crashed(long query, RuntimeException error) {
+      throw new AssertionError("the engine met a bug", error);
+    }
+  }
+}
