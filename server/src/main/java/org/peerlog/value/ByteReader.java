@@ -58,6 +58,10 @@ public final class ByteReader {
   }
 
   public long getVarint() {
+    return position < end && bytes[position] >= 0 ? bytes[position++] : getLongerVarint();
+  }
+
+  private long getLongerVarint() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = bytes[advance(1)];

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Adornment;
 import org.peerlog.plan.Goal;
 import org.peerlog.plan.Sequel;
@@ -32,6 +33,7 @@ public final class BatchReader {
     var in = new ByteReader(batch);
     List<Subquery> subqueries = new ArrayList<>(2);
     ReturnAddress offered = null;
+    @Nullable Value[] above = new Value[BatchWriter.REPEATABLE];
     while (in.remaining() > 0) {
       int start = in.getInt();
       int subject = start >> BatchWriter.KIND_BITS;
@@ -49,12 +51,12 @@ public final class BatchReader {
               in.getInt(),
               in.getInt(),
               tag(in, subquery.address()),
-              values(in, subquery.goal().adornment().given()));
+              values(in, above, subquery.goal().adornment().given()));
         }
         case BatchWriter.ANSWER -> {
           long tag = in.getVarint();
-          int width = in.getCount();
-          receiver.answer(subject, tag, values(in, width), 0, width);
+          int width = in.getInt(in.remaining() + BatchWriter.REPEATABLE);
+          receiver.answer(subject, tag, values(in, above, width), 0, width);
         }
         case BatchWriter.EDGE -> receiver.edge(subject, in.getVarint(), in.getVarint());
         case BatchWriter.COMPLETE -> receiver.complete(subject, in.getVarint());
@@ -64,7 +66,7 @@ public final class BatchReader {
             throw new MalformedException("an offer of no sequel");
           }
           receiver.offer(
-              offered, in.getInt(), tag(in, offered), values(in, offered.sequel().width()));
+              offered, in.getInt(), tag(in, offered), values(in, above, offered.sequel().width()));
         }
         default -> throw new MalformedException("unknown kind of entry");
       }
@@ -117,10 +119,20 @@ public final class BatchReader {
     return address.traced() ? in.getVarint() : in.getInt(ReturnAddress.TAG_LIMIT - 1);
   }
 
-  private static Value[] values(ByteReader in, int width) {
+  private static Value[] values(ByteReader in, @Nullable Value[] above, int width) {
     var values = new Value[width];
+    int repeated = width == 0 ? 0 : in.getByte();
     for (int i = 0; i < width; i++) {
-      values[i] = in.getValue();
+      if (i >= above.length) {
+        values[i] = in.getValue();
+      } else if ((repeated >> i & 1) == 0) {
+        values[i] = in.getValue();
+        above[i] = values[i];
+      } else if (above[i] instanceof Value value && BatchWriter.mayRepeat(value)) {
+        values[i] = value;
+      } else {
+        throw new MalformedException("a repeat of no value that may be repeated");
+      }
     }
     return values;
   }

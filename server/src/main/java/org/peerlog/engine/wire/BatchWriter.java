@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Evidence;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /**
@@ -33,8 +34,14 @@ public final class BatchWriter implements Batch {
   /** How far back to look for a subquery before spelling it out again. */
   private static final int RECENT = 16;
 
+  /** In this many leading columns, a value that is the same as the last one there is left out. */
+  static final int REPEATABLE = Byte.SIZE;
+
+  private static final int LONGEST_REPEATED = 128;
+
   private final ByteWriter out = new ByteWriter(256);
   private final List<Subquery> subqueries = new ArrayList<>(2);
+  private final @Nullable Value[] above = new Value[REPEATABLE];
   private @Nullable ReturnAddress lastOffered;
 
   @Override
@@ -128,9 +135,28 @@ public final class BatchWriter implements Batch {
     return out.putVarint((long) subject << KIND_BITS | kind);
   }
 
+  /** A byte with a bit for each column that is repeated, and then the values of the others. */
   private void values(Value[] cells, int from, int width) {
-    for (int i = 0; i < width; i++) {
-      out.putValue(cells[from + i]);
+    if (width == 0) {
+      return;
     }
+    int place = out.size();
+    out.putByte(0);
+    for (int i = 0; i < width; i++) {
+      Value value = cells[from + i];
+      if (i >= REPEATABLE) {
+        out.putValue(value);
+      } else if (value.equals(above[i]) && mayRepeat(value)) {
+        out.array()[place] |= (byte) (1 << i);
+      } else {
+        out.putValue(value);
+        above[i] = value;
+      }
+    }
+  }
+
+  /** Only what is short, so that a small batch can't stand for a vast one. */
+  static boolean mayRepeat(Value value) {
+    return !(value instanceof Text text) || text.utf8().length <= LONGEST_REPEATED;
   }
 }
