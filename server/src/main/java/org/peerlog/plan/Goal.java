@@ -1,10 +1,27 @@
 package org.peerlog.plan;
 
+import org.jspecify.annotations.Nullable;
+
 /** A relation and a binding pattern: what a subquery asks for, less the bindings. */
 public record Goal(String relation, Adornment adornment, Evidence evidence) {
   /** The wanted columns, and after them the proof if there is one. */
   public int answerWidth() {
     return adornment.wanted() + (evidence == Evidence.NONE ? 0 : 1);
+  }
+
+  // Written out, since those that a record is given are slow until they have been compiled.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof Goal that
+            && relation.equals(that.relation)
+            && adornment.equals(that.adornment)
+            && evidence == that.evidence);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * relation.hashCode() + adornment.hashCode();
   }
 
   @Override

@@ -6,8 +6,6 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 
 /**
@@ -17,10 +15,7 @@ import org.peerlog.language.ast.Index;
 public record Lead(Index index, int column) {
   private static final int MOST = 6;
 
-  /**
-   * @param callee gives the plan of a call to this peer, if that is self-contained
-   */
-  static List<Lead> of(Branch[] roots, int bindingWidth, Function<Goal, @Nullable Plan> callee) {
+  static List<Lead> of(Branch[] roots, int bindingWidth) {
     Set<Lead> leads = new LinkedHashSet<>();
     var branches = new ArrayDeque<>(Arrays.asList(roots));
     while (leads.size() < MOST && branches.poll() instanceof Branch branch) {
@@ -31,17 +26,16 @@ public record Lead(Index index, int column) {
               : step instanceof Step.Await await ? await.target() : null;
       if (step instanceof Step.Lookup lookup && !lookup.key().isEmpty()) {
         add(leads, lookup.index(), lookup.key().getFirst(), bindingWidth);
-      } else if (target != null
-          && target.peer().equals(Operand.Slot.SELF)
-          && target.callee() instanceof Callee.Named(Goal goal)
-          && callee.apply(goal) instanceof Plan plan) {
-        plan.leads()
+      } else if (target != null && target.local() instanceof LocalGoal callee) {
+        callee
+            .plan()
+            .leads()
             .forEach(
                 lead -> add(leads, lead.index, target.arguments().get(lead.column), bindingWidth));
       }
       Collections.addAll(branches, branch.next());
     }
-    return List.copyOf(leads);
+    return leads.isEmpty() ? List.of() : Common.of(List.copyOf(leads));
   }
 
   private static void add(Set<Lead> leads, Index index, Operand value, int bindingWidth) {

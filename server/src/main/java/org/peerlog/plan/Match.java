@@ -1,39 +1,29 @@
 package org.peerlog.plan;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Value;
 
-/** How a row meets a frame: each column either fills a slot or must equal an operand. */
-public final class Match {
-  private final int[] slots;
-  private final @Nullable Operand[] expected;
-
-  /**
-   * @param expected null where the column fills its entry of {@code slots}
-   */
-  Match(int[] slots, @Nullable Operand[] expected) {
-    this.slots = slots;
-    this.expected = expected;
-  }
-
+/**
+ * How a row meets a frame: each column either fills a slot or must equal an operand.
+ *
+ * @param firstNew the first slot that it fills; the others follow in order
+ */
+public record Match(Operands columns, int firstNew) {
   public int width() {
-    return slots.length;
+    return columns.size();
   }
 
   /**
    * Whether the row that starts at {@code from} agrees with the frame, whose new slots it fills.
    */
   public boolean apply(Value[] cells, int from, Value[] frame) {
-    for (int i = 0; i < slots.length; i++) {
-      Operand operand = expected[i];
-      if (operand == null) {
-        frame[slots[i]] = cells[from + i];
-      } else if (!operand.in(frame).equals(cells[from + i])) {
+    int nextNew = firstNew;
+    for (int i = 0; i < columns.size(); i++) {
+      Value cell = cells[from + i];
+      if (columns.isSlot(i, nextNew)) {
+        frame[nextNew++] = cell;
+      } else if (!columns.at(i, frame).equals(cell)) {
         return false;
       }
     }
@@ -43,27 +33,26 @@ public final class Match {
   /** The values that the first {@code count} columns must have. */
   public Value[] leading(int count, Value[] frame) {
     var values = new Value[count];
-    Arrays.setAll(values, i -> requireNonNull(expected[i]).in(frame));
+    for (int i = 0; i < count; i++) {
+      values[i] = columns.at(i, frame);
+    }
     return values;
   }
 
   Stream<Operand> operands() {
-    return Arrays.stream(expected).flatMap(Stream::ofNullable);
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof Match that
-        && Arrays.equals(slots, that.slots)
-        && Arrays.equals(expected, that.expected);
-  }
-
-  @Override
-  public int hashCode() {
-    return 31 * Arrays.hashCode(slots) + Arrays.hashCode(expected);
+    return comparedColumns().mapToObj(columns::get);
   }
 
   IntStream comparedColumns() {
-    return IntStream.range(0, slots.length).filter(i -> expected[i] != null);
+    IntStream.Builder compared = IntStream.builder();
+    int nextNew = firstNew;
+    for (int i = 0; i < columns.size(); i++) {
+      if (columns.isSlot(i, nextNew)) {
+        nextNew++;
+      } else {
+        compared.add(i);
+      }
+    }
+    return compared.build();
   }
 }

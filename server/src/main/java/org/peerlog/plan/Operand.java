@@ -1,6 +1,5 @@
 package org.peerlog.plan;
 
-import java.util.List;
 import java.util.stream.IntStream;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.value.Int;
@@ -30,9 +29,11 @@ public sealed interface Operand {
   record Arithmetic(Expression.Operator operator, Operand left, Operand right) implements Operand {
     @Override
     public Value in(Value[] frame) {
-      if (!(left.in(frame) instanceof Int(long a) && right.in(frame) instanceof Int(long b))) {
+      if (!(left.in(frame) instanceof Int one && right.in(frame) instanceof Int other)) {
         throw new EvaluationException("arithmetic on text");
       }
+      long a = one.value();
+      long b = other.value();
       if (b == 0 && operator == Expression.Operator.DIVIDE) {
         throw new EvaluationException("division by zero");
       }
@@ -56,13 +57,5 @@ public sealed interface Operand {
       case Constant _ -> IntStream.empty();
       case Arithmetic(var _, var left, var right) -> IntStream.concat(left.slots(), right.slots());
     };
-  }
-
-  static Value[] row(List<Operand> operands, Value[] frame) {
-    var row = new Value[operands.size()];
-    for (int i = 0; i < row.length; i++) {
-      row[i] = operands.get(i).in(frame);
-    }
-    return row;
   }
 }

@@ -1,6 +1,7 @@
 package org.peerlog.plan;
 
 import java.util.List;
+import org.peerlog.value.Value;
 
 /**
  * How to evaluate one goal. A frame starts with the peer's name and then the binding. Equal only to
@@ -12,7 +13,12 @@ public final class Plan {
   private final boolean selfContained;
   private final boolean isPublic;
   private final boolean joinsCalls;
-  private final StepTree tree;
+  private final boolean forwards;
+  private final int bindingWidth;
+  private final int answerWidth;
+  private final int frameSize;
+  private final int callSites;
+  private final Branch[] roots;
   private final List<Lead> leads;
 
   /**
@@ -44,10 +50,15 @@ public final class Plan {
     this.leads = leads;
     this.joinsCalls = joinsCalls;
     this.isPublic = isPublic;
-    this.goal = goal;
+    this.goal = Common.of(goal);
     this.source = source;
     this.selfContained = selfContained;
-    this.tree = tree;
+    this.bindingWidth = goal.adornment().given();
+    this.answerWidth = goal.answerWidth();
+    this.forwards = tree.forwards();
+    this.frameSize = tree.frameSize();
+    this.callSites = tree.callSites();
+    this.roots = tree.roots();
   }
 
   public Goal goal() {
@@ -65,7 +76,7 @@ public final class Plan {
 
   /** Whether some rule ends in a {@link Step.Forward}. Such a goal keeps no answers of its own. */
   public boolean forwards() {
-    return tree.forwards();
+    return forwards;
   }
 
   /** Whether the program that it was made from exports its relation to all. */
@@ -86,14 +97,42 @@ public final class Plan {
   }
 
   public Branch[] roots() {
-    return tree.roots();
+    return roots;
+  }
+
+  public int bindingWidth() {
+    return bindingWidth;
+  }
+
+  public int answerWidth() {
+    return answerWidth;
+  }
+
+  /** The frame that its roots start from, for the binding that the array begins with. */
+  public Value[] newFrame(Value peer, Value[] binding) {
+    var frame = new Value[frameSize];
+    frame[0] = peer;
+    for (int i = 0; i < bindingWidth; i++) {
+      frame[1 + i] = binding[i];
+    }
+    return frame;
+  }
+
+  /** The same, for a binding that is still in its caller's frame. */
+  public Value[] newFrame(Value peer, Operands binding, Value[] callers) {
+    var frame = new Value[frameSize];
+    frame[0] = peer;
+    for (int i = 0; i < bindingWidth; i++) {
+      frame[1 + i] = binding.at(i, callers);
+    }
+    return frame;
   }
 
   public int frameSize() {
-    return tree.frameSize();
+    return frameSize;
   }
 
   public int callSites() {
-    return tree.callSites();
+    return callSites;
   }
 }

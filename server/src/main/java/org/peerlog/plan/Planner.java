@@ -1,6 +1,7 @@
 package org.peerlog.plan;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -33,11 +34,12 @@ public final class Planner {
   private final Map<Goal, Plan> plans = new ConcurrentHashMap<>();
 
   public Planner(Program program) {
-    this(new Scope(program.relations(), null, _ -> false));
+    this(program.relations(), null, _ -> false);
   }
 
-  private Planner(Scope scope) {
-    this.scope = scope;
+  private Planner(
+      Collection<Relation> relations, @Nullable Scope outer, Predicate<String> mayReadOuter) {
+    this.scope = new Scope(relations, outer, mayReadOuter, this::plan);
   }
 
   /**
@@ -46,7 +48,7 @@ public final class Planner {
    * @param mayRead which of this program's relations the asker may see
    */
   public Planner forQuery(Query query, Predicate<String> mayRead) {
-    return new Planner(new Scope(query.relations(), scope, mayRead));
+    return new Planner(query.relations(), scope, mayRead);
   }
 
   /** The plan of the query's body, which takes an empty binding. */
@@ -110,14 +112,7 @@ public final class Planner {
         rules.stream().filter(steps -> steps.getLast().step() instanceof Step.Forward).count()
             < calls(relation),
         tree,
-        Lead.of(tree.roots(), adornment.given(), this::selfContainedPlan));
-  }
-
-  private @Nullable Plan selfContainedPlan(Goal goal) {
-    return scope.own(goal.relation()) instanceof Relation relation
-            && scope.isSelfContained(relation)
-        ? plan(goal)
-        : null;
+        Lead.of(tree.roots(), adornment.given()));
   }
 
   private long calls(Relation relation) {

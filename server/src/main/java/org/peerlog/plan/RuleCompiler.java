@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
@@ -105,7 +106,10 @@ final class RuleCompiler {
   private List<StepTree.Placed> emit() {
     add(
         new Step.Emit(
-            Stream.concat(answer.stream(), premises.last().stream()).map(slots::operand).toList()));
+            new Operands(
+                Stream.concat(answer.stream(), premises.last().stream())
+                    .map(slots::operand)
+                    .toList())));
     return steps;
   }
 
@@ -116,7 +120,7 @@ final class RuleCompiler {
             .limit(choice.keyWidth())
             .map(column -> slots.operand(atom.arguments().get(column)))
             .toList();
-    add(new Step.Lookup(choice.index(), key, slots.match(atom.arguments()), negated));
+    add(new Step.Lookup(choice.index(), new Operands(key), slots.match(atom.arguments()), negated));
     if (negated) {
       premises.absence(atom);
     } else {
@@ -168,7 +172,11 @@ final class RuleCompiler {
     Operand.Slot result = slots.allocate(false);
     add(
         new Step.Await(
-            target(new Callee.Inline(body), groups, Operand.Slot.SELF),
+            target(
+                new Callee.Inline(body),
+                groups,
+                Operand.Slot.SELF,
+                body.isSelfContained() ? new LocalGoal(body.goal(), _ -> body) : null),
             aggregate.fold(),
             result.index()));
     unify(aggregate.result(), result);
@@ -284,18 +292,26 @@ final class RuleCompiler {
         columns[i] = wanted.contains(i) ? (byte) wanted.indexOf(i) : Adornment.IGNORED;
       }
     }
-    var goal = new Goal(atom.relation(), new Adornment(columns), evidence);
+    var goal = Common.of(new Goal(atom.relation(), new Adornment(columns), evidence));
     boolean isOfQuery =
         context.source().isQueryText()
             && Scope.isLocal(atom)
             && context.scope().own(atom.relation()) != null;
     return target(
-        isOfQuery ? new Callee.OfQuery(goal) : new Callee.Named(goal), binding, slots.peerOf(atom));
+        isOfQuery ? new Callee.OfQuery(goal) : new Callee.Named(goal),
+        binding,
+        slots.peerOf(atom),
+        context.scope().localGoal(atom, goal));
   }
 
-  private Target target(Callee callee, List<Operand> binding, Operand peer) {
+  private Target target(
+      Callee callee, List<Operand> binding, Operand peer, @Nullable LocalGoal local) {
     List<Operand> arguments = Stream.concat(binding.stream(), Stream.of(peer)).toList();
-    return new Target(callee, arguments, !arguments.stream().allMatch(slots::isFixed));
+    return new Target(
+        callee,
+        Common.of(new Operands(arguments)),
+        !arguments.stream().allMatch(slots::isFixed),
+        local);
   }
 
   private byte given(Operand operand) {
@@ -317,7 +333,7 @@ final class RuleCompiler {
   }
 
   private void add(Step step) {
-    steps.add(new StepTree.Placed(step, slotsPlaced, slots.count()));
+    steps.add(new StepTree.Placed(Common.step(step), slotsPlaced, slots.count()));
     slotsPlaced = slots.count();
   }
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
@@ -26,9 +27,15 @@ final class Scope {
   private final Set<String> selfContained = new HashSet<>();
   private final @Nullable Scope outer;
   private final Predicate<String> mayReadOuter;
+  private final Function<Goal, @Nullable Plan> planner;
 
   /** A query's rules have the peer's as their {@code outer} scope. */
-  Scope(Collection<Relation> relations, @Nullable Scope outer, Predicate<String> mayReadOuter) {
+  Scope(
+      Collection<Relation> relations,
+      @Nullable Scope outer,
+      Predicate<String> mayReadOuter,
+      Function<Goal, @Nullable Plan> planner) {
+    this.planner = planner;
     this.outer = outer;
     this.mayReadOuter = mayReadOuter;
     for (Relation relation : relations) {
@@ -63,6 +70,11 @@ final class Scope {
     Scope home = homeOf(atom);
     Relation relation = home == null ? null : home.own(atom.relation());
     return relation != null && relation.rules().isEmpty() ? relation.declaration() : null;
+  }
+
+  /** The atom's goal, if that is self-contained. */
+  @Nullable LocalGoal localGoal(Literal.Atom atom, Goal goal) {
+    return isSelfContained(atom) ? new LocalGoal(goal, requireNonNull(homeOf(atom)).planner) : null;
   }
 
   boolean isSelfContained(Relation relation) {

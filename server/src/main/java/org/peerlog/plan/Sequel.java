@@ -15,7 +15,7 @@ import org.peerlog.value.Value;
  * @param width of the first call's answers, whose columns the operands' slots stand for
  * @param arguments the binding, and after it the peer
  */
-public record Sequel(Goal goal, boolean negated, int width, List<Operand> arguments) {
+public record Sequel(Goal goal, boolean negated, int width, Operands arguments) {
   /** Null unless the plan is a query's body that begins with two such calls. */
   public static @Nullable Sequel in(Plan plan) {
     if (!plan.goal().relation().equals(Planner.QUERY)
@@ -47,11 +47,12 @@ public record Sequel(Goal goal, boolean negated, int width, List<Operand> argume
                         ? new Operand.Slot(slot - 1)
                         : operand)
             .toList();
-    return new Sequel(goal, step instanceof Step.Await, first.match().width(), arguments);
+    return new Sequel(
+        goal, step instanceof Step.Await, first.match().width(), new Operands(arguments));
   }
 
   public Value peerIn(Value[] answer) {
-    return arguments.getLast().in(answer);
+    return arguments.at(arguments.size() - 1, answer);
   }
 
   public void writeTo(ByteWriter out) {
@@ -77,6 +78,6 @@ public record Sequel(Goal goal, boolean negated, int width, List<Operand> argume
       arguments.add(
           column < width ? new Operand.Slot(column) : new Operand.Constant(in.getValue()));
     }
-    return new Sequel(goal, negated, width, arguments);
+    return new Sequel(goal, negated, width, new Operands(arguments));
   }
 }

@@ -2,12 +2,12 @@ package org.peerlog.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
@@ -68,18 +68,15 @@ final class Slots {
 
   /** Matches rows against these terms, and binds the variables that are new. */
   Match match(List<? extends Term> terms) {
-    var slots = new int[terms.size()];
-    @Nullable Operand[] expected = new Operand[terms.size()];
-    for (int i = 0; i < slots.length; i++) {
-      if (terms.get(i) instanceof Term.Variable variable && !isBound(variable)) {
-        Operand.Slot slot = allocate(false);
-        bind(variable, slot);
-        slots[i] = slot.index();
-      } else {
-        expected[i] = operand(terms.get(i));
+    int firstNew = count;
+    List<Operand> columns = new ArrayList<>();
+    for (Term term : terms) {
+      if (term instanceof Term.Variable variable && !isBound(variable)) {
+        bind(variable, allocate(false));
       }
+      columns.add(operand(term));
     }
-    return new Match(slots, expected);
+    return Common.of(new Match(new Operands(columns), firstNew));
   }
 
   Operand peerOf(Literal.Atom atom) {

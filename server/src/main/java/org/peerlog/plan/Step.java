@@ -12,18 +12,19 @@ import org.peerlog.value.Value;
 /** One thing to do with a frame. The frames that survive it go on to the next. */
 public sealed interface Step {
   /** Joins with stored facts, or if negated, goes on only when there are none. */
-  record Lookup(Index index, List<Operand> key, Match match, boolean negated) implements Step {}
+  record Lookup(Index index, Operands key, Match match, boolean negated) implements Step {}
 
   record Test(Literal.Comparison.Operator operator, Operand left, Operand right) implements Step {
     public boolean holds(Value[] frame) {
-      int order = left.in(frame).compareTo(right.in(frame));
+      Value one = left.in(frame);
+      Value other = right.in(frame);
       return switch (operator) {
-        case EQUAL -> order == 0;
-        case NOT_EQUAL -> order != 0;
-        case LESS -> order < 0;
-        case AT_MOST -> order <= 0;
-        case GREATER -> order > 0;
-        case AT_LEAST -> order >= 0;
+        case EQUAL -> one.equals(other);
+        case NOT_EQUAL -> !one.equals(other);
+        case LESS -> one.compareTo(other) < 0;
+        case AT_MOST -> one.compareTo(other) <= 0;
+        case GREATER -> one.compareTo(other) > 0;
+        case AT_LEAST -> one.compareTo(other) >= 0;
       };
     }
   }
@@ -68,7 +69,7 @@ public sealed interface Step {
       boolean revealsOthers)
       implements Step {}
 
-  record Emit(List<Operand> answer) implements Step {}
+  record Emit(Operands answer) implements Step {}
 
   /** All that the step reads. */
   default Stream<Operand> operands() {

@@ -4,7 +4,17 @@ import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
 /** A 64-bit integer. */
-public record Int(long value) implements Value {
+public final class Int extends Value {
+  private final long value;
+
+  public Int(long value) {
+    this.value = value;
+  }
+
+  public long value() {
+    return value;
+  }
+
   @Override
   public int hashCode() {
     return (int) HashCommon.mix(value);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Text, kept as UTF-8: the form that it has on disk, on the wire and in JSON, and whose byte order
  * is code point order.
  */
-public final class Text implements Value {
+public final class Text extends Value {
   private final byte[] utf8;
   private int hash;
 

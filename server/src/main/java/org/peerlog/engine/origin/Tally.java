@@ -2,7 +2,6 @@ package org.peerlog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,16 +10,18 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.table.Meter;
-import org.peerlog.engine.table.RowSet;
+import org.peerlog.engine.table.Sieve;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Trail;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
+import org.peerlog.value.Value;
 
 /** What a query has come to so far, over all its attempts: rows, versions and costs. */
 final class Tally {
   private final Meter meter = new Meter();
-  private final RowSet rows;
+  private final Sieve rows = new Sieve(meter);
+  private final int columns;
   private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
   private long messages;
   private long bytes;
@@ -37,7 +38,7 @@ final class Tally {
   }
 
   Tally(int columns) {
-    rows = new RowSet(columns, meter);
+    this.columns = columns;
   }
 
   /** Returns false if the report rests on another version of some peer than earlier ones did. */
@@ -66,14 +67,19 @@ final class Tally {
 
   /** Gives the listener those rows that it has not had. */
   void deliver(Page found, AnswerListener listener) {
-    int before = rows.size();
-    for (int row = 0; row < found.rows(); row++) {
-      rows.add(0, found.cells(), row * rows.width());
+    var fresh = new Value[found.rows() * columns];
+    int count = 0;
+    for (int first = 0; first < found.rows(); first += Sieve.MOST_WAITING) {
+      for (int row = first; row < Math.min(found.rows(), first + Sieve.MOST_WAITING); row++) {
+        rows.put(found.cells(), row * columns, columns);
+      }
+      for (long bits = rows.sift(); bits != 0; bits &= bits - 1) {
+        int row = first + Long.numberOfTrailingZeros(bits);
+        System.arraycopy(found.cells(), row * columns, fresh, count++ * columns, columns);
+      }
     }
-    if (rows.size() > before) {
-      listener.rows(
-          Arrays.copyOfRange(rows.cells(), before * rows.width(), rows.size() * rows.width()),
-          rows.size() - before);
+    if (count > 0) {
+      listener.rows(fresh, count);
     }
   }
 

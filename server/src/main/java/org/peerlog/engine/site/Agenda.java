@@ -1,54 +1,62 @@
 package org.peerlog.engine.site;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
+import org.peerlog.engine.table.Meter;
+import org.peerlog.engine.table.Sieve;
+import org.peerlog.plan.Lead;
 import org.peerlog.store.Lookahead;
+import org.peerlog.value.Value;
 
 /**
  * A site's work to do, first come first served: breadth first makes large batches. Every task stops
  * when the fuel runs out, and leaves its rest here, so no query holds a worker for long.
+ *
+ * <p>Tasks are readied in groups, so that their waits for memory overlap: repeats are sifted out,
+ * by one sieve for all the site's peers, and the others' facts are fetched.
  */
 final class Agenda {
-  /** How many tasks have their facts fetched together. */
-  private static final int LOOKAHEAD = 32;
+  private static final int GROUP = 32;
 
   private final Lookahead lookahead;
-  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-  private final IntArrayFIFOQueue levels = new IntArrayFIFOQueue();
+  private final Sieve sieve;
+  private final ArrayDeque<Task> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Task> ready = new ArrayDeque<>();
   private final LevelCounts queued = new LevelCounts();
   private long spent;
   private long allowed;
-  private int announced;
 
-  Agenda(Lookahead lookahead) {
+  Agenda(Lookahead lookahead, Meter meter) {
     this.lookahead = lookahead;
+    this.sieve = new Sieve(meter);
+  }
+
+  void add(Task task) {
+    waiting.add(task);
+    queued.add(task.level, 1);
   }
 
   /**
-   * @param level the deepest whose tables the task may add to
+   * @param level the deepest whose tables the work may add to
    */
-  void add(int level, Runnable task) {
-    tasks.add(task);
-    levels.enqueue(level);
-    queued.add(level, 1);
+  void add(int level, Runnable work) {
+    add(new Chore(level, work));
   }
 
   /**
    * For the rest of an interrupted loop, which should be finished before it spawns more of its
    * kind.
    */
-  void addFirst(int level, Runnable task) {
-    tasks.addFirst(task);
-    levels.enqueueFirst(level);
+  void addFirst(int level, Runnable work) {
+    ready.addFirst(new Chore(level, work));
     queued.add(level, 1);
   }
 
   boolean isEmpty() {
-    return tasks.isEmpty();
+    return ready.isEmpty() && waiting.isEmpty();
   }
 
   int size() {
-    return tasks.size();
+    return ready.size() + waiting.size();
   }
 
   int deepestLevel() {
@@ -72,24 +80,59 @@ final class Agenda {
   }
 
   void runNext() {
-    if (announced == 0) {
-      lookAhead();
+    if (ready.isEmpty()) {
+      readyGroup();
     }
-    announced--;
-    queued.add(levels.dequeueInt(), -1);
-    tasks.remove().run();
-    spent++;
+    if (ready.poll() instanceof Task task) {
+      retire(task);
+      task.run();
+    }
   }
 
-  private void lookAhead() {
-    for (Runnable task : tasks) {
-      if (task instanceof Request request) {
-        request.announce(lookahead);
-      }
-      if (++announced == LOOKAHEAD) {
-        break;
+  /** A task of the group that is being readied will start the table's goal on this binding. */
+  void expect(SubgoalTable table, Value[] binding) {
+    for (Lead lead : table.plan.leads()) {
+      lookahead.expect(table.visit.snapshot, lead.index(), binding[lead.column()]);
+    }
+  }
+
+  private void readyGroup() {
+    int count = Math.min(GROUP, waiting.size());
+    long sifted = 0;
+    for (int i = 0; i < count; i++) {
+      Task task = waiting.remove();
+      sifted |= task.identify(sieve) ? 1L << i : 0;
+      ready.add(task);
+    }
+    long repeated = Long.expand(~sieve.sift(), sifted);
+    for (int i = 0; i < count; i++) {
+      Task task = ready.remove();
+      if ((repeated >> i & 1) == 0) {
+        task.announce(this);
+        ready.add(task);
+      } else {
+        retire(task);
       }
     }
     lookahead.fetch();
+  }
+
+  private void retire(Task task) {
+    queued.add(task.level, -1);
+    spent++;
+  }
+
+  private static final class Chore extends Task {
+    private final Runnable work;
+
+    Chore(int level, Runnable work) {
+      super(level);
+      this.work = work;
+    }
+
+    @Override
+    void run() {
+      work.run();
+    }
   }
 }

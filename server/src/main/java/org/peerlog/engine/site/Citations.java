@@ -7,6 +7,7 @@ import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Operand;
+import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
 import org.peerlog.proof.Proof;
 import org.peerlog.value.Text;
@@ -22,13 +23,13 @@ final class Citations {
 
   private Citations() {}
 
-  static Text cite(Step.Cite step, SubgoalTable table, Value[] frame) {
-    Value own = table.visit.peer.name();
+  static Text cite(Step.Cite step, Visit visit, Plan plan, Value[] frame) {
+    Value own = visit.peer.name();
     Value peer = step.peer().in(frame);
-    boolean direct = table.plan.goal().evidence() == Evidence.DIRECT;
+    boolean direct = plan.goal().evidence() == Evidence.DIRECT;
     if ((step.revealsOthers() && !direct)
         || (peer.equals(own)
-            && !step.reveals().stream().allMatch(name -> mayShow(name, table.visit, direct)))) {
+            && !step.reveals().stream().allMatch(name -> mayShow(name, visit, direct)))) {
       return Proof.withheld(own);
     }
     List<Text> premises = new ArrayList<>();
@@ -37,9 +38,9 @@ final class Citations {
     }
     long bytes = premises.stream().mapToLong(premise -> premise.utf8().length).sum();
     if (bytes > MAX_PROOF_BYTES) {
-      throw table.site.tooBig();
+      throw visit.site.tooBig();
     }
-    table.site.agenda.spend((int) (bytes >> 10));
+    visit.site.agenda.spend((int) (bytes >> 10));
     List<Optional<Value>> arguments =
         step.arguments().stream()
             .map(argument -> argument.map(operand -> operand.in(frame)))

@@ -33,10 +33,10 @@ final class Folds {
   private static Value sum(List<Value> values) {
     BigInteger sum = BigInteger.ZERO;
     for (Value value : values) {
-      if (!(value instanceof Int(long number))) {
+      if (!(value instanceof Int number)) {
         throw new EvaluationException("a sum of text");
       }
-      sum = sum.add(BigInteger.valueOf(number));
+      sum = sum.add(BigInteger.valueOf(number.value()));
     }
     if (sum.bitLength() >= Long.SIZE) {
       throw new EvaluationException("a sum does not fit in 64 bits");

@@ -2,13 +2,11 @@ package org.peerlog.engine.site;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.EvaluationException;
 import org.peerlog.plan.Match;
-import org.peerlog.plan.Operand;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
 import org.peerlog.plan.Target;
@@ -20,30 +18,17 @@ import org.peerlog.value.Value;
  * call table or on the agenda.
  */
 final class Interpreter {
-  /** A lookup costs about as much as this many rows. */
-  private static final int LOOKUP_FUEL = 4;
-
   private final Agenda agenda;
-  private final int spotFuel;
+  private final Spot spot;
 
-  /** Abandons a {@link Subgoal.OnTheSpot}, which has had no effect yet. */
-  static final class NotOnTheSpot extends RuntimeException {
-    private NotOnTheSpot() {
-      super(null, null, false, false);
-    }
-  }
-
-  Interpreter(Agenda agenda, int spotFuel) {
+  Interpreter(Agenda agenda, Spot spot) {
     this.agenda = agenda;
-    this.spotFuel = spotFuel;
+    this.spot = spot;
   }
 
   void start(Subgoal subgoal, Value[] binding) {
-    Plan plan = subgoal.table.plan;
-    var frame = new Value[plan.frameSize()];
-    frame[0] = subgoal.table.visit.peer.name();
-    System.arraycopy(binding, 0, frame, 1, plan.goal().adornment().given());
-    run(plan.roots(), frame, subgoal);
+    SubgoalTable table = subgoal.table;
+    run(table.plan.roots(), table.plan.newFrame(table.visit.name, binding), subgoal);
   }
 
   void run(Branch[] branches, Value[] frame, Subgoal subgoal) {
@@ -51,28 +36,20 @@ final class Interpreter {
     for (Branch branch : branches) {
       Step step = branch.step();
       if (step instanceof Step.Emit emit) {
-        subgoal.accept(Operand.row(emit.answer(), frame));
+        subgoal.accept(emit.answer().in(frame));
       } else if (step instanceof Step.Lookup lookup) {
-        agenda.spend(LOOKUP_FUEL);
-        Page page = subgoal.table.visit.read(lookup.index(), Operand.row(lookup.key(), frame));
+
+        Page page = subgoal.table.visit.read(lookup.index(), lookup.key().in(frame));
         join(branch, lookup.match(), lookup.negated(), page, 0, frame, subgoal);
-      } else if (step instanceof Step.Forward(Target target)) {
-        subgoal
-            .table
-            .callSite(branch, target)
-            .forward((Subgoal.Forwarding) subgoal, Operand.row(target.arguments(), frame));
+      } else if (step instanceof Step.Forward forward) {
+        subgoal.table.site.switchboard.forward(
+            (Subgoal.Forwarding) subgoal, forward.target(), frame);
       } else if (step instanceof Step.Call call) {
         call(branch, call, frame, subgoal);
-      } else if (step instanceof Step.Await await) {
-        await(branch, await, frame, subgoal);
-      } else if (compute(step, frame, subgoal)) {
+      } else if (survives(branch, frame, subgoal)) {
         run(branch.next(), frame, subgoal);
       }
     }
-  }
-
-  long newSpotDeadline() {
-    return agenda.spent() + spotFuel;
   }
 
   void report(SubgoalTable table, EvaluationException error) {
@@ -108,14 +85,14 @@ final class Interpreter {
           }
         }
       } else if (page.rest() != null) {
-        agenda.spend(LOOKUP_FUEL);
-        page = subgoal.table.visit.read(page.rest());
+
+        page = requireNonNull(subgoal.table.visit.after(page));
         row = 0;
       }
       if (row == page.rows() && page.rest() == null) {
         break;
       }
-      if (mustYield(subgoal)) {
+      if (!agenda.hasFuel()) {
         postpone(branch, match, negated, page, row, frame.clone(), subgoal);
         return;
       }
@@ -138,16 +115,6 @@ final class Interpreter {
         subgoal.table.level, () -> join(branch, match, negated, page, row, frame, subgoal));
   }
 
-  private boolean mustYield(Subgoal subgoal) {
-    if (!(subgoal instanceof Subgoal.OnTheSpot spot)) {
-      return !agenda.hasFuel();
-    }
-    if (agenda.spent() > spot.deadlineFuel) {
-      throw new NotOnTheSpot();
-    }
-    return false;
-  }
-
   private void call(Branch branch, Step.Call call, Value[] frame, Subgoal subgoal) {
     Page answers = finishOrPark(branch, call.target(), call.refinement() == null, frame, subgoal);
     if (answers != null) {
@@ -155,13 +122,17 @@ final class Interpreter {
     }
   }
 
-  private void await(Branch branch, Step.Await await, Value[] frame, Subgoal subgoal) {
-    Page answers = finishOrPark(branch, await.target(), true, frame, subgoal);
-    if (answers == null) {
-      return;
-    }
-    if (await.fold() == null ? answers.rows() == 0 : fold(await, answers, frame, subgoal)) {
-      run(branch.next(), frame, subgoal);
+  /** For the steps that let a frame through at most once. */
+  private boolean survives(Branch branch, Value[] frame, Subgoal subgoal) {
+    try {
+      if (branch.step() instanceof Step.Await await) {
+        return finishOrPark(branch, await.target(), true, frame, subgoal) instanceof Page answers
+            && Filters.decide(await, answers, frame, agenda);
+      }
+      return Filters.compute(branch.step(), subgoal.table.visit, subgoal.table.plan, frame);
+    } catch (EvaluationException e) {
+      report(subgoal.table, e);
+      return false;
     }
   }
 
@@ -169,62 +140,14 @@ final class Interpreter {
   private @Nullable Page finishOrPark(
       Branch branch, Target target, boolean mayFinish, Value[] frame, Subgoal subgoal) {
     agenda.spend(1);
-    CallSite callSite = subgoal.table.callSite(branch, target);
-    Value[] arguments = Operand.row(target.arguments(), frame);
-    long deadline =
-        subgoal instanceof Subgoal.OnTheSpot spot ? spot.deadlineFuel : newSpotDeadline();
-    Page answers = mayFinish ? callSite.onTheSpot(arguments, deadline) : null;
+    SubgoalTable caller = subgoal.table;
+    Value[] arguments = target.arguments().in(frame);
+    Plan plan = mayFinish ? caller.site.switchboard.selfContained(caller, target, arguments) : null;
+    Page answers = plan == null ? null : spot.answers(caller.visit, plan, arguments);
     if (answers == null) {
-      if (subgoal instanceof Subgoal.OnTheSpot) {
-        throw new NotOnTheSpot();
-      }
-      callSite.park(subgoal, frame, arguments);
+      subgoal.postpone();
+      caller.callTable(branch).park(subgoal, frame, arguments);
     }
     return answers;
-  }
-
-  private boolean fold(Step.Await await, Page answers, Value[] frame, Subgoal subgoal) {
-    int width = await.target().callee().goal().adornment().wanted();
-    agenda.spend(answers.rows());
-    try {
-      Value result =
-          Folds.apply(
-              requireNonNull(await.fold()),
-              IntStream.range(0, answers.rows())
-                  .mapToObj(row -> answers.cells()[row * width])
-                  .toList());
-      if (result == null) {
-        return false;
-      }
-      frame[await.slot()] = result;
-      return true;
-    } catch (EvaluationException e) {
-      return failed(subgoal, e);
-    }
-  }
-
-  /** Returns whether the frame survives. */
-  private boolean compute(Step step, Value[] frame, Subgoal subgoal) {
-    try {
-      if (step instanceof Step.Assign(int slot, Operand value)) {
-        frame[slot] = value.in(frame);
-        return true;
-      }
-      if (step instanceof Step.Cite cite) {
-        frame[cite.slot()] = Citations.cite(cite, subgoal.table, frame);
-        return true;
-      }
-      return ((Step.Test) step).holds(frame);
-    } catch (EvaluationException e) {
-      return failed(subgoal, e);
-    }
-  }
-
-  private boolean failed(Subgoal subgoal, EvaluationException error) {
-    if (subgoal instanceof Subgoal.OnTheSpot) {
-      throw new NotOnTheSpot();
-    }
-    report(subgoal.table, error);
-    return false;
   }
 }

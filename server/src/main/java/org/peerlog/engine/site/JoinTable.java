@@ -134,7 +134,7 @@ final class JoinTable extends CallTable {
     @Override
     public void answer(long tag, Value[] cells, int from) {
       Value[] binding = Arrays.copyOfRange(cells, from, from + width());
-      caller.site.agenda.add(caller.level, () -> table.serve(refine, tag, binding));
+      table.request(refine, tag, binding);
     }
 
     @Override
@@ -151,6 +151,9 @@ final class JoinTable extends CallTable {
     private final Branch second = branch.next()[0];
     private final int width;
 
+    /** Whether all that is left is to store a row, which need not wait its turn. */
+    private final boolean isLast = second.next()[0].step() instanceof Step.Emit;
+
     Sequels(Sequel sequel) {
       width = sequel.width() + sequel.goal().answerWidth();
     }
@@ -162,16 +165,20 @@ final class JoinTable extends CallTable {
 
     @Override
     public void answer(long tag, Value[] cells, int from) {
-      caller.site.agenda.add(
-          caller.level,
-          () -> {
-            Value[] frame = parked.frame(0);
-            if (step.match().apply(cells, from, frame)
-                && (!(second.step() instanceof Step.Call call)
-                    || call.match().apply(cells, from + step.match().width(), frame))) {
-              caller.site.interpreter.run(second.next(), frame, parked.subgoal(0));
-            }
-          });
+      if (isLast) {
+        goOn(cells, from);
+      } else {
+        caller.site.agenda.add(caller.level, () -> goOn(cells, from));
+      }
+    }
+
+    private void goOn(Value[] cells, int from) {
+      Value[] frame = parked.frame(0);
+      if (step.match().apply(cells, from, frame)
+          && (!(second.step() instanceof Step.Call call)
+              || call.match().apply(cells, from + step.match().width(), frame))) {
+        caller.site.interpreter.run(second.next(), frame, parked.subgoal(0));
+      }
     }
   }
 }

@@ -5,10 +5,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.table.RowSet;
+import org.peerlog.engine.table.Sieve;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
-import org.peerlog.plan.Operand;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Sequel;
 import org.peerlog.store.Page;
@@ -25,7 +24,7 @@ final class Shortcut {
   private final Visit visit;
   private final ReturnAddress address;
   private final Sequel sequel;
-  private final RowSet offered;
+  private final int kind;
 
   /** Null if every offer is declined. */
   private final @Nullable SubgoalTable table;
@@ -37,7 +36,7 @@ final class Shortcut {
     this.visit = visit;
     this.address = address;
     this.sequel = sequel;
-    this.offered = new RowSet(sequel.width(), site.meter);
+    this.kind = site.nextKind();
     Plan plan = visit.planner.plan(sequel.goal());
     // A goal that forwards is best called from one place, or each caller would walk its recursion
     // anew.
@@ -52,23 +51,42 @@ final class Shortcut {
   }
 
   void offer(long tag, Value[] first) {
-    if (RowSet.isNew(offered.add(tag, first, 0))) {
-      site.agenda.add(
-          0,
-          new Request(table, Operand.row(sequel.arguments(), first)) {
-            @Override
-            public void run() {
-              take(tag, first, binding);
-            }
-          });
+    site.agenda.add(new Offer(tag, first));
+  }
+
+  private final class Offer extends Task {
+    private final long tag;
+    private final Value[] first;
+    private final Value[] binding;
+
+    Offer(long tag, Value[] first) {
+      super(0);
+      this.tag = tag;
+      this.first = first;
+      this.binding = sequel.arguments().in(first);
+    }
+
+    @Override
+    boolean identify(Sieve sieve) {
+      sieve.put(kind, tag, first, first.length);
+      return true;
+    }
+
+    @Override
+    void announce(Agenda agenda) {
+      if (table != null) {
+        agenda.expect(table, binding);
+      }
+    }
+
+    @Override
+    void run() {
+      take(tag, first, binding);
     }
   }
 
   private void take(long tag, Value[] first, Value[] binding) {
-    Page second =
-        table != null && table.plan.isSelfContained()
-            ? table.onTheSpot(binding, site.interpreter.newSpotDeadline())
-            : null;
+    Page second = table == null ? null : table.onTheSpot(binding);
     if (table == null || (second == null && sequel.negated())) {
       site.switchboard.answer(visit, address, address.inbox(), tag, first, 0, first.length);
       return;
@@ -81,7 +99,7 @@ final class Shortcut {
       relay.call(tag, first, binding);
     } else if (!sequel.negated()) {
       for (int row = 0; row < second.rows(); row++) {
-        send(table, tag, first, second.cells(), row * sequel.goal().answerWidth());
+        send(table, tag, first, second.cells(), row * table.plan.answerWidth());
       }
     } else if (second.rows() == 0) {
       send(table, tag, first, Value.NONE, 0);
@@ -89,15 +107,16 @@ final class Shortcut {
   }
 
   private void send(SubgoalTable from, long tag, Value[] first, Value[] cells, int offset) {
-    var both = new Value[first.length + sequel.goal().answerWidth()];
-    System.arraycopy(first, 0, both, 0, first.length);
-    System.arraycopy(cells, offset, both, first.length, both.length - first.length);
+    var both = new Value[first.length + from.plan.answerWidth()];
+    for (int i = 0; i < both.length; i++) {
+      both[i] = i < first.length ? first[i] : cells[offset + i - first.length];
+    }
     from.tuplesToOthers += isForOthers() ? 1 : 0;
     site.switchboard.answer(visit, address, address.sequelInbox(), tag, both, 0, both.length);
   }
 
   private boolean isForOthers() {
-    return address.peer() != visit.peer.id();
+    return address.peer() != visit.id;
   }
 
   /** For answers that come later, as when this peer has to ask a certifier. */
@@ -111,14 +130,14 @@ final class Shortcut {
       this.callee = callee;
       var here =
           new ReturnAddress(
-              site.node, visit.peer.id(), site.switchboard.register(this), 0, false, false, null);
+              site.node, visit.id, site.switchboard.register(this), 0, false, false, null);
       this.subquery = new Subquery(sequel.goal(), here, LongList.of(), false);
     }
 
     void call(long tag, Value[] first, Value[] binding) {
       firsts.add(first);
       tags.add(tag);
-      callee.serve(subquery, firsts.size() - 1, binding);
+      callee.request(subquery, firsts.size() - 1, binding);
     }
 
     @Override

@@ -47,6 +47,7 @@ public final class Site {
   final Meter meter = new Meter();
   final Agenda agenda;
   final Waits waits = new Waits();
+  final Spot spot;
   final Interpreter interpreter;
   final Switchboard switchboard;
   final Outbox outbox;
@@ -62,6 +63,7 @@ public final class Site {
   private int lastSender;
   private Trail trail = Trail.START;
   private long vertices;
+  private int kinds;
   private long flushAt;
 
   private long inboxBytes;
@@ -75,7 +77,7 @@ public final class Site {
    * @throws MalformedException if the terms are
    */
   public Site(Surroundings surroundings, Lookahead lookahead, Message.Work first, long id) {
-    agenda = new Agenda(lookahead);
+    agenda = new Agenda(lookahead, meter);
     this.surroundings = surroundings;
     query = first.query();
     attempt = first.attempt();
@@ -92,7 +94,8 @@ public final class Site {
     origin = known;
     lastPeer = origin.id();
     lastSender = node;
-    interpreter = new Interpreter(agenda, limits.spotFuel());
+    spot = new Spot(agenda, limits.spotFuel());
+    interpreter = new Interpreter(agenda, spot);
     switchboard = new Switchboard(this);
     outbox = new Outbox(this, id);
     flushAt = limits.flushFuel();
@@ -241,6 +244,11 @@ public final class Site {
   /** An odd tag that no other site will make. */
   long nextVertex() {
     return (vertices++ * (Codec.MAX_NODE + 1) + node) * 2 + 1;
+  }
+
+  /** A kind of row that is new to the agenda's sieve. */
+  int nextKind() {
+    return kinds++;
   }
 
   /** Stops as soon as may be, and sends what there is. */

@@ -2,11 +2,8 @@ package org.peerlog.engine.site;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.ReturnAddress;
-import org.peerlog.store.Page;
 import org.peerlog.value.Value;
 
 /** One goal with one binding, being evaluated. Its kind says what becomes of its answers. */
@@ -36,7 +33,9 @@ abstract sealed class Subgoal {
 
     Tabled(SubgoalTable table) {
       super(table);
-      answers = table.newAnswerSet(table.site.meter);
+      answers =
+          new RowSet(
+              table.plan.answerWidth(), table.plan.goal().adornment().wanted(), table.site.meter);
     }
 
     void subscribe(ReturnAddress address, long tag) {
@@ -93,42 +92,6 @@ abstract sealed class Subgoal {
     /** Whether it has given no answer, and has left nothing to do that could. */
     boolean isBarren() {
       return barren;
-    }
-  }
-
-  /** Evaluated to its end in one go. */
-  static final class OnTheSpot extends Subgoal {
-    final long deadlineFuel;
-
-    /** There is seldom more than one answer, and then no set is needed. */
-    private Value @Nullable [] first;
-
-    private @Nullable RowSet answers;
-
-    OnTheSpot(SubgoalTable table, long deadlineFuel) {
-      super(table);
-      this.deadlineFuel = deadlineFuel;
-    }
-
-    @Override
-    void accept(Value[] answer) {
-      if (first == null) {
-        first = answer;
-        return;
-      }
-      if (answers == null) {
-        answers =
-            table.newAnswerSet(new Meter()); // The query is charged only if the memo keeps them.
-        answers.add(0, first, 0);
-      }
-      answers.add(0, answer, 0);
-    }
-
-    Page answers() {
-      if (answers != null) {
-        return new Page(answers.cells(), answers.size(), null);
-      }
-      return first == null ? Page.EMPTY : new Page(first, 1, null);
     }
   }
 

@@ -5,13 +5,13 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.table.RowSet;
+import org.peerlog.engine.table.Sieve;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Plan;
-import org.peerlog.plan.Target;
+import org.peerlog.plan.Step;
 import org.peerlog.store.Page;
 import org.peerlog.value.Value;
 
@@ -33,19 +33,18 @@ final class SubgoalTable {
   final Plan plan;
   final LongList negated;
   final int level;
-  final @Nullable SubgoalTable atOtherLevel;
 
-  /**
-   * Made when first needed, like the rest: most tables see only a binding or two, and only one way.
-   */
-  private @Nullable SpotMemo finished;
+  /** The visit's table before this one. */
+  final @Nullable SubgoalTable older;
 
+  /** Sets its bindings apart from other tables' in the agenda's sieve. */
+  private final int kind;
+
+  // Made when first needed: most tables see only a binding or two, and only one way.
   private @Nullable Memo tabled;
-  private @Nullable RowSet served;
-  private @Nullable LongArrayList vertices;
+  private @Nullable Traces traces;
+  private @Nullable CallTable @Nullable [] callTables;
 
-  private final @Nullable CallSite[] callSites;
-  private boolean tooSlowForTheSpot;
   private int subgoals;
 
   /** For the disclosure log. */
@@ -55,48 +54,78 @@ final class SubgoalTable {
 
   private record Memo(RowSet bindings, List<Subgoal.Tabled> results) {}
 
-  SubgoalTable(Visit visit, Plan plan, LongList negated, @Nullable SubgoalTable atOtherLevel) {
+  private record Traces(RowSet bindings, LongArrayList vertices) {}
+
+  SubgoalTable(Visit visit, Plan plan, LongList negated, @Nullable SubgoalTable older) {
     this.site = visit.site;
     this.visit = visit;
     this.plan = plan;
     this.negated = negated;
     this.level = negated.size();
-    this.atOtherLevel = atOtherLevel;
-    this.callSites = new CallSite[plan.callSites()];
+    this.older = older;
+    this.kind = site.nextKind();
     site.meter.charge(TABLE_BYTES);
   }
 
   /**
    * Takes one binding of a subquery, and sees to it that all its answers reach the return address.
    */
-  void serve(Subquery subquery, long tag, Value[] binding) {
-    ReturnAddress address = subquery.address();
-    if (!subquery.forwarded() && !plan.forwards()) {
-      evaluate(address, tag, binding, address.awaits());
-      return;
-    }
-    if (served == null) {
-      served = newBindingSet();
-    }
-    int added = served.add(address.key(tag), binding, 0);
+  void request(Subquery subquery, long tag, Value[] binding) {
+    site.agenda.add(new Request(subquery, tag, binding));
+  }
 
-    if (!address.traced()) {
-      if (RowSet.isNew(added)) {
-        evaluate(address, tag, binding, false);
+  private final class Request extends Task {
+    private final ReturnAddress address;
+    private final long tag;
+    private final Value[] binding;
+
+    /** Whether it may be reached by many ways, all with the same return address. */
+    private final boolean isOnTheWay;
+
+    Request(Subquery subquery, long tag, Value[] binding) {
+      super(SubgoalTable.this.level);
+      this.address = subquery.address();
+      this.tag = tag;
+      this.binding = binding;
+      this.isOnTheWay = subquery.forwarded() || plan.forwards();
+    }
+
+    @Override
+    boolean identify(Sieve sieve) {
+      if (!isOnTheWay || address.traced()) {
+        return false;
       }
-      return;
+      sieve.put(kind, address.key(tag), binding, plan.bindingWidth());
+      return true;
     }
-    // Evaluated once under a tag of its own, however many seeds lead here.
-    if (vertices == null) {
-      vertices = new LongArrayList();
+
+    @Override
+    void announce(Agenda agenda) {
+      agenda.expect(SubgoalTable.this, binding);
     }
-    LongArrayList tags = vertices;
+
+    @Override
+    void run() {
+      if (isOnTheWay && address.traced()) {
+        trace(address, tag, binding);
+      } else {
+        evaluate(address, tag, binding, !isOnTheWay && address.awaits());
+      }
+    }
+  }
+
+  /** Evaluates the binding once, under a tag of its own, however many seeds lead here. */
+  private void trace(ReturnAddress address, long tag, Value[] binding) {
+    if (traces == null) {
+      traces = new Traces(newBindingSet(), new LongArrayList());
+    }
+    LongArrayList vertices = traces.vertices;
+    int added = traces.bindings.add(address.key(tag), binding, 0);
     if (RowSet.isNew(added)) {
-      long vertex = site.nextVertex();
-      tags.size(added + 1);
-      tags.set(added, evaluate(address, vertex, binding, false) ? vertex : BARREN);
+      long fresh = site.nextVertex();
+      vertices.add(evaluate(address, fresh, binding, false) ? fresh : BARREN);
     }
-    long vertex = tags.getLong(RowSet.numberOf(added));
+    long vertex = vertices.getLong(RowSet.numberOf(added));
     if (vertex != BARREN) {
       site.switchboard.edge(visit, address, tag, vertex);
     }
@@ -104,11 +133,10 @@ final class SubgoalTable {
 
   /** Returns false if there will surely be no answer. */
   private boolean evaluate(ReturnAddress address, long tag, Value[] binding, boolean saysComplete) {
-    Page answers =
-        plan.isSelfContained() ? onTheSpot(binding, site.interpreter.newSpotDeadline()) : null;
+    Page answers = onTheSpot(binding);
     if (answers != null) {
       for (int row = 0; row < answers.rows(); row++) {
-        answer(address, tag, answers.cells(), row * answerWidth());
+        answer(address, tag, answers.cells(), row * plan.answerWidth());
       }
       if (saysComplete) {
         site.switchboard.complete(visit, address, tag);
@@ -136,63 +164,40 @@ final class SubgoalTable {
     return true;
   }
 
-  /**
-   * All the answers of a self-contained goal, now. Null if that takes too long or meets an error:
-   * the caller then goes the general way, which can be interrupted and knows how to report.
-   */
-  @Nullable Page onTheSpot(Value[] binding, long deadlineFuel) {
-    if (tooSlowForTheSpot) {
-      return null;
-    }
-    if (finished == null) {
-      finished = new SpotMemo(plan.goal().adornment().given(), site.meter);
-    }
-    if (finished.get(binding) instanceof Page known) {
-      return known;
-    }
-    long before = site.agenda.spent();
-    var subgoal = new Subgoal.OnTheSpot(this, deadlineFuel);
-    try {
-      site.interpreter.start(subgoal, binding);
-    } catch (Interpreter.NotOnTheSpot _) {
-      tooSlowForTheSpot = true;
-      return null;
-    }
-    Page answers = subgoal.answers();
-    finished.put(binding, answers, site.agenda.spent() - before);
-    return answers;
+  /** As {@link Spot#answers}; and null if the goal is not self-contained. */
+  @Nullable Page onTheSpot(Value[] binding) {
+    return plan.isSelfContained() ? site.spot.answers(visit, plan, binding) : null;
   }
 
   void answer(ReturnAddress address, long tag, Value[] cells, int from) {
     site.agenda.spend(1);
-    if (address.peer() != visit.peer.id()) {
+    if (address.peer() != visit.id) {
       tuplesToOthers++;
     }
-    site.switchboard.answer(visit, address, tag, cells, from, answerWidth());
+    site.switchboard.answer(visit, address, tag, cells, from, plan.answerWidth());
   }
 
-  CallSite callSite(Branch branch, Target target) {
-    CallSite callSite = callSites[branch.callSite()];
-    if (callSite == null) {
-      callSite = new CallSite(this, branch, target);
-      callSites[branch.callSite()] = callSite;
+  /** Where frames wait at one of the plan's calls. */
+  CallTable callTable(Branch branch) {
+    if (callTables == null) {
+      callTables = new CallTable[plan.callSites()];
     }
-    return callSite;
+    CallTable table = callTables[branch.callSite()];
+    if (table == null) {
+      table =
+          branch.step() instanceof Step.Await await
+              ? new AwaitTable(this, branch, await)
+              : new JoinTable(this, branch, (Step.Call) branch.step());
+      callTables[branch.callSite()] = table;
+    }
+    return table;
   }
 
   int nextSubgoalId() {
     return subgoals++;
   }
 
-  RowSet newAnswerSet(Meter meter) {
-    return new RowSet(answerWidth(), plan.goal().adornment().wanted(), meter);
-  }
-
   private RowSet newBindingSet() {
-    return new RowSet(plan.goal().adornment().given(), site.meter);
-  }
-
-  private int answerWidth() {
-    return plan.goal().answerWidth();
+    return new RowSet(plan.bindingWidth(), site.meter);
   }
 }

@@ -2,10 +2,10 @@ package org.peerlog.engine.site;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
@@ -19,6 +19,7 @@ import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Sequel;
+import org.peerlog.plan.Target;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
 
@@ -31,6 +32,11 @@ final class Switchboard {
   private final List<Inbox> inboxes = new ArrayList<>();
   private final BatchReader reader = new BatchReader();
   private final Batch local = new Delivery(-1);
+  private @Nullable Subquery lastForwarded;
+
+  // An answer and a call often go to the same peer, one after the other.
+  private @Nullable Value lastName;
+  private @Nullable Peer lastNamed;
 
   Switchboard(Site site) {
     this.site = site;
@@ -44,6 +50,20 @@ final class Switchboard {
     return inboxes.size() - 1;
   }
 
+  /** Makes a tail call. Equal subqueries in a row are one object, which is cheap to compare. */
+  void forward(Subgoal.Forwarding subgoal, Target target, Value[] frame) {
+    Goal goal = target.callee().goal();
+    LongList negated = subgoal.table.negated;
+    if (lastForwarded == null
+        || !lastForwarded.address().equals(subgoal.address)
+        || !lastForwarded.goal().equals(goal)
+        || !lastForwarded.negated().equals(negated)) {
+      lastForwarded = new Subquery(goal, subgoal.address, negated, true);
+    }
+    subgoal.postpone();
+    call(subgoal.table, target.callee(), lastForwarded, subgoal.tag, target.arguments().in(frame));
+  }
+
   /**
    * @param arguments the binding, and after it the name of the peer to ask
    */
@@ -51,18 +71,21 @@ final class Switchboard {
     int level = subquery.address().level();
     Peer from = caller.visit.peer;
     Value name = arguments[arguments.length - 1];
-    if (name.equals(from.name())) {
-      Plan plan = ownPlan(caller, callee, missing -> site.outbox.fail(level, missing));
-      if (plan != null) {
-        schedule(
-            caller.visit.table(plan, subquery.negated()),
-            admitted(subquery, caller.visit, plan, /* isEntry= */ !subquery.forwarded()),
-            tag,
-            arguments);
+    Peer to = named(name);
+    if (to != null && to.id() == from.id()) {
+      if (ownPlan(caller, callee) instanceof Plan plan) {
+        caller
+            .visit
+            .table(plan, subquery.negated())
+            .request(
+                admitted(subquery, caller.visit, plan, /* isEntry= */ !subquery.forwarded()),
+                tag,
+                arguments);
+      } else {
+        refuse(level, caller.visit, callee.goal(), outsider(caller));
       }
       return;
     }
-    Peer to = site.directory.peer(name);
     int node = to == null ? Route.NOWHERE : site.terms.route().nodeOf(to);
     if (to == null) {
       site.outbox.fail(
@@ -88,12 +111,11 @@ final class Switchboard {
     if (sequel != null) {
       Value[] answer =
           cells.length == width ? cells : Arrays.copyOfRange(cells, offset, offset + width);
-      Value name = sequel.peerIn(answer);
-      if (name.equals(from.peer.name())) {
+      Peer to = named(sequel.peerIn(answer));
+      if (to != null && to.id() == from.id) {
         offer(from, address, sequel, tag, answer);
         return;
       }
-      Peer to = site.directory.peer(name);
       int node = to == null ? Route.NOWHERE : site.terms.route().nodeOf(to);
       if (to != null && node != Route.NOWHERE) {
         tupleFor(node, from, to.id(), address.level(), answer, 0, width)
@@ -132,7 +154,7 @@ final class Switchboard {
     Batch batch =
         isOwn(from, address)
             ? local
-            : batchFor(address.node(), from.peer.id(), address.peer(), address.level());
+            : batchFor(address.node(), from.id, address.peer(), address.level());
     batch.complete(address.inbox(), tag);
   }
 
@@ -140,43 +162,68 @@ final class Switchboard {
     reader.read(batch, new Delivery(node));
   }
 
-  /**
-   * The plan for a call that stays at its peer. A peer's own rules may call anything there; a
-   * query's text may not.
-   */
-  @Nullable Plan ownPlan(SubgoalTable caller, Callee callee, Consumer<Missing> refused) {
-    if (callee instanceof Callee.Inline(Plan plan)) {
-      return plan;
+  /** The plan of a call, if it stays at its peer and may be finished on the spot. */
+  @Nullable Plan selfContained(SubgoalTable caller, Target target, Value[] arguments) {
+    if (target.local() != null) {
+      return target.local().plan();
     }
-    if (!caller.plan.source().isQueryText()) {
-      return plan(caller.visit, callee.goal(), null, refused);
+    return arguments[arguments.length - 1].equals(caller.visit.name)
+            && ownPlan(caller, target.callee()) instanceof Plan plan
+            && plan.isSelfContained()
+        ? plan
+        : null;
+  }
+
+  private @Nullable Peer named(Value name) {
+    if (!name.equals(lastName)) {
+      lastName = name;
+      lastNamed = site.directory.peer(name);
     }
-    Site.QueryText text = requireNonNull(site.queryText);
-    return callee instanceof Callee.OfQuery(Goal goal)
-        ? requireNonNull(text.planner().plan(goal))
-        : plan(caller.visit, callee.goal(), text.isOwners() ? null : caller.visit.peer, refused);
+    return lastNamed;
+  }
+
+  /** The plan for a call that stays at its peer; null if it is refused. */
+  private @Nullable Plan ownPlan(SubgoalTable caller, Callee callee) {
+    if (callee instanceof Callee.Inline inline) {
+      return inline.plan();
+    }
+    return callee instanceof Callee.OfQuery
+        ? requireNonNull(site.queryText).planner().plan(callee.goal())
+        : plan(caller.visit, callee.goal(), outsider(caller));
+  }
+
+  /** A peer's own rules may call anything there, as may its owner. An auditor's text may not. */
+  private @Nullable Peer outsider(SubgoalTable caller) {
+    return caller.plan.source().isQueryText() && !requireNonNull(site.queryText).isOwners()
+        ? caller.visit.peer
+        : null;
   }
 
   /**
+   * Null if the call is refused.
+   *
    * @param outsider the caller, unless it may read private relations
    */
-  private static @Nullable Plan plan(
-      Visit visit, Goal goal, @Nullable Peer outsider, Consumer<Missing> refused) {
-    Plan plan = visit.planner.plan(goal);
-    if (outsider != null
-        && !(plan != null && visit.isPublic(plan))
-        && visit.refusal(goal.relation(), outsider) instanceof Missing refusal) {
-      refused.accept(refusal);
-      return null;
-    }
-    if (plan == null) {
-      refused.accept(
-          visit.missing(
-              Missing.Reason.UNKNOWN_RELATION,
-              "it has no relation %s with %d columns"
-                  .formatted(goal.relation(), goal.adornment().arity())));
-    }
-    return plan;
+  private static @Nullable Plan plan(Visit visit, Goal goal, @Nullable Peer outsider) {
+    Plan plan = visit.plan(goal);
+    return plan == null
+            || outsider == null
+            || visit.isPublic(plan)
+            || visit.refusal(goal.relation(), outsider) == null
+        ? plan
+        : null;
+  }
+
+  /** Says why there is no {@link #plan}. */
+  private void refuse(int level, Visit visit, Goal goal, @Nullable Peer outsider) {
+    site.outbox.fail(
+        level,
+        outsider != null && visit.refusal(goal.relation(), outsider) instanceof Missing refusal
+            ? refusal
+            : visit.missing(
+                Missing.Reason.UNKNOWN_RELATION,
+                "it has no relation %s with %d columns"
+                    .formatted(goal.relation(), goal.adornment().arity())));
   }
 
   /**
@@ -193,7 +240,7 @@ final class Switchboard {
   }
 
   private boolean isOwn(Visit from, ReturnAddress address) {
-    return address.peer() == from.peer.id() && address.node() == site.node;
+    return address.peer() == from.id && address.node() == site.node;
   }
 
   /**
@@ -205,7 +252,7 @@ final class Switchboard {
     if (node == site.node) {
       site.outbox.countBytes(cells, offset, width);
     }
-    return batchFor(node, from.peer.id(), toPeer, level);
+    return batchFor(node, from.id, toPeer, level);
   }
 
   private void offer(Visit visit, ReturnAddress address, Sequel sequel, long tag, Value[] answer) {
@@ -215,17 +262,6 @@ final class Switchboard {
   private Batch batchFor(int node, int fromPeer, int toPeer, int level) {
     site.outbox.countMessage(fromPeer, toPeer);
     return node == site.node ? local : site.outbox.batchFor(node, toPeer, level);
-  }
-
-  private void schedule(SubgoalTable table, Subquery subquery, long tag, Value[] binding) {
-    site.agenda.add(
-        table.level,
-        new Request(table, binding) {
-          @Override
-          public void run() {
-            table.serve(subquery, tag, binding);
-          }
-        });
   }
 
   /** Takes in what one node sent, or what one peer here has for another. */
@@ -255,14 +291,15 @@ final class Switchboard {
         goal = new Goal(goal.relation(), goal.adornment(), Evidence.RELAYED);
       }
       Visit visit = site.visit(calleeId, level);
-      Plan plan =
-          visit == null
-              ? null
-              : plan(visit, goal, caller, missing -> site.outbox.fail(level, missing));
-      if (visit != null && plan != null) {
+      if (visit == null) {
+        return;
+      }
+      if (plan(visit, goal, caller) instanceof Plan plan) {
         SubgoalTable table = visit.table(plan, subquery.negated());
         table.bindingsFromOthers++;
-        schedule(table, admitted(subquery, visit, plan, /* isEntry= */ true), tag, binding);
+        table.request(admitted(subquery, visit, plan, /* isEntry= */ true), tag, binding);
+      } else {
+        refuse(level, visit, goal, caller);
       }
     }
 

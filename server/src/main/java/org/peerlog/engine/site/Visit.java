@@ -1,10 +1,9 @@
 package org.peerlog.engine.site;
 
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.objects.Reference2ObjectArrayMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
@@ -13,25 +12,32 @@ import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.plan.Goal;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Planner;
 import org.peerlog.plan.Sequel;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /** One peer's part in an attempt: its pinned snapshot, and its tables. */
 final class Visit {
+  /** A lookup costs about as much as this many rows. */
+  private static final int LOOKUP_FUEL = 4;
+
   final Site site;
   final Peer peer;
+  final int id;
+  final Text name;
   final Snapshot snapshot;
   final Planner planner;
 
-  /** For each plan, its table at each level. */
-  private final Map<Plan, SubgoalTable> tables = new Reference2ObjectArrayMap<>(6);
-
   private final boolean hasCurrentRules;
+  private @Nullable SubgoalTable newestTable;
+  private @Nullable Plan lastPlan;
+  private @Nullable Map<Plan, SpotMemo> memos;
   private @Nullable Shortcut shortcut;
 
   private boolean reported = true;
@@ -41,6 +47,8 @@ final class Visit {
   Visit(Site site, Peer peer, Snapshot snapshot, Planner planner) {
     this.site = site;
     this.peer = peer;
+    this.id = peer.id();
+    this.name = peer.name();
     this.snapshot = snapshot;
     this.planner = planner;
     this.hasCurrentRules = snapshot.program().equals(snapshot.currentProgram());
@@ -52,15 +60,32 @@ final class Visit {
    * given, since any one will do.
    */
   SubgoalTable table(Plan plan, LongList negated) {
-    SubgoalTable first = tables.get(plan);
-    for (SubgoalTable table = first; table != null; table = table.atOtherLevel) {
-      if (table.level == negated.size()) {
+    for (SubgoalTable table = newestTable; table != null; table = table.older) {
+      if (table.plan == plan && table.level == negated.size()) {
         return table;
       }
     }
-    var table = new SubgoalTable(this, plan, negated, first);
-    tables.put(plan, table);
-    return table;
+    newestTable = new SubgoalTable(this, plan, negated, newestTable);
+    return newestTable;
+  }
+
+  /** As {@link Planner#plan(Goal)}. Calls tend to be for the same goal as the last. */
+  @Nullable Plan plan(Goal goal) {
+    if (lastPlan == null || !lastPlan.goal().equals(goal)) {
+      lastPlan = planner.plan(goal);
+    }
+    return lastPlan;
+  }
+
+  @Nullable SpotMemo memoIfAny(Plan plan) {
+    return memos == null ? null : memos.get(plan);
+  }
+
+  SpotMemo memo(Plan plan) {
+    if (memos == null) {
+      memos = new HashMap<>();
+    }
+    return memos.computeIfAbsent(plan, _ -> new SpotMemo(plan.bindingWidth(), site.meter));
   }
 
   /**
@@ -109,9 +134,10 @@ final class Visit {
     }
   }
 
-  Page read(Supplier<Page> rest) {
+  /** Null after the last page. */
+  @Nullable Page after(Page page) {
     try {
-      return counted(rest.get());
+      return page.rest() == null ? null : counted(page.rest().get());
     } catch (UnreadableException _) {
       throw new TroubleException(Message.Trouble.Cause.COPY_UNAVAILABLE, peer.id());
     }
@@ -132,14 +158,13 @@ final class Visit {
   }
 
   void forEachTable(Consumer<SubgoalTable> action) {
-    for (SubgoalTable first : tables.values()) {
-      for (SubgoalTable table = first; table != null; table = table.atOtherLevel) {
-        action.accept(table);
-      }
+    for (SubgoalTable table = newestTable; table != null; table = table.older) {
+      action.accept(table);
     }
   }
 
   private Page counted(Page page) {
+    site.agenda.spend(LOOKUP_FUEL);
     factsRead += page.rows();
     touch();
     return page;

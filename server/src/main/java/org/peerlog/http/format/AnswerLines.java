@@ -53,7 +53,7 @@ public final class AnswerLines {
               json.writeUTF8String(text.utf8(), 0, text.utf8().length);
           // Only a member that breaks the protocol can send this. The line must still be JSON.
           case Text garbled -> json.writeString(garbled.toString());
-          case Int(long number) -> json.writeNumber(number);
+          case Int number -> json.writeNumber(number.value());
         }
       }
       json.writeEndArray();

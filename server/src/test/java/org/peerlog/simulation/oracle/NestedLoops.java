@@ -218,9 +218,11 @@ final class NestedLoops {
 
   private @Nullable Value calculate(
       Expression.Operator operator, @Nullable Value left, @Nullable Value right) {
-    if (!(left instanceof Int(long a) && right instanceof Int(long b))) {
+    if (!(left instanceof Int one && right instanceof Int other)) {
       return failure();
     }
+    long a = one.value();
+    long b = other.value();
     try {
       return Value.of(
           switch (operator) {

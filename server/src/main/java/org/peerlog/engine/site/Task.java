@@ -1,0 +1,26 @@
+package org.peerlog.engine.site;
+
+import org.peerlog.engine.table.Sieve;
+
+/** One entry of an {@link Agenda}, which readies several together before it runs any. */
+abstract class Task {
+  /** The deepest whose tables it may add to. */
+  final int level;
+
+  Task(int level) {
+    this.level = level;
+  }
+
+  /**
+   * If it is to be dropped should it repeat an earlier task, puts what it would have in common with
+   * that one in the sieve, and returns true.
+   */
+  boolean identify(Sieve sieve) {
+    return false;
+  }
+
+  /** Says which facts it is likely to want. */
+  void announce(Agenda agenda) {}
+
+  abstract void run();
+}

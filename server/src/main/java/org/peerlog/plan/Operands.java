@@ -1,0 +1,58 @@
+package org.peerlog.plan;
+
+import java.util.AbstractList;
+import java.util.List;
+import org.peerlog.value.Value;
+
+/** A row of slots and constants, laid out flat, since one is filled in for nearly every step. */
+public final class Operands extends AbstractList<Operand> {
+  /** A slot, or the complement of a place in {@link #constants}. */
+  private final int[] sources;
+
+  private final Value[] constants;
+
+  /**
+   * @param operands without arithmetic
+   */
+  Operands(List<? extends Operand> operands) {
+    constants =
+        operands.stream()
+            .filter(operand -> !(operand instanceof Operand.Slot))
+            .map(constant -> constant.in(Value.NONE))
+            .toArray(Value[]::new);
+    sources = new int[operands.size()];
+    int constant = 0;
+    for (int i = 0; i < sources.length; i++) {
+      sources[i] = operands.get(i) instanceof Operand.Slot(int slot) ? slot : ~constant++;
+    }
+  }
+
+  /** The value of one of them. */
+  public Value at(int index, Value[] frame) {
+    int source = sources[index];
+    return source >= 0 ? frame[source] : constants[~source];
+  }
+
+  public Value[] in(Value[] frame) {
+    var row = new Value[sources.length];
+    for (int i = 0; i < row.length; i++) {
+      row[i] = at(i, frame);
+    }
+    return row;
+  }
+
+  boolean isSlot(int index, int slot) {
+    return sources[index] == slot;
+  }
+
+  @Override
+  public Operand get(int index) {
+    int source = sources[index];
+    return source >= 0 ? new Operand.Slot(source) : new Operand.Constant(constants[~source]);
+  }
+
+  @Override
+  public int size() {
+    return sources.length;
+  }
+}
