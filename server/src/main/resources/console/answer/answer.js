@@ -23,6 +23,12 @@ export class Answer {
     this.ended = this.#run(client);
   }
 
+  /** For a query with no columns. No row in an incomplete answer does not make it false. */
+  get truth() {
+    if (this.rows.length) return "true";
+    return this.state === "complete" ? "false" : "unknown";
+  }
+
   cancel() {
     this.#abort.abort();
   }

@@ -14,6 +14,7 @@ export class Table {
   #onlyFlagged = h("input", { type: "checkbox", onchange: () => this.#arrange() });
   #chip = h("span");
   #tally = h("span");
+  #invitation = h("span", {}, "Choose a row to see why");
   #sort = null;
   #restriction = null;
   #rows;
@@ -54,7 +55,7 @@ export class Table {
         this.#chip,
       ),
       this.#grid.element,
-      h("div.bar.foot", {}, this.#tally, open && h("span", {}, "Choose a row to see why")),
+      h("div.bar.foot", {}, this.#tally, open && this.#invitation),
     );
     this.#arrange();
   }
@@ -119,6 +120,7 @@ export class Table {
       this.#tally,
       shown.length === this.#rows.length ? all : `${number(shown.length)} of ${all}`,
     );
+    this.#invitation.hidden = !shown.length;
     this.#grid.show(shown);
   }
 

@@ -112,7 +112,9 @@ export class VerdictBanner {
         return `${count(rows.length, "row")} from ${count(peers, "peer")} in ${duration(elapsed_ms)}, reading ${count(facts_read, "fact")}. Nothing is missing.`;
       }
       case "incomplete":
-        return `Rows may be missing. Those shown (${number(rows.length)}) are all true.`;
+        return rows.length
+          ? `Rows may be missing. Those shown (${number(rows.length)}) are all true.`
+          : "No rows were found, but there may be some.";
       case "busy":
         return `The peers are at capacity, so the query was not started. Try again in ${count(error.retryAfterSeconds, "second")}.`;
       case "cancelled":

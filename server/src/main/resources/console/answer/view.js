@@ -84,6 +84,7 @@ export class AnswerView {
   /** "None" is a claim about the whole answer, and of an empty one it would only mislead. */
   #finding() {
     const { flag } = this.#inquiry;
+    if (!this.#answer.columns.length) return h("strong", {}, `the query is ${this.#answer.truth}`);
     if (!flag || !this.#answer.columns.includes(flag.column)) return null;
     const label = flag.label ?? flag.equals;
     const flagged = this.#table.flagged;

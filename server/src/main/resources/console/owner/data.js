@@ -2,7 +2,7 @@
 
 import { button, fill, h, plainTable } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
-import { number, words } from "../ui/text.js";
+import { number, sentence, words } from "../ui/text.js";
 
 const RELATION_COLUMNS = [
   { title: "Relation", cell: signature },
@@ -64,6 +64,7 @@ function drawCopies({ copies }) {
             ", ",
             h("a", { href: copy.url }, copy.url),
           ),
+          copy.reason && h("div", {}, sentence(copy.reason)),
         ),
       ),
     ),

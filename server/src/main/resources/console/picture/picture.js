@@ -71,7 +71,7 @@ export class Picture {
         button("Fit", () => this.#draw()),
       ),
       this.#canvas,
-      h("div.bar.foot", {}, this.#caption, flag && h("span", {}, `rows, ▲ ${label}`)),
+      h("div.bar.foot", {}, this.#caption, flag && h("span", {}, `In a box: rows, and ▲ ${label}`)),
     );
     this.#connected = this.#connect(client, answer, picture.edges);
     this.#observer.observe(this.#canvas);

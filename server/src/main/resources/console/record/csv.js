@@ -4,13 +4,13 @@
 const BYTE_ORDER_MARK = "\uFEFF";
 const LOOKS_LIKE_A_FORMULA = /^(?:[\t\r\n]|\s*[=+\-@＝＋－＠])/;
 
-export function toCsv({ state, columns, rows, verdict }) {
+export function toCsv({ state, columns, rows, truth, verdict }) {
   const missing = verdict.missing.map(({ peer, reason }) => `${peer} (${reason})`).join(", ");
   const warning =
     state === "complete"
       ? []
       : [[`INCOMPLETE ANSWER: rows may be missing. No full answer from: ${missing}`]];
-  const table = columns.length ? [columns, ...rows] : [["Result"], ...rows.map(() => ["true"])];
+  const table = columns.length ? [columns, ...rows] : [["Result"], [truth]];
   return (
     BYTE_ORDER_MARK + [...warning, ...table].map((row) => `${row.map(cell).join(",")}\r\n`).join("")
   );

@@ -114,6 +114,17 @@ class ConsoleTroubleIT extends ConsoleFixture {
   }
 
   @Test
+  void aQueryWithNoColumnsIsFalseOnlyIfItIsComplete() throws IOException {
+    console.open(asAuditor());
+    console.ask("?- source(\"K-7731\", nothing, acme).");
+    assertThat(console.verdict()).containsText("the query is false");
+    assertThat(Files.readAllLines(console.export("CSV", downloads))).endsWith("false");
+
+    console.ask("?- source@nobody(\"K-7731\", nothing, acme).");
+    assertThat(console.verdict()).containsText("the query is unknown");
+  }
+
+  @Test
   void aTornDisclosureLogIsShownWithItsGap() throws IOException {
     Path log = cluster.primaryOf(Demo.ORIGIN).data().resolve("disclosures/" + Demo.ORIGIN);
     Files.writeString(Files.createDirectories(log).resolve("999999999.log"), "torn by a crash");
