@@ -51,7 +51,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--base-port",
       paramLabel = "PORT",
-      description = "Default: the first free ports from 7400.")
+      description = "Default: the first free ports from " + DemoConsortium.FIRST_PORT + ".")
   @Nullable Integer basePort;
 
   @Override

@@ -30,6 +30,9 @@ final class DemoConsortium {
   private static final int NODES = 3;
   private static final int PORTS = 4 * NODES;
 
+  /** Clear of a first cluster's ports, so that the tutorial works while the demo runs. */
+  static final int FIRST_PORT = 7300;
+
   private final Path folder;
   private final Path mark;
 
@@ -105,7 +108,7 @@ final class DemoConsortium {
   }
 
   private static int freePorts() {
-    return IntStream.iterate(7400, base -> base < 10_000, base -> base + 100)
+    return IntStream.iterate(FIRST_PORT, base -> base < 10_000, base -> base + PORTS)
         .filter(base -> IntStream.range(base, base + PORTS).allMatch(DemoConsortium::isFree))
         .findFirst()
         .orElseThrow(
