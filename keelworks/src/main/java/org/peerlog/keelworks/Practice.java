@@ -24,9 +24,14 @@ public record Practice(
   /** The day against which expiry is judged. */
   public static final int TODAY = 20270101;
 
-  /** The member's whole program, written as its engineers would write it. */
+  /** The member's whole program in the benchmark. */
   public String rules() {
-    return sources() + "\n" + statuses() + "\n" + whereUsed() + certification() + BOOKKEEPING;
+    return businessRules() + BOOKKEEPING;
+  }
+
+  /** Written as the member's engineers would write them. */
+  public String businessRules() {
+    return sources() + "\n" + statuses() + "\n" + whereUsed() + certification();
   }
 
   private String sources() {

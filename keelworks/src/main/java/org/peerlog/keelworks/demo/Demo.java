@@ -71,7 +71,7 @@ public final class Demo {
   /** Most members open their certificates to proofs; two keep them, so proofs show that too. */
   private static String rules(String member) {
     boolean secretive = member.equals("turbina") || member.equals("voltaire");
-    return practice(member).rules()
+    return practice(member).businessRules()
         + (secretive ? "" : "\n.export part, bom, certified, certificate, accepted.\n");
   }
 
