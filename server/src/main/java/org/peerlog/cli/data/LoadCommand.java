@@ -36,6 +36,8 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  peerlog load --cluster DIR --at acme part.csv bom.csv")
 public final class LoadCommand implements Callable<Integer> {
+  private static final long WORTH_A_BAR_BYTES = 5_000_000;
+
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
@@ -83,7 +85,9 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private PeerClient.Loaded load(PeerClient peer, Path file) throws IOException {
-    if (!Screen.errIsTerminal() || !Files.isRegularFile(file)) {
+    if (!Screen.errIsTerminal()
+        || !Files.isRegularFile(file)
+        || Files.size(file) < WORTH_A_BAR_BYTES) {
       return peer.load(relationOf(file), opener(file));
     }
     try (ProgressBar bar =
