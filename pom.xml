@@ -27,6 +27,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "long" run with -Pfull. -->
     <excludedGroups>long</excludedGroups>
+    <!-- The short tests are over before the optimising compiler has paid for itself. -->
+    <test.jvm>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC</test.jvm>
     <jdk.versions>[25,26)</jdk.versions>
     <format.mode>check</format.mode>
   </properties>
@@ -134,7 +136,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>${test.jvm} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           </configuration>
         </plugin>
         <plugin>
@@ -149,7 +151,8 @@
       </plugins>
     </pluginManagement>
     <plugins>
-      <!-- Maven may start on any JDK; everything else runs on 25. -->
+      <!-- Maven may start on any JDK; everything else runs on 25. The JDKs are found here, before any module builds, so
+           modules may build in parallel, and .mvn/jvm.config quiets the warning that this plugin might not bear that. -->
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
         <version>3.3.0</version>
@@ -196,6 +199,9 @@
         <configuration>
           <executable>java</executable>
           <arguments>
+            <argument>-XX:TieredStopAtLevel=1</argument>
+            <argument>-XX:+UseSerialGC</argument>
+            <argument>-Xms512m</argument>
             <argument>-cp</argument>
             <argument>target/formatter.jar</argument>
             <argument>--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</argument>
@@ -246,6 +252,7 @@
                 <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:BadInstanceof:OFF -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.peerlog -XepOpt:NullAway:TreatGeneratedAsUnannotated=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:HandleTestAssertionLibraries=true</arg>
                 <arg>-J-XX:TieredStopAtLevel=1</arg>
                 <arg>-J-XX:+UseSerialGC</arg>
+                <arg>-J-Xms768m</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>
@@ -278,6 +285,7 @@
       <id>full</id>
       <properties>
         <excludedGroups>nothing</excludedGroups>
+        <test.jvm/>
       </properties>
     </profile>
   </profiles>
