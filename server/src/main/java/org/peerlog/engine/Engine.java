@@ -67,7 +67,14 @@ public final class Engine {
    * @throws MalformedException if the frame is; nothing has changed then
    */
   public void receive(int node, byte[] frame) {
-    dispatch(node, Codec.decode(frame), frame.length);
+    receive(node, frame, 0);
+  }
+
+  /**
+   * @param heldUpMillis how much sooner it would have come with nothing in its way
+   */
+  public void receive(int node, byte[] frame, long heldUpMillis) {
+    dispatch(node, Codec.decode(frame, heldUpMillis), frame.length);
     drainLoopback();
   }
 

@@ -8,6 +8,11 @@ public interface Host {
   /** The engine never flushes them; the host does. */
   Links links();
 
+  /** The engine's frames leave by this alone, so that the host can add to them. */
+  default void send(int node, byte[] frame) {
+    links().send(node, frame);
+  }
+
   /** Never goes back. Shared with no other node. */
   long nowMillis();
 

@@ -32,7 +32,7 @@ final class Mailroom {
   /** Whatever was held for that node goes too. */
   void send(int node, byte[] frame) {
     release(node);
-    host.links().send(node, frame);
+    host.send(node, frame);
   }
 
   void sendLater(int node, byte[] frame) {
@@ -52,7 +52,7 @@ final class Mailroom {
 
   private void release(int node) {
     if (!trays.isEmpty() && trays.remove(node) instanceof Tray tray) {
-      tray.frames.forEach(frame -> host.links().send(node, frame));
+      tray.frames.forEach(frame -> host.send(node, frame));
     }
   }
 }

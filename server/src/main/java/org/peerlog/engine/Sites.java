@@ -176,6 +176,7 @@ final class Sites {
     }
     runQueue.spent(site.fuelSpent() - spent);
     if (residence.site != null && site.hasWork()) {
+      site.pause(host.nowMillis());
       if (isCongested(site)) {
         heldBack.add(residence);
       } else {

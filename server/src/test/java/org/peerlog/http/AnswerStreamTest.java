@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.http.exchange.Limits;
 import org.peerlog.http.format.Utf8;
@@ -82,6 +83,41 @@ class AnswerStreamTest {
             return Duration.ofNanos(System.nanoTime() - foundNanos).toMillis() < 45;
           });
       asked.listener().verdict(COMPLETE);
+    }
+  }
+
+  @Test
+  void aQueryOnProbationCanStillBeRefusedAfterItHasRows() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      api.isOnProbation = true;
+      var answer = api.query(QUERY);
+      TestApi.Asked asked = api.asked();
+      produce(asked, 5000);
+      Thread.sleep(100);
+      asked.listener().refused(Queries.Busy.FOR_A_SECOND);
+      asked.listener().verdict(COMPLETE);
+      Iterator<JsonNode> lines = answer.get();
+      assertThat(lines.next().toString()).contains("\"busy\"", "retry_after_ms");
+      assertThat(lines.hasNext()).isFalse();
+    }
+  }
+
+  @Test
+  void rowsHeldDuringProbationAllArriveOnceItIsOver() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      api.isOnProbation = true;
+      var answer = api.query(QUERY);
+      TestApi.Asked asked = api.asked();
+      produce(asked, 5000);
+      asked.listener().confirmed();
+      asked.listener().refused(Queries.Busy.FOR_A_SECOND);
+      Iterator<JsonNode> lines = answer.get();
+      assertThat(lines.next().has("columns")).isTrue();
+      for (int rows = 0; rows < 5000; ) {
+        rows += lines.next().required("rows").size();
+      }
+      asked.listener().verdict(COMPLETE);
+      assertThat(lines.next().path("status").asText()).isEqualTo("complete");
     }
   }
 

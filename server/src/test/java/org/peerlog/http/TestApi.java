@@ -36,7 +36,6 @@ import org.peerlog.access.Issuer;
 import org.peerlog.access.TwoCopies;
 import org.peerlog.copy.Copy;
 import org.peerlog.disclosure.DisclosureLog;
-import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
@@ -66,11 +65,12 @@ final class TestApi implements AutoCloseable {
   final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   final AtomicLong skewMillis = new AtomicLong();
   volatile boolean isBusy;
+  volatile boolean isOnProbation;
 
   private final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
   private final int port;
 
-  record Asked(Question question, AnswerListener listener, AtomicBoolean cancelled) {}
+  record Asked(Question question, Queries.Client listener, AtomicBoolean cancelled) {}
 
   record Reply(HttpResponse<String> response) {
     int status() {
@@ -187,7 +187,10 @@ final class TestApi implements AutoCloseable {
               }
 
               @Override
-              public void start(AnswerListener listener) {
+              public void start(Queries.Client listener) {
+                if (!isOnProbation) {
+                  listener.confirmed();
+                }
                 asked.add(new Asked(question, listener, cancelled));
               }
 

@@ -12,6 +12,9 @@ public interface AnswerListener {
 
   void verdict(Verdict verdict);
 
+  /** A site has reported, at the end of a chain of messages that has queued for so long. */
+  default void progress(long queuedMillis) {}
+
   /** The query has done all that it can, and waits for a peer to come back. */
   default void awaitsPeer() {}
 }

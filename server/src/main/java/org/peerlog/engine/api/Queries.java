@@ -6,7 +6,7 @@ import java.util.concurrent.CompletionStage;
 /** Where a node takes questions. Any thread may call; nothing blocks. */
 public interface Queries {
   /**
-   * Decides at once unless the node is busy. Then the question may wait its turn, for part of its
+   * Decides at once unless the node is busy. Then the question may wait its turn, for most of its
    * time.
    */
   CompletionStage<Admission> admit(Question question);
@@ -17,12 +17,25 @@ public interface Queries {
   non-sealed interface Admitted extends Admission {
     long queryId();
 
-    void start(AnswerListener listener);
+    void start(Client client);
 
     /** Frees the query's work at all peers. The listener may hear nothing more. */
     void cancel();
   }
 
-  /** Refused before any work, since load would make it late. */
-  record Busy(Duration retryAfter) implements Admission {}
+  /**
+   * A query starts on probation. Until it is confirmed or has its verdict, it may yet be refused,
+   * so its rows must not be passed on. Any thread may call.
+   */
+  interface Client extends AnswerListener {
+    void confirmed();
+
+    /** The query has been cancelled. Of this and a verdict, the first to come counts. */
+    void refused(Busy busy);
+  }
+
+  /** Refused, since load would make it late. */
+  record Busy(Duration retryAfter) implements Admission {
+    public static final Busy FOR_A_SECOND = new Busy(Duration.ofSeconds(1));
+  }
 }

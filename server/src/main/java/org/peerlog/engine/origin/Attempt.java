@@ -98,6 +98,7 @@ final class Attempt {
         }
       }
       tally.deliver(applied.rows(), listener);
+      listener.progress(applied.trail().queuedMillis());
     }
     for (Ledger.Release release : ledger.takeReleases()) {
       long id = nextId++;

@@ -65,6 +65,7 @@ public final class Site {
   private long vertices;
   private int kinds;
   private long flushAt;
+  private long pausedAt = Long.MAX_VALUE;
 
   private long inboxBytes;
 
@@ -152,6 +153,10 @@ public final class Site {
    * @throws TroubleException if the attempt can't go on
    */
   public void work(Post post, long now, long millisLeft) {
+    if (now > pausedAt) {
+      trail = trail.after(now - pausedAt);
+    }
+    pausedAt = Long.MAX_VALUE;
     agenda.refuel(limits.sliceFuel());
     // Messages first: a release or an answer must not wait behind a recursion that never ends.
     do {
@@ -168,6 +173,11 @@ public final class Site {
       flushAt = agenda.spent() + limits.flushFuel();
       outbox.flush(post, trail, millisLeft);
     }
+  }
+
+  /** A slice has ended with work left, so the time until the next counts as queueing. */
+  public void pause(long now) {
+    pausedAt = now;
   }
 
   public int originNode() {

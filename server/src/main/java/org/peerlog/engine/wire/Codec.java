@@ -82,13 +82,26 @@ public final class Codec {
    * @throws MalformedException if the frame is not a message
    */
   public static Message decode(byte[] frame) {
+    return decode(frame, 0);
+  }
+
+  /**
+   * @param heldUpMillis how long the frame queued on its way, which is added to its trail
+   */
+  public static Message decode(byte[] frame, long heldUpMillis) {
     var in = new ByteReader(frame);
     long query = in.getLong();
     int attempt = in.getInt();
     return switch (in.getByte()) {
       case WORK ->
           new Message.Work(
-              query, attempt, in.getLong(), in.getBytes(), trail(in), in.getInt(), in.getBytes());
+              query,
+              attempt,
+              in.getLong(),
+              in.getBytes(),
+              trail(in, heldUpMillis),
+              in.getInt(),
+              in.getBytes());
       case RELEASE ->
           new Message.Release(query, attempt, in.getLong(), in.getInt(MAX_LEVEL), in.getInt());
       case BUNDLE ->
@@ -96,11 +109,11 @@ public final class Codec {
               query,
               attempt,
               in.getBytes(),
-              trail(in),
+              trail(in, heldUpMillis),
               in.getInt(),
               in.getInt(1) == 1,
               parcels(in));
-      case REPORT -> decodeReport(query, attempt, in);
+      case REPORT -> decodeReport(query, attempt, in, heldUpMillis);
       case TROUBLE ->
           new Message.Trouble(
               query, attempt, CAUSES.get(in.getInt(CAUSES.size() - 1)), in.getInt());
@@ -159,10 +172,11 @@ public final class Codec {
     }
   }
 
-  private static Message.Report decodeReport(long query, int attempt, ByteReader in) {
+  private static Message.Report decodeReport(
+      long query, int attempt, ByteReader in, long heldUpMillis) {
     long site = in.getLong();
     int sequence = in.getInt();
-    Trail trail = trail(in);
+    Trail trail = trail(in, heldUpMillis);
     var consumed = new long[in.getCount()];
     for (int i = 0; i < consumed.length; i++) {
       consumed[i] = in.getLong();
@@ -222,7 +236,7 @@ public final class Codec {
     return items;
   }
 
-  private static Trail trail(ByteReader in) {
-    return new Trail(in.getInt(Integer.MAX_VALUE / 2), in.getInt());
+  private static Trail trail(ByteReader in, long heldUpMillis) {
+    return new Trail(in.getInt(Integer.MAX_VALUE / 2), in.getInt() + heldUpMillis);
   }
 }

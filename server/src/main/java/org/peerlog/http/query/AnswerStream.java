@@ -19,11 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.value.Value;
@@ -35,12 +35,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The worker turns rows into JSON while they are hot in its cache, and wakes the event loop only
  * when a buffer is full, when rows have waited {@link #LINGER_MILLIS}, or at the verdict. So a
- * quick query costs one hand-over and one write.
+ * quick query costs one hand-over and one write. Nothing is written while the query is on
+ * probation, since a 200 could not be taken back.
  *
  * <p>Invariant: the engine's verdict is sent only after every row before it. If any row is dropped,
  * the client gets an incomplete verdict or none.
  */
-final class AnswerStream implements AnswerListener {
+final class AnswerStream implements Queries.Client {
   static final String CONTENT_TYPE = "application/x-ndjson";
 
   private static final Logger LOG = LoggerFactory.getLogger(AnswerStream.class);
@@ -63,6 +64,7 @@ final class AnswerStream implements AnswerListener {
   private long partsBytes;
   private int rowsInLines;
   private boolean isWakingSoon = true;
+  private boolean isConfirmed;
   private boolean isOver;
   private @Nullable Verdict verdict;
 
@@ -95,12 +97,28 @@ final class AnswerStream implements AnswerListener {
   /** Call it on the event loop. */
   void start(Queries.Admitted query) {
     admitted = query;
-    response.putHeader(HttpHeaders.CONTENT_TYPE, CONTENT_TYPE).closeHandler(_ -> hungUp());
+    response.closeHandler(_ -> hungUp());
     if (response.closed()) {
       hungUp();
     } else {
       query.start(this);
-      linger();
+      awaitEngine();
+    }
+  }
+
+  @Override
+  public synchronized void confirmed() {
+    if (!isOver && !isConfirmed) {
+      isConfirmed = true;
+      onLoop(this::flush);
+    }
+  }
+
+  @Override
+  public synchronized void refused(Queries.Busy busy) {
+    if (!isOver && !isConfirmed) {
+      isOver = true;
+      onLoop(() -> refuse(busy));
     }
   }
 
@@ -131,6 +149,7 @@ final class AnswerStream implements AnswerListener {
   public synchronized void verdict(Verdict reached) {
     if (!isOver) {
       isOver = true;
+      isConfirmed = true;
       verdict = reached;
       onLoop(this::send);
     }
@@ -173,8 +192,10 @@ final class AnswerStream implements AnswerListener {
       Part part;
       Verdict reached;
       long behind;
+      boolean isHeld;
       synchronized (this) {
-        part = response.writeQueueFull() ? null : parts.poll();
+        isHeld = !isConfirmed;
+        part = isHeld || response.writeQueueFull() ? null : parts.poll();
         partsBytes -= part == null ? 0 : part.lines().capacity();
         behind = partsBytes;
         reached = verdict;
@@ -182,6 +203,9 @@ final class AnswerStream implements AnswerListener {
       if (part != null) {
         write(part);
         progressed = true;
+      } else if (isHeld) {
+        noteBehind(behind);
+        return;
       } else if (behind == 0 && reached != null) {
         end(reached);
       } else {
@@ -193,7 +217,10 @@ final class AnswerStream implements AnswerListener {
 
   private void write(Part part) {
     if (!response.headWritten()) {
-      response.setChunked(true).drainHandler(_ -> onLoop(this::send));
+      response
+          .putHeader(HttpHeaders.CONTENT_TYPE, CONTENT_TYPE)
+          .setChunked(true)
+          .drainHandler(_ -> onLoop(this::send));
     }
     rowsSent += part.rows();
     response.write(wrap(part.lines()));
@@ -206,10 +233,14 @@ final class AnswerStream implements AnswerListener {
           shared.patience(),
           () -> abandon(Missing.Reason.LIMIT, "the client stopped reading the answer"));
     } else if (bytesBehind == 0 && (isBehind || timer == NO_TIMER)) {
-      setTimer(
-          request.deadline().plus(GRACE).minus(call.exchange().sinceArrival()), this::engineIsLate);
+      awaitEngine();
     }
     noteBehind(bytesBehind);
+  }
+
+  private void awaitEngine() {
+    setTimer(
+        request.deadline().plus(GRACE).minus(call.exchange().sinceArrival()), this::engineIsLate);
   }
 
   private void engineIsLate() {
@@ -222,9 +253,30 @@ final class AnswerStream implements AnswerListener {
   }
 
   private void abandon(Missing.Reason reason, String detail) {
-    if (!isEnded) {
-      cancel();
+    if (isEnded) {
+      return;
+    }
+    boolean isHeld;
+    synchronized (this) {
+      isHeld = !isConfirmed;
+    }
+    cancel();
+    if (isHeld) {
+      refuse(Queries.Busy.FOR_A_SECOND);
+    } else {
       end(unfinished(call, reason, detail, rowsSent));
+    }
+  }
+
+  private void refuse(Queries.Busy busy) {
+    if (!isEnded) {
+      finish();
+      call.exchange().refuse(Refusal.busy(busy.retryAfter()));
+      LOG.info(
+          "query {} at {} by {}: refused after it had begun, since load made it late",
+          id(),
+          call.peer().name(),
+          call.caller().name());
     }
   }
 
@@ -258,6 +310,9 @@ final class AnswerStream implements AnswerListener {
 
   private void end(Verdict reached) {
     finish();
+    if (!response.headWritten()) {
+      response.putHeader(HttpHeaders.CONTENT_TYPE, CONTENT_TYPE);
+    }
     ByteBuffer last;
     synchronized (this) {
       parts.forEach(this::write);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
@@ -101,7 +100,7 @@ final class Prover {
               }
               var query = (Queries.Admitted) admission;
               query.start(
-                  new AnswerListener() {
+                  new Queries.Client() {
                     private Value @Nullable [] first;
 
                     @Override
@@ -112,6 +111,14 @@ final class Prover {
                       if (question.wantsProof() && result.complete(new Found(first, Map.of()))) {
                         query.cancel();
                       }
+                    }
+
+                    @Override
+                    public void confirmed() {}
+
+                    @Override
+                    public void refused(Queries.Busy busy) {
+                      result.completeExceptionally(Refusal.busy(busy.retryAfter()));
                     }
 
                     // The verdict would come at the deadline, and leave no time for the proof.

@@ -1,5 +1,7 @@
 package org.peerlog.node.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
@@ -22,12 +25,11 @@ import org.peerlog.value.Value;
 
 /** Puts the {@link Lobby} between clients and workers, under a lock and on the real clock. */
 final class Admissions implements Queries {
-  private static final Busy BUSY = new Busy(Duration.ofSeconds(1));
-
   private final Lobby lobby;
   private final LongFunction<Worker> workerOf;
   private final BooleanSupplier hasMemory;
   private final Counter refused;
+  private final Counter withdrawn;
   private final Timer queued;
 
   /** Whoever knows a query's id can send it answers, so ids must not be guessable. */
@@ -48,9 +50,13 @@ final class Admissions implements Queries {
         Counter.builder("peerlog.query.refused")
             .description("Queries refused as busy")
             .register(metrics);
+    withdrawn =
+        Counter.builder("peerlog.query.withdrawn")
+            .description("Those of the refused queries that had begun to run")
+            .register(metrics);
     queued =
         Timer.builder("peerlog.query.queue.delay")
-            .description("Time in workers' queues, along a query's longest chain of messages")
+            .description("Time in queues, along a query's longest chain of messages")
             .register(metrics);
     Gauge.builder("peerlog.query.waiting", lobby::waiting)
         .description("Queries not yet admitted or refused")
@@ -63,20 +69,7 @@ final class Admissions implements Queries {
   @Override
   public CompletionStage<Admission> admit(Question question) {
     var admission = new CompletableFuture<Admission>();
-    long arrivedAt = Worker.clockMillis();
-    var decision =
-        new Lobby.Decision() {
-          @Override
-          public void admit(Lobby.Ticket ticket) {
-            decided.add(() -> admission.complete(new Run(question, arrivedAt, ticket)));
-          }
-
-          @Override
-          public void refuse() {
-            refused.increment();
-            decided.add(() -> admission.complete(BUSY));
-          }
-        };
+    var decision = new Run(question, admission);
     update(
         now ->
             lobby.arrive(
@@ -87,8 +80,11 @@ final class Admissions implements Queries {
     return admission;
   }
 
-  void tick() {
-    update(lobby::tick);
+  /**
+   * @param passing how many queries have tables on this node
+   */
+  void tick(long passing) {
+    update(now -> lobby.tick(passing, now));
   }
 
   private void update(LongConsumer event) {
@@ -105,16 +101,43 @@ final class Admissions implements Queries {
     announcements.forEach(Runnable::run);
   }
 
-  private final class Run implements Admitted {
+  /** One query, from its arrival to its end. */
+  private final class Run implements Ticket.Decision, Admitted, AnswerListener {
     private final long query = ids.nextLong();
+    private final long arrivedAt = Worker.clockMillis();
     private final Question question;
-    private final long arrivedAt;
-    private final Lobby.Ticket ticket;
+    private final CompletableFuture<Admission> admission;
+    private volatile @Nullable Ticket ticket;
+    private volatile @Nullable Client client;
 
-    Run(Question question, long arrivedAt, Lobby.Ticket ticket) {
+    /** How probation ended, which may be before there is a client to tell. */
+    private final CompletableFuture<Boolean> isConfirmed = new CompletableFuture<>();
+
+    Run(Question question, CompletableFuture<Admission> admission) {
       this.question = question;
-      this.arrivedAt = arrivedAt;
-      this.ticket = ticket;
+      this.admission = admission;
+    }
+
+    @Override
+    public void admit(Ticket given) {
+      ticket = given;
+      decided.add(() -> admission.complete(this));
+    }
+
+    @Override
+    public void confirm() {
+      decided.add(() -> isConfirmed.complete(true));
+    }
+
+    @Override
+    public void refuse() {
+      refused.increment();
+      if (ticket == null) {
+        decided.add(() -> admission.complete(Busy.FOR_A_SECOND));
+      } else {
+        withdrawn.increment();
+        decided.add(() -> isConfirmed.complete(false));
+      }
     }
 
     @Override
@@ -123,31 +146,8 @@ final class Admissions implements Queries {
     }
 
     @Override
-    public void start(AnswerListener client) {
-      var listener =
-          new AnswerListener() {
-            @Override
-            public void rows(Value[] cells, int count) {
-              client.rows(cells, count);
-            }
-
-            @Override
-            public void awaitsPeer() {
-              client.awaitsPeer();
-              leave();
-            }
-
-            @Override
-            public void verdict(Verdict verdict) {
-              client.verdict(verdict);
-              queued.record(verdict.stats().queuedMillis(), TimeUnit.MILLISECONDS);
-              update(
-                  now -> {
-                    lobby.learn(ticket, verdict.stats().queuedMillis(), now);
-                    lobby.leave(ticket);
-                  });
-            }
-          };
+    public void start(Client given) {
+      client = given;
       workerOf
           .apply(query)
           .submit(
@@ -155,7 +155,17 @@ final class Admissions implements Queries {
                   engine.ask(
                       query,
                       question.after(Duration.ofMillis(Worker.clockMillis() - arrivedAt)),
-                      listener));
+                      this));
+      var _ =
+          isConfirmed.thenAccept(
+              isIn -> {
+                if (isIn) {
+                  given.confirmed();
+                } else {
+                  given.refused(Busy.FOR_A_SECOND);
+                  cancel();
+                }
+              });
     }
 
     @Override
@@ -164,8 +174,36 @@ final class Admissions implements Queries {
       leave();
     }
 
+    @Override
+    public void rows(Value[] cells, int count) {
+      requireNonNull(client).rows(cells, count);
+    }
+
+    @Override
+    public void progress(long queuedMillis) {
+      requireNonNull(ticket).progress(queuedMillis, Worker.clockMillis());
+    }
+
+    @Override
+    public void awaitsPeer() {
+      requireNonNull(client).awaitsPeer();
+      leave();
+      isConfirmed.complete(true);
+    }
+
+    @Override
+    public void verdict(Verdict verdict) {
+      if (!verdict.isComplete()) {
+        // The tick that would have refused it may itself be late.
+        update(now -> lobby.review(requireNonNull(ticket), now));
+      }
+      requireNonNull(client).verdict(verdict);
+      queued.record(verdict.stats().queuedMillis(), TimeUnit.MILLISECONDS);
+      update(now -> lobby.finish(requireNonNull(ticket), now));
+    }
+
     private void leave() {
-      update(_ -> lobby.leave(ticket));
+      update(_ -> lobby.leave(requireNonNull(ticket)));
     }
   }
 }

@@ -3,26 +3,28 @@ package org.peerlog.node.query;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Admission: whole queries are let in or refused here, before any work. A burst waits its turn for
- * part of its time; under lasting overload, nobody waits long. Auditors take turns, so one can't
- * starve the rest.
+ * Admission: whole queries are let in or refused here. A query waits for room in the {@link Window}
+ * for as long as it could still finish, and then runs on {@link Probation}. In an {@link Overload},
+ * nobody waits long. Auditors take turns, so one can't starve the rest.
  *
  * <p>Not thread-safe, and has no clock of its own.
  */
 final class Lobby {
+  /** How often to call {@link #tick}. */
+  static final long TICK_MILLIS = 25;
+
   private static final int MAX_WAITING = 4096;
-  private static final double WAITING_SHARE = 0.55;
 
-  /**
-   * Once a wait this long has been in vain, the load is taken to be lasting, until refusals stop
-   * for a while.
-   */
-  private static final long LONG_WAIT_MILLIS = 1000;
+  /** A query is not started with less than an eighth of its time, or half in an overload. */
+  private static final int LAST_SHARE = 8;
 
-  private static final long OVERLOAD_MILLIS = 2000;
+  private static final int OVERLOADED_LAST_SHARE = 2;
   private static final long OVERLOADED_WAIT_MILLIS = 100;
 
   /**
@@ -31,40 +33,16 @@ final class Lobby {
   private static final int GUARANTEED = 2;
 
   private final Window window;
+  private final Overload overload;
   private final Map<Object, Auditor> auditors = new HashMap<>();
 
   /** Those with a query waiting, in turn. */
   private final Deque<Auditor> turns = new ArrayDeque<>();
 
+  private final Set<Ticket> running = new LinkedHashSet<>();
   private final int few;
   private int auditorsRunning;
   private int waiting;
-  private long overloadedUntil;
-
-  /** One query's way through. */
-  static final class Ticket {
-    private final Auditor auditor;
-    private final long arrivedAt;
-    private final long deadline;
-    private final long givesUpAt;
-    private final Decision decision;
-    private long startedAt;
-    private boolean isRunning;
-
-    private Ticket(Auditor auditor, long now, long millisLeft, long patience, Decision decision) {
-      this.auditor = auditor;
-      this.arrivedAt = now;
-      this.deadline = now + millisLeft;
-      this.givesUpAt = now + patience;
-      this.decision = decision;
-    }
-  }
-
-  interface Decision {
-    void admit(Ticket ticket);
-
-    void refuse();
-  }
 
   private static final class Auditor {
     final Object name;
@@ -79,28 +57,23 @@ final class Lobby {
   Lobby(int initialWindow, long now) {
     window = new Window(initialWindow, now);
     few = Math.max(2, initialWindow / 2);
-    overloadedUntil = now;
+    overload = new Overload(now);
   }
 
   /** Follow this, and the other events, with {@link #admit}. */
-  void arrive(Object name, long millisLeft, Decision decision, long now) {
+  void arrive(Object name, long millisLeft, Ticket.Decision decision, long now) {
     Auditor auditor = auditors.computeIfAbsent(name, Auditor::new);
-    long patience = Math.round(millisLeft * WAITING_SHARE);
-    var ticket =
-        new Ticket(
-            auditor,
-            now,
-            millisLeft,
-            now < overloadedUntil ? Math.min(patience, OVERLOADED_WAIT_MILLIS) : patience,
-            decision);
+    var ticket = new Ticket(name, millisLeft, decision, now);
+    ticket.isHurried = overload.isOn(now);
+    overload.arrived();
     if (auditor.running < GUARANTEED
         && auditorsRunning <= few
         && auditor.waiting.isEmpty()
-        && window.isCalm(now)
-        && now >= overloadedUntil) {
-      start(ticket, now);
+        && window.isOpen()
+        && !ticket.isHurried) {
+      start(auditor, ticket, now);
     } else if (waiting >= MAX_WAITING && !auditor.waiting.isEmpty()) {
-      overloadedUntil = now + OVERLOAD_MILLIS;
+      overload.declare(now);
       decision.refuse();
     } else {
       if (auditor.waiting.isEmpty()) {
@@ -113,51 +86,75 @@ final class Lobby {
 
   /** Starts as many of the waiting queries as there is room for. */
   void admit(long now) {
-    while (window.hasRoom(now) && turns.poll() instanceof Auditor auditor) {
-      Ticket ticket = auditor.waiting.remove();
+    while (window.hasRoom(now) && !turns.isEmpty()) {
+      // In an overload the newest go first, or every query would start at its last moment.
+      boolean isNewestFirst = overload.isOn(now);
+      Auditor auditor =
+          isNewestFirst && !turns.element().waiting.getLast().isHurried
+              ? turns.removeLast()
+              : turns.remove();
+      Ticket ticket = isNewestFirst ? auditor.waiting.removeLast() : auditor.waiting.remove();
       waiting--;
       if (!auditor.waiting.isEmpty()) {
         turns.add(auditor);
       }
-      start(ticket, now);
+      start(auditor, ticket, now);
     }
   }
 
-  void learn(Ticket ticket, long queuedMillis, long now) {
-    if (ticket.isRunning) {
-      window.learn(ticket.startedAt, ticket.deadline - ticket.arrivedAt, queuedMillis, now);
+  /** A running query has had its verdict. */
+  void finish(Ticket ticket, long now) {
+    if (running.contains(ticket)) {
+      window.learn(ticket, now);
+      leave(ticket);
     }
   }
 
-  /** Harmless to repeat. */
+  /** A query no longer runs, and says nothing about load. Harmless to repeat. */
   void leave(Ticket ticket) {
-    if (ticket.isRunning) {
-      ticket.isRunning = false;
-      auditorsRunning -= --ticket.auditor.running == 0 ? 1 : 0;
+    if (running.remove(ticket) && auditors.get(ticket.auditor) instanceof Auditor auditor) {
+      auditorsRunning -= --auditor.running == 0 ? 1 : 0;
       window.leave();
-      forgetIfIdle(ticket.auditor);
+      forgetIfIdle(auditor);
     }
   }
 
-  /** Refuses those that have waited long enough. */
-  void tick(long now) {
+  /**
+   * Refuses those that have waited long enough, and settles probations.
+   *
+   * @param passing how many queries, from any origin, have tables on this node
+   */
+  void tick(long passing, long now) {
     window.tick(now);
+    overload.tick(turns.isEmpty() ? null : turns.element().waiting.element(), now);
+    boolean isCrowded = passing + waiting >= Probation.CROWD;
+    for (Ticket ticket : List.copyOf(running)) {
+      ticket.hadCompany |= isCrowded;
+      review(ticket, now);
+    }
     for (Auditor auditor : turns) {
-      auditor.waiting.removeIf(
-          ticket -> {
-            if (now < ticket.givesUpAt) {
-              return false;
-            }
-            if (now < overloadedUntil || now - ticket.arrivedAt >= LONG_WAIT_MILLIS) {
-              overloadedUntil = now + OVERLOAD_MILLIS;
-            }
-            waiting--;
-            ticket.decision.refuse();
-            return true;
-          });
+      auditor.waiting.removeIf(ticket -> givesUp(ticket, now));
       forgetIfIdle(auditor);
     }
     turns.removeIf(auditor -> auditor.waiting.isEmpty());
+  }
+
+  /** Ends a running query's probation, if it is time to. */
+  void review(Ticket ticket, long now) {
+    if (ticket.isConfirmed || !running.contains(ticket)) {
+      return;
+    }
+    switch (Probation.judge(ticket, waiting > 0 || overload.isOn(now) || !window.isOpen(), now)) {
+      case PASSED -> {
+        ticket.isConfirmed = true;
+        ticket.decision.confirm();
+      }
+      case FAILED -> {
+        finish(ticket, now);
+        ticket.decision.refuse();
+      }
+      case GOES_ON -> {}
+    }
   }
 
   int waiting() {
@@ -168,16 +165,27 @@ final class Lobby {
     return window.size();
   }
 
-  private void start(Ticket ticket, long now) {
-    if (window.wouldMakeLate(ticket.deadline - now)) {
-      ticket.decision.refuse();
-      forgetIfIdle(ticket.auditor);
-      return;
+  private boolean givesUp(Ticket ticket, long now) {
+    long waited = now - ticket.arrivedAt;
+    long needed =
+        ticket.allowedMillis() / (overload.isOn(now) ? OVERLOADED_LAST_SHARE : LAST_SHARE);
+    if (ticket.deadline - now > Math.max(needed, TICK_MILLIS)
+        && !(ticket.isHurried && waited >= OVERLOADED_WAIT_MILLIS)) {
+      return false;
     }
+    overload.waitedInVain(ticket, now);
+    waiting--;
+    ticket.decision.refuse();
+    return true;
+  }
+
+  private void start(Auditor auditor, Ticket ticket, long now) {
     ticket.startedAt = now;
-    ticket.isRunning = true;
-    auditorsRunning += ++ticket.auditor.running == 1 ? 1 : 0;
-    window.enter();
+    ticket.hadCompany = now - ticket.arrivedAt > ticket.allowedMillis() / LAST_SHARE;
+    running.add(ticket);
+    auditorsRunning += ++auditor.running == 1 ? 1 : 0;
+    window.enter(ticket);
+    overload.started();
     ticket.decision.admit(ticket);
   }
 

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class Worker implements Host {
   private static final Logger log = LoggerFactory.getLogger(Worker.class);
 
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Lobby.TICK_MILLIS);
 
   /** While there is more to do, frames gather for this long and share their writes. */
   private static final long FLUSH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -127,6 +127,11 @@ final class Worker implements Host {
   @Override
   public Links links() {
     return links;
+  }
+
+  @Override
+  public void send(int node, byte[] frame) {
+    links.send(node, Transit.stamp(frame, clockMillis()));
   }
 
   @Override

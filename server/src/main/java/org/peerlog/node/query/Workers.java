@@ -31,11 +31,12 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Workers.class);
 
   /** What an origin lets in before it has heard how the consortium is coping. */
-  private static final int FIRST_QUERIES_PER_THREAD = 4;
+  private static final int FIRST_QUERIES_PER_THREAD = 2;
 
   private final List<Worker> workers = new ArrayList<>();
   private final long memoryBytes;
   private final Intake intake;
+  private final Transit transit = new Transit();
   private final Counter malformed;
 
   private final Admissions admissions;
@@ -93,14 +94,16 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   }
 
   @Override
-  public void received(int node, byte[] frame) {
+  public void received(int node, byte[] stamped) {
+    Transit.Arrival arrival = transit.open(node, stamped, Worker.clockMillis());
+    byte[] frame = arrival.frame();
     intake.enter(node, frame);
     workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame))
         .submit(
             engine -> {
               intake.leave(node, frame);
               try {
-                engine.receive(node, frame);
+                engine.receive(node, frame, Worker.clockMillis() - arrival.dueAt());
               } catch (MalformedException e) {
                 malformed.increment();
                 log.debug("Dropped a frame from node {}: {}", node, e.getMessage());
@@ -110,6 +113,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void lost(int node) {
+    transit.forget(node);
     workers.forEach(worker -> worker.submit(engine -> engine.lost(node)));
   }
 
@@ -145,7 +149,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   private void afterTick(Worker worker) {
     if (worker.equals(workers.getFirst())) {
-      admissions.tick();
+      admissions.tick(total(Engine.Footprint::sites));
     }
     shedIfOverBudget(worker);
   }

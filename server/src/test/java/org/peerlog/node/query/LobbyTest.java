@@ -24,12 +24,13 @@ class LobbyTest {
   /** How long the bottleneck takes over each query. */
   private long serviceMillis = SERVICE_MILLIS;
 
-  private final class Client implements Lobby.Decision {
+  private final class Client implements Ticket.Decision {
     final long askedAt = now;
     final long deadline;
     final long distance;
-    final List<Lobby.Ticket> tickets = new ArrayList<>();
+    final List<Ticket> tickets = new ArrayList<>();
     int refusals;
+    int confirmations;
     long decidedAt;
     long queued;
     long endsAt;
@@ -40,13 +41,18 @@ class LobbyTest {
     }
 
     @Override
-    public void admit(Lobby.Ticket ticket) {
+    public void admit(Ticket ticket) {
       tickets.add(ticket);
       decidedAt = now;
       queued = Math.max(0, busyUntil - now);
       busyUntil = now + queued + serviceMillis;
       endsAt = busyUntil + distance;
       running.add(this);
+    }
+
+    @Override
+    public void confirm() {
+      confirmations++;
     }
 
     @Override
@@ -181,9 +187,72 @@ class LobbyTest {
     assertThat(clients)
         .allMatch(
             client ->
-                client.tickets.size() + client.refusals == 1
+                client.tickets.size() <= 1
+                    && client.tickets.size() + client.refusals >= 1
+                    && client.confirmations + client.refusals <= 1
                     && client.decidedAt <= client.deadline);
     assertThat(lobby.waiting()).isZero();
+  }
+
+  @Test
+  void aQueryThatACrowdMakesLateIsRefusedBeforeItsDeadline() {
+    Client client = run(100, 0.9);
+    assertThat(client.confirmations).isZero();
+    assertThat(client.refusals).isOne();
+    assertThat(client.decidedAt).isBetween(DEADLINE / 2, DEADLINE - 1);
+  }
+
+  @Test
+  void aQueryThatOnlyQueuesBehindItselfIsLeftToItsVerdict() {
+    Client client = run(1, 0.9);
+    assertThat(client.confirmations).isOne();
+    assertThat(client.refusals).isZero();
+  }
+
+  @Test
+  void aQueryThatIsSlowInItselfIsLeftToItsVerdictEvenInACrowd() {
+    Client client = run(100, 0.1);
+    assertThat(client.confirmations).isOne();
+    assertThat(client.refusals).isZero();
+  }
+
+  @Test
+  void aQueryThatHearsNothingIsLeftToNameThePeerThatFailed() {
+    Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
+    for (; now < DEADLINE; now += 25) {
+      lobby.tick(100, now);
+    }
+    assertThat(client.confirmations).isOne();
+    assertThat(client.refusals).isZero();
+  }
+
+  @Test
+  void askersWhoEachAwaitTheirAnswerAreNeverRefusedIfATurnComesInTime() {
+    var open = new ArrayList<Client>();
+    for (int i = 0; i < 300; i++) {
+      open.add(ask(i, DEADLINE, 0));
+    }
+    while (now < 6 * DEADLINE) {
+      pass(10);
+      for (int i = 0; i < open.size(); i++) {
+        if (open.get(i).wasAdmitted() && open.get(i).endsAt <= now) {
+          open.set(i, ask(i, DEADLINE, 0));
+        }
+      }
+    }
+    assertThat(clients).allMatch(client -> client.refusals == 0);
+  }
+
+  /**
+   * One query that never ends, among so many others, which spends this share of its time queued.
+   */
+  private Client run(int passing, double queuedShare) {
+    Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
+    for (; now < DEADLINE; now += 25) {
+      client.tickets.getFirst().progress((long) (now * queuedShare), now);
+      lobby.tick(passing, now);
+    }
+    return client;
   }
 
   private void offer(int perSecond, long millis) {
@@ -208,12 +277,12 @@ class LobbyTest {
             if (client.endsAt > now) {
               return false;
             }
-            lobby.learn(client.tickets.getFirst(), client.queued, now);
-            lobby.leave(client.tickets.getFirst());
+            client.tickets.getFirst().progress(client.queued, now);
+            lobby.finish(client.tickets.getFirst(), now);
             return true;
           });
       if (now % 25 == 0) {
-        lobby.tick(now);
+        lobby.tick(running.size(), now);
       }
       lobby.admit(now);
     }
