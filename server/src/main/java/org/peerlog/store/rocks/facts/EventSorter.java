@@ -2,7 +2,6 @@ package org.peerlog.store.rocks.facts;
 
 import java.util.Arrays;
 import java.util.List;
-import org.peerlog.store.rocks.database.Keys;
 
 /**
  * Sorts many events, a few bytes at a time: each round packs the next bytes of every event with its
@@ -28,8 +27,18 @@ final class EventSorter {
   /** In {@link Events#ORDER}. They must be of one index. */
   static byte[][] sorted(List<byte[]> events) {
     var sorter = new EventSorter(events.toArray(byte[][]::new));
-    sorter.sort(0, events.size(), Keys.SPACE_BYTES);
+    sorter.sort(0, events.size(), sorter.sharedBytes());
     return sorter.events;
+  }
+
+  /** Names often start alike, and a round on bytes that all share would decide nothing. */
+  private int sharedBytes() {
+    int shared = events.length == 0 ? 0 : events[0].length;
+    for (byte[] event : events) {
+      int differs = Arrays.mismatch(events[0], 0, shared, event, 0, Math.min(shared, event.length));
+      shared = differs < 0 ? shared : differs;
+    }
+    return shared;
   }
 
   private void sort(int from, int to, int depth) {
@@ -60,6 +69,9 @@ final class EventSorter {
 
   /** Zeros after its end, which is safe because no event is a prefix of another. */
   private static long digits(byte[] event, int from, int width) {
+    if (from + Long.BYTES <= event.length) {
+      return (long) Events.LONGS.get(event, from) >>> (Long.SIZE - Byte.SIZE * width);
+    }
     long digits = 0;
     for (int i = from; i < from + width; i++) {
       digits = digits << Byte.SIZE | (i < event.length ? event[i] & 0xFF : 0);

@@ -30,6 +30,12 @@ public final class FactWriter {
   /** A small write counts as this much, so that a busy key never has a long chain to merge. */
   private static final int SMALL_WRITE_BYTES = 512;
 
+  /** A load gives most buckets a row or two, once. Those are sampled less, since few ever grow. */
+  private static final int FEW_BYTES = 128;
+
+  private static final int FEW_BYTES_DISCOUNT = 8;
+  private static final int PREFETCHED_EVENTS = 64;
+
   private static final byte[] NO_VALUE = {};
 
   private final Database database;
@@ -39,6 +45,10 @@ public final class FactWriter {
   private final ByteWriter packed = new ByteWriter(256);
 
   private final Map<StoredIndex, List<byte[]>> touched = new LinkedHashMap<>();
+
+  /** Only so that the compiler keeps the loads of {@link #prefetch}. */
+  @SuppressWarnings("unused")
+  private int prefetched;
 
   public FactWriter(Database database, long oldestVersion, long seed) {
     this.database = database;
@@ -56,7 +66,8 @@ public final class FactWriter {
       int leastBytes = SMALL_WRITE_BYTES / Math.max(1, sorted.length);
       List<byte[]> distinct = new ArrayList<>();
       List<byte[]> slots = touched.computeIfAbsent(each.getKey(), _ -> new ArrayList<>());
-      for (int i = 0; i < sorted.length; ) {
+      for (int i = 0, fetched = 0; i < sorted.length; ) {
+        fetched = i < fetched ? fetched : prefetch(sorted, i);
         byte[] key = Arrays.copyOf(sorted[i], Events.bucketLength(sorted[i]));
         int bytes = 0;
         distinct.clear();
@@ -80,8 +91,18 @@ public final class FactWriter {
     }
   }
 
+  /** Sorted events lie all over memory. Touched in one loop, their cache misses overlap. */
+  private int prefetch(byte[][] sorted, int from) {
+    int to = Math.min(sorted.length, from + PREFETCHED_EVENTS);
+    for (int i = from; i < to; i++) {
+      prefetched += sorted[i][0] + sorted[i][sorted[i].length - 1];
+    }
+    return to;
+  }
+
   private boolean isSampled(int bytes, int leastBytes) {
-    return random.nextInt(SAMPLE_BYTES) < Math.max(bytes, leastBytes);
+    int weight = bytes < FEW_BYTES ? Math.ceilDiv(bytes, FEW_BYTES_DISCOUNT) : bytes;
+    return random.nextInt(SAMPLE_BYTES) < Math.max(weight, leastBytes);
   }
 
   /** An event of each slot that was written, in order. */
