@@ -31,6 +31,9 @@ final class Retention {
   /** Writes wait while a slice is swept. */
   private static final int SLICE_BYTES = 64 << 10;
 
+  /** In a smaller store, the room that a sweep frees is not worth a rewrite. */
+  private static final long WORTH_MERGING_BYTES = 16 << 20;
+
   private final State state;
   private final Database database;
   private final Lock writing;
@@ -89,6 +92,9 @@ final class Retention {
       for (byte[] from = Keys.space(index.id()); from != null; ) {
         from = sweep(index, from, oldest);
       }
+    }
+    if (database.bytesBetween(Keys.space(1), Keys.space(Integer.MAX_VALUE)) > WORTH_MERGING_BYTES) {
+      database.compactions().mergeAll();
     }
     // Last, so that a sweep that was interrupted is repeated.
     database.clear(Keys.MARK.at(0), Keys.MARK.at(oldest + 1));

@@ -264,6 +264,14 @@ final class RocksStore implements Store {
     return state.database();
   }
 
+  void mergeTail(long nowNanos) {
+    try {
+      state.database().compactions().mergeTail(nowNanos);
+    } catch (StoreFailedException _) {
+      // It was closed or replaced meanwhile; or it stopped, and the listener has been told.
+    }
+  }
+
   /** One pass of {@link Retention}. Passes must not overlap. */
   void forgetOldVersions(long nowMillis) {
     try {

@@ -62,6 +62,7 @@ public final class RocksStores implements Stores {
     this.tuning = new Tuning(memory / 6 + (settings.factCache() ? 0 : memory / 2), memory / 3);
     repeat(1000, tuning.writeBuffers()::flushIdle);
     repeat(1000, this::trimCommitLog);
+    repeat(1000, () -> open.forEach(store -> store.mergeTail(System.nanoTime())));
     long sweepMillis = settings.retention().toMillis() / Retention.SWEEPS_PER_RETENTION;
     repeat(
         Math.clamp(sweepMillis, 100, Duration.ofHours(1).toMillis()),

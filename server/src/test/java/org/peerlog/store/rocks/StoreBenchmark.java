@@ -29,7 +29,8 @@ public final class StoreBenchmark {
   private static final int COPIES = Integer.getInteger("copies", 1);
   private static final int FACTS = Integer.getInteger("facts", 5_000_000);
   private static final boolean SERIAL = Boolean.getBoolean("serial");
-  private static final int ENTRY_ROWS = 30_000;
+  private static final int ENTRY_ROWS = Integer.getInteger("entryRows", 30_000);
+  private static final long MEMORY_BYTES = Long.getLong("memoryMiB", 768) << 20;
 
   /** Assembly n has n mod 6 components. */
   private static final int ASSEMBLIES = FACTS / 5 * 2;
@@ -49,7 +50,7 @@ public final class StoreBenchmark {
     StoreSettings usual = StoreSettings.defaults();
     stores =
         new RocksStores(
-            new StoreSettings(usual.memoryBytes(), cache, usual.retention(), usual.logBytes()));
+            new StoreSettings(MEMORY_BYTES, cache, usual.retention(), usual.logBytes()));
     copies =
         IntStream.range(0, COPIES).mapToObj(n -> stores.open(folder.resolve("p" + n))).toList();
     System.out.printf("opened in %.2f s%n", (System.nanoTime() - start) / 1e9);

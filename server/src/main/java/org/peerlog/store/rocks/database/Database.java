@@ -46,6 +46,7 @@ public final class Database implements AutoCloseable {
   private final Health health;
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  private final Compactions compactions;
   private final StampedLock inUse = new StampedLock();
   private final AtomicLong bufferedBytes = new AtomicLong();
   private volatile long lastWriteNanos;
@@ -60,6 +61,11 @@ public final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       throw health.stop(e);
     }
+    compactions = new Compactions(this);
+  }
+
+  public Compactions compactions() {
+    return compactions;
   }
 
   public <R extends @Nullable Object> R call(Call<RocksDB, R> call) {
@@ -223,6 +229,7 @@ public final class Database implements AutoCloseable {
           db -> {
             try {
               db.flush(options, families);
+              compactions.flushed(bytes);
               return bytes;
             } catch (RocksDBException e) {
               if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.TryAgain) {
@@ -241,10 +248,12 @@ public final class Database implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    compactions.cancel();
     long stamp = inUse.writeLock();
     try {
       families.forEach(ColumnFamilyHandle::close);
       db.close();
+      compactions.close();
     } finally {
       inUse.unlockWrite(stamp);
     }

@@ -11,6 +11,8 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStopStyle;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -28,6 +30,9 @@ import org.rocksdb.WriteOptions;
  */
 public final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
+
+  /** So many runs, each within twice the size of the next, become one. See {@link Compactions}. */
+  private static final int RUNS_IN_A_TIER = 12;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final DBOptions database;
@@ -70,7 +75,13 @@ public final class Tuning implements AutoCloseable {
             .setMergeOperator(own(new StringAppendOperator("")))
             // Loads arrive in no order, so leveled compaction would rewrite each fact many times.
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            .setLevel0FileNumCompactionTrigger(8)
+            .setCompactionOptionsUniversal(
+                own(new CompactionOptionsUniversal())
+                    .setMinMergeWidth(RUNS_IN_A_TIER)
+                    .setStopStyle(CompactionStopStyle.CompactionStopStyleSimilarSize)
+                    .setSizeRatio(100)
+                    .setMaxSizeAmplificationPercent(200 * RUNS_IN_A_TIER))
+            .setLevel0FileNumCompactionTrigger(RUNS_IN_A_TIER)
             .setLevel0SlowdownWritesTrigger(32)
             .setLevel0StopWritesTrigger(48)
             .setTableFormatConfig(
