@@ -33,7 +33,7 @@ public record Verdict(
 
   /** Whether the rows are the whole answer. */
   public boolean isComplete() {
-    return missing.isEmpty();
+    return missing.isEmpty() && !json.path("status").asText().equals("incomplete");
   }
 
   static Outcome outcomeOf(JsonNode line) throws IOException {
@@ -42,7 +42,7 @@ public record Verdict(
     if (status.equals("complete") && verdict.isComplete()) {
       return new Outcome.Complete(verdict);
     }
-    if (status.equals("incomplete") && !verdict.isComplete()) {
+    if (status.equals("incomplete")) {
       return new Outcome.Incomplete(verdict);
     }
     throw new IOException("a verdict that makes no sense: " + line);

@@ -64,14 +64,16 @@ class PeerClientTest {
   }
 
   @Test
-  void aVerdictThatContradictsItselfIsNoVerdict() throws IOException {
-    for (String verdict :
-        List.of(
-            COMPLETE.replace("complete", "incomplete"),
-            COMPLETE.replace("[]", "[{\"peer\":\"smelt\"}]"))) {
-      assertThat(client(node(200, COLUMNS + NEW_ROWS + verdict)).ask("?- q.").outcome())
-          .isInstanceOf(Outcome.Failed.class);
-    }
+  void aVerdictThatContradictsItselfIsNeverComplete() throws IOException {
+    String namesNobody = COMPLETE.replace("complete", "incomplete");
+    assertThat(client(node(200, COLUMNS + NEW_ROWS + namesNobody)).ask("?- q.").outcome())
+        .isInstanceOfSatisfying(
+            Outcome.Incomplete.class,
+            outcome -> assertThat(outcome.verdict().isComplete()).isFalse());
+
+    String missesAPeer = COMPLETE.replace("[]", "[{\"peer\":\"smelt\"}]");
+    assertThat(client(node(200, COLUMNS + NEW_ROWS + missesAPeer)).ask("?- q.").outcome())
+        .isInstanceOf(Outcome.Failed.class);
   }
 
   @Test
