@@ -7,6 +7,8 @@
     </encoder>
   </appender>
   <logger name="org.peerlog" level="${PEERLOG_LOG:-INFO}"/>
+  <!-- Vert.x drops a client that connects in the instant when it starts or stops listening, with a stack trace. -->
+  <logger name="io.netty.bootstrap.ServerBootstrap" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>
