@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
-import org.peerlog.transport.Links;
+import org.peerlog.transport.PerfectLinks;
 import org.peerlog.value.Value;
 
 /** The keyrings of one peer's two copies, joined by a wire that a test can cut. */
@@ -103,7 +103,7 @@ public final class TwoCopies implements AutoCloseable {
     return minted.secret();
   }
 
-  private final class Wire implements Links {
+  private final class Wire implements PerfectLinks {
     private final int from;
 
     Wire(int from) {
@@ -116,17 +116,6 @@ public final class TwoCopies implements AutoCloseable {
       if (!cut && receiver != null) {
         receiver.received(from, frame);
       }
-    }
-
-    @Override
-    public void flush() {}
-
-    @Override
-    public void probe(int node) {}
-
-    @Override
-    public boolean isCongested(int node) {
-      return false;
     }
   }
 }

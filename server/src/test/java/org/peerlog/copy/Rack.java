@@ -30,7 +30,7 @@ import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Write;
 import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.store.rocks.commit.CommitLog;
-import org.peerlog.transport.Links;
+import org.peerlog.transport.PerfectLinks;
 import org.peerlog.value.Int;
 import org.peerlog.value.Value;
 
@@ -148,7 +148,7 @@ final class Rack implements AutoCloseable {
     stores.close();
   }
 
-  private final class Wire implements Links {
+  private final class Wire implements PerfectLinks {
     private final int self;
 
     Wire(int self) {
@@ -162,17 +162,6 @@ final class Rack implements AutoCloseable {
       if (to != null) {
         to.received(self, frame);
       }
-    }
-
-    @Override
-    public void flush() {}
-
-    @Override
-    public void probe(int node) {}
-
-    @Override
-    public boolean isCongested(int node) {
-      return false;
     }
   }
 }

@@ -49,7 +49,6 @@ import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
 import org.peerlog.store.Write;
 import org.peerlog.store.rocks.RocksStores;
-import org.peerlog.transport.Links;
 import org.peerlog.value.Value;
 
 /**
@@ -218,12 +217,13 @@ public final class EngineBenchmark implements Snapshots {
         : Value.of(text);
   }
 
-  private final class Machine implements Host, Links {
+  private final class Machine extends FakeHost {
     private final int node;
     private final Engine engine;
     private final Queue<Runnable> arrivals = new ArrayDeque<>();
 
     Machine(int node) {
+      super(() -> micros / 1000, random);
       this.node = node;
       Map<Program, Planner> planners = new HashMap<>();
       var surroundings =
@@ -251,37 +251,6 @@ public final class EngineBenchmark implements Snapshots {
       frames++;
       Machine other = machines.get(to);
       other.arrivals.add(() -> other.engine.receive(node, frame));
-    }
-
-    @Override
-    public void flush() {}
-
-    @Override
-    public void probe(int other) {}
-
-    @Override
-    public boolean isCongested(int other) {
-      return false;
-    }
-
-    @Override
-    public Links links() {
-      return this;
-    }
-
-    @Override
-    public long nowMillis() {
-      return micros / 1000;
-    }
-
-    @Override
-    public long randomLong() {
-      return random.nextLong();
-    }
-
-    @Override
-    public void crashed(long query, RuntimeException error) {
-      throw new AssertionError("the engine met a bug", error);
     }
   }
 }

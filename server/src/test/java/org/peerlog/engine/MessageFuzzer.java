@@ -29,7 +29,6 @@ import org.peerlog.plan.Planner;
 import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
-import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -242,10 +241,11 @@ public final class MessageFuzzer {
     }
   }
 
-  private final class Machine implements Host, Links {
+  private final class Machine extends FakeHost {
     private final int node;
 
     Machine(int node) {
+      super(() -> nowMillis, random);
       this.node = node;
     }
 
@@ -259,37 +259,6 @@ public final class MessageFuzzer {
       } else {
         network.add(new InFlight(node, to, frame));
       }
-    }
-
-    @Override
-    public void flush() {}
-
-    @Override
-    public void probe(int to) {}
-
-    @Override
-    public boolean isCongested(int to) {
-      return false;
-    }
-
-    @Override
-    public Links links() {
-      return this;
-    }
-
-    @Override
-    public long nowMillis() {
-      return nowMillis;
-    }
-
-    @Override
-    public long randomLong() {
-      return random.nextLong();
-    }
-
-    @Override
-    public void crashed(long query, RuntimeException error) {
-      throw new AssertionError("a frame reached a bug", error);
     }
   }
 }

@@ -34,7 +34,6 @@ import org.peerlog.plan.Planner;
 import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
-import org.peerlog.transport.Links;
 import org.peerlog.value.Value;
 
 /**
@@ -228,10 +227,11 @@ final class Peers {
     }
   }
 
-  private final class Machine implements Host, Links {
+  private final class Machine extends FakeHost {
     private final int node;
 
     Machine(int node) {
+      super(() -> nowMillis, random);
       this.node = node;
     }
 
@@ -243,36 +243,8 @@ final class Peers {
     }
 
     @Override
-    public void flush() {}
-
-    @Override
     public void probe(int other) {
       probes.add(List.of(node, other));
-    }
-
-    @Override
-    public boolean isCongested(int other) {
-      return false;
-    }
-
-    @Override
-    public Links links() {
-      return this;
-    }
-
-    @Override
-    public long nowMillis() {
-      return nowMillis;
-    }
-
-    @Override
-    public long randomLong() {
-      return random.nextLong();
-    }
-
-    @Override
-    public void crashed(long query, RuntimeException error) {
-      throw new AssertionError("the engine met a bug", error);
     }
   }
 }
