@@ -1,0 +1,88 @@
+package org.peerlog.http.query;
+
+import io.vertx.core.Future;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.http.exchange.Bodies;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.Refusal;
+import org.peerlog.http.format.QueryRequest;
+import org.peerlog.language.Query;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
+
+/** Reads a request's query, waiting a moment if need be for the version that it names. */
+final class QueryChecker {
+  /** A version from the other copy's verdict may be a moment from being readable at this one. */
+  private static final Duration PIN_PATIENCE = Duration.ofMillis(500);
+
+  private static final long PIN_RETRY_MILLIS = 5;
+
+  private final Bodies bodies;
+
+  /**
+   * @param checked null if the version can't be read yet
+   */
+  private record Attempt(QueryRequest request, @Nullable CheckedQuery checked) {}
+
+  QueryChecker(Bodies bodies) {
+    this.bodies = bodies;
+  }
+
+  /** The body counts against the budget until {@code use} is done with it. */
+  Future<?> check(Call call, Function<CheckedQuery, Future<?>> use) {
+    return bodies.read(
+        call.exchange(),
+        body -> attempt(call, QueryRequest.read(body)),
+        first -> persist(call, first, use));
+  }
+
+  /** For a route with no verdict in which to say that the version is gone. */
+  Future<?> checkSound(Call call, Function<CheckedQuery.Sound, Future<?>> use) {
+    return check(
+        call,
+        checked ->
+            switch (checked) {
+              case CheckedQuery.Sound sound -> use.apply(sound);
+              case CheckedQuery.Gone gone ->
+                  throw Refusal.invalid(
+                      "as_of names a version of %s that can't be read: %s"
+                          .formatted(call.peer().name(), gone.detail()));
+            });
+  }
+
+  private static Attempt attempt(Call call, QueryRequest request) {
+    Long version = request.asOf().get(call.peer().name().toString());
+    return new Attempt(
+        request,
+        switch (call.copy().open(version == null ? new Pin.Latest() : new Pin.AsOf(version))) {
+          case Reading.Ready(Snapshot snapshot) ->
+              new CheckedQuery.Sound(
+                  request,
+                  Query.parse(request.query(), snapshot.program(), call.isOwner()),
+                  snapshot.program(),
+                  snapshot.currentProgram());
+          case Reading.VersionGone(String detail) -> new CheckedQuery.Gone(request, detail);
+          case Reading.Unavailable _ -> null;
+        });
+  }
+
+  private static Future<?> persist(Call call, Attempt last, Function<CheckedQuery, Future<?>> use) {
+    if (last.checked != null) {
+      return use.apply(last.checked);
+    }
+    Exchange exchange = call.exchange();
+    if (!call.copy().status().serving() || exchange.sinceArrival().compareTo(PIN_PATIENCE) > 0) {
+      throw call.notServing();
+    }
+    return exchange
+        .loop()
+        .owner()
+        .timer(PIN_RETRY_MILLIS)
+        .compose(_ -> exchange.inBackground(() -> attempt(call, last.request)))
+        .compose(next -> persist(call, next, use));
+  }
+}
