@@ -28,10 +28,11 @@ import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Limits;
 import org.peerlog.http.exchange.Refusal;
-import org.peerlog.http.owner.AccessRoutes;
 import org.peerlog.http.owner.BackupRoute;
+import org.peerlog.http.owner.DisclosureRoute;
 import org.peerlog.http.owner.RulesRoutes;
 import org.peerlog.http.owner.StatusRoutes;
+import org.peerlog.http.owner.TokenRoutes;
 import org.peerlog.http.owner.WriteRoutes;
 import org.peerlog.http.query.QueryRoutes;
 
@@ -60,9 +61,8 @@ final class Routes {
     var rules = new RulesRoutes(bodies);
     Keyrings keyrings = services.access().keyrings();
     var status = new StatusRoutes(services.node().id(), services.directory(), keyrings);
-    var access =
-        new AccessRoutes(
-            keyrings, services.access().disclosures(), services.access().clock(), bodies);
+    var tokens = new TokenRoutes(keyrings, services.access().clock(), bodies);
+    var disclosures = new DisclosureRoute(services.access().disclosures());
     this.table =
         List.of(
             new Route(POST, "/query", AUDITOR, CURRENT_TOKENS, queries::query),
@@ -78,10 +78,10 @@ final class Routes {
             new Route(GET, "/relations", OWNER, CURRENT_TOKENS, rules::relations),
             new Route(GET, "/copies", OWNER, NOTHING, status::copies),
             new Route(GET, "/backup", OWNER, CURRENT_TOKENS, new BackupRoute()::backUp),
-            new Route(GET, "/disclosures", OWNER, CURRENT_TOKENS, access::disclosures),
-            new Route(GET, "/tokens", OWNER, CURRENT_TOKENS, access::listTokens),
-            new Route(POST, "/tokens", OWNER, CURRENT_TOKENS, access::createToken),
-            new Route(DELETE, "/tokens/:id", OWNER, CURRENT_TOKENS, access::revokeToken));
+            new Route(GET, "/disclosures", OWNER, CURRENT_TOKENS, disclosures::page),
+            new Route(GET, "/tokens", OWNER, CURRENT_TOKENS, tokens::listTokens),
+            new Route(POST, "/tokens", OWNER, CURRENT_TOKENS, tokens::createToken),
+            new Route(DELETE, "/tokens/:id", OWNER, CURRENT_TOKENS, tokens::revokeToken));
   }
 
   List<Route> table() {

@@ -8,38 +8,29 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.peerlog.access.Keyrings;
 import org.peerlog.access.Role;
 import org.peerlog.access.Token;
-import org.peerlog.disclosure.Disclosed;
-import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
-import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.TokenRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An owner's say over who may ask, and its record of who did. */
-public final class AccessRoutes {
-  private static final Logger LOG = LoggerFactory.getLogger(AccessRoutes.class);
-  private static final int DEFAULT_PAGE = 100;
-  private static final int MAX_PAGE = 10_000;
+/** An owner's say over who may ask. */
+public final class TokenRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(TokenRoutes.class);
 
   private final Keyrings keyrings;
-  private final DisclosureLog disclosures;
   private final InstantSource clock;
   private final Bodies bodies;
 
-  public AccessRoutes(
-      Keyrings keyrings, DisclosureLog disclosures, InstantSource clock, Bodies bodies) {
+  public TokenRoutes(Keyrings keyrings, InstantSource clock, Bodies bodies) {
     this.keyrings = keyrings;
-    this.disclosures = disclosures;
     this.clock = clock;
     this.bodies = bodies;
   }
@@ -92,15 +83,6 @@ public final class AccessRoutes {
             + " they meet; if it is running, revoke the token there too");
   }
 
-  public Future<?> disclosures(Call call) {
-    Exchange exchange = call.exchange();
-    long before = parameter(exchange, "before", Long.MAX_VALUE, Long.MAX_VALUE);
-    int limit = (int) parameter(exchange, "limit", DEFAULT_PAGE, MAX_PAGE);
-    return exchange
-        .inBackground(() -> describe(disclosures.read(call.peer(), before, limit)))
-        .compose(exchange::reply);
-  }
-
   private static Future<?> replyOnceAtBothCopies(
       Call call, CompletableFuture<Boolean> change, ObjectNode reply, String otherwise) {
     return call.exchange()
@@ -129,50 +111,11 @@ public final class AccessRoutes {
         token.name());
   }
 
-  private static long parameter(Exchange exchange, String name, long fallback, long max) {
-    String text = exchange.request().getParam(name, Long.toString(fallback));
-    try {
-      long value = Long.parseLong(text);
-      if (value >= 1 && value <= max) {
-        return value;
-      }
-    } catch (NumberFormatException e) {
-      // Refused below, like any other bad value.
-    }
-    throw Refusal.invalid(name + " must be a whole number from 1 to " + max);
-  }
-
   private static ObjectNode describe(Token token) {
     ObjectNode item = Json.object().put("id", token.id()).put("name", token.name());
     item.put("role", token.role().code()).put("revoked", token.revoked());
     return token.expiresAtMillis() == Token.NEVER
         ? item
-        : item.put("expires", time(token.expiresAtMillis()));
-  }
-
-  private static ObjectNode describe(Disclosed.Page page) {
-    ObjectNode reply = Json.object();
-    ArrayNode lines = reply.putArray("disclosures");
-    for (Disclosed line : page.lines()) {
-      switch (line) {
-        case Disclosed.Entry entry ->
-            lines
-                .addObject()
-                .put("time", time(entry.timeMillis()))
-                .put("query", HexFormat.of().toHexDigits(entry.query()))
-                .put("origin", entry.origin())
-                .put("asker", entry.asker())
-                .put("relation", entry.relation())
-                .put("bindings", entry.bindings())
-                .put("tuples", entry.tuples());
-        case Disclosed.Gap(long timeMillis, long entries) ->
-            lines.addObject().put("time", time(timeMillis)).put("lost", entries);
-      }
-    }
-    return page.next() == null ? reply : reply.put("next", page.next().toString());
-  }
-
-  private static String time(long millis) {
-    return Instant.ofEpochMilli(millis).toString();
+        : item.put("expires", Instant.ofEpochMilli(token.expiresAtMillis()).toString());
   }
 }
