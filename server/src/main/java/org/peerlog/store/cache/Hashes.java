@@ -6,14 +6,14 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** A 64-bit hash of a short key, eight bytes at a time. It is never saved. */
-final class Hashes {
+public final class Hashes {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Hashes() {}
 
   /** Of the first {@code length} bytes. */
-  static long of(int seed, byte[] key, int length) {
+  public static long of(int seed, byte[] key, int length) {
     long hash = HashCommon.mix((long) seed << 32 | length);
     if (length < Long.BYTES) {
       for (int i = 0; i < length; i++) {
