@@ -7,7 +7,7 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.cache.Cached;
-import org.peerlog.store.cache.Prefetcher;
+import org.peerlog.store.rocks.cached.Pack;
 import org.peerlog.store.rocks.cached.ReadCache;
 import org.peerlog.store.rocks.cached.ScanCache;
 import org.peerlog.store.rocks.cached.ScannedPage;
@@ -19,8 +19,8 @@ import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.Value;
 
 /**
- * Reads one version. A lookup is served from its bucket's image; what an image can't give (a whole
- * relation, or a large group) is scanned.
+ * Reads one version. A lookup is served from a {@link Pack}, or else from the image of its bucket;
+ * what neither can give (a whole relation, or a key with many facts) is scanned.
  *
  * <p>Invariant: a page is returned only if the version was still retained <i>after</i> it was read.
  * Nothing pins a version, so that is what keeps compaction from making a page wrong.
@@ -29,11 +29,16 @@ final class RocksSnapshot implements Snapshot, ScanCache.Source {
   /** A scan that is longer than this would only push other facts out of the cache. */
   private static final int MOST_CACHED_PAGES = 256;
 
+  private static final Pack[] NO_PACKS = {};
+
   private final State state;
   private final @Nullable ReadCache cache;
   private final long version;
   private final Schema schema;
   private final Program currentProgram;
+
+  /** By index id, as they were when last looked at. */
+  private @Nullable Pack[] packs;
 
   RocksSnapshot(State state, long version, Schema schema, Program currentProgram) {
     this.state = state;
@@ -41,6 +46,7 @@ final class RocksSnapshot implements Snapshot, ScanCache.Source {
     this.version = version;
     this.schema = schema;
     this.currentProgram = currentProgram;
+    this.packs = cache == null ? NO_PACKS : cache.packer().offered();
   }
 
   @Override
@@ -78,32 +84,39 @@ final class RocksSnapshot implements Snapshot, ScanCache.Source {
     return scan(stored, prefix, prefix, 0);
   }
 
-  void expect(Index index, Value lead, Prefetcher prefetcher) {
-    if (cache != null) {
-      StoredIndex stored = schema.index(index.ordinal());
-      cache.buckets().expect(stored, Events.bucket(stored.id(), lead, 0), prefetcher);
-    }
+  @Nullable Pack packOf(Index index) {
+    return packOf(schema.index(index.ordinal()));
+  }
+
+  private @Nullable Pack packOf(StoredIndex index) {
+    return index.id() < packs.length ? packs[index.id()] : null;
   }
 
   /** Null if it takes a scan. */
   private @Nullable Page lookUp(StoredIndex index, Value[] key) {
+    Page page = packOf(index) instanceof Pack pack ? pack.read(index, key, version) : null;
+    return page != null ? page : lookUpInBucket(index, key);
+  }
+
+  private @Nullable Page lookUpInBucket(StoredIndex index, Value[] key) {
     byte[] bucket = Events.bucket(index.id(), key[0], 0);
     int slot = Events.slot(key[0]);
-    Cached hit = cache == null ? null : cache.buckets().find(bucket);
-    byte[] array = hit == null ? load(index, bucket, slot) : hit.array();
-    int image = hit == null ? 0 : hit.offset();
-    int group = BucketImage.groupOffset(array, image, slot);
+    if (cache == null) {
+      byte[] image =
+          BucketImage.of(bucket, state.database().get(bucket), index, 1 << slot, version);
+      return read(new Cached(image, 0), slot, index, key);
+    }
+    packs = cache.packer().offered(); // A long query gains from packs that were built meanwhile.
+    return read(cache.buckets().image(index, bucket, version), slot, index, key);
+  }
+
+  private @Nullable Page read(Cached image, int slot, StoredIndex index, Value[] key) {
+    int group = BucketImage.groupOffset(image.array(), image.offset(), slot);
     return switch (group) {
       case BucketImage.EMPTY -> Page.EMPTY;
       case BucketImage.LARGE -> null;
-      default -> Group.read(array, image + group, index, key, version);
+      default -> Group.read(image.array(), image.offset() + group, index, key, version);
     };
-  }
-
-  private byte[] load(StoredIndex index, byte[] bucket, int slot) {
-    return cache == null
-        ? BucketImage.of(bucket, state.database().get(bucket), index, 1 << slot)
-        : cache.buckets().load(index, bucket);
   }
 
   private Page scan(StoredIndex index, byte[] prefix, byte[] from, int pagesRead) {

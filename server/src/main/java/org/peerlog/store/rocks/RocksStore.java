@@ -20,6 +20,7 @@ import org.peerlog.store.StoreSettings;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Preparer;
+import org.peerlog.store.rocks.cached.NodeCaches;
 import org.peerlog.store.rocks.cached.ReadCache;
 import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.store.rocks.database.Database;
@@ -35,7 +36,7 @@ final class RocksStore implements Store {
 
   private final StoreSettings settings;
   private final Tuning tuning;
-  private final ReadCache.Factory caches;
+  private final @Nullable NodeCaches caches;
   private final @Nullable CommitLog commitLog;
   private final Consumer<RocksStore> onClose;
   private final Health health;
@@ -58,7 +59,7 @@ final class RocksStore implements Store {
       Path root,
       StoreSettings settings,
       Tuning tuning,
-      ReadCache.Factory caches,
+      @Nullable NodeCaches caches,
       @Nullable CommitLog commitLog,
       Consumer<RocksStore> onClose) {
     this.settings = settings;
@@ -83,7 +84,8 @@ final class RocksStore implements Store {
   private Appender open(Path path) throws IOException {
     var database = new Database(path, tuning, health);
     try {
-      return new Appender(new State(database, caches, settings.logBytes()), folder, commitLog);
+      ReadCache cache = caches == null ? null : caches.open(database, folder.scratch());
+      return new Appender(new State(database, cache, settings.logBytes()), folder, commitLog);
     } catch (IOException e) {
       database.close();
       throw e;
@@ -214,7 +216,7 @@ final class RocksStore implements Store {
     synchronized (preparer) {
       preparer.abandon();
       appender.settle();
-      state.database().close();
+      state.close();
       folder.supersede(replacement);
       appender = open(folder.recover());
       state = appender.state();
@@ -305,7 +307,7 @@ final class RocksStore implements Store {
     writing.lock();
     try {
       settle();
-      state.database().close();
+      state.close();
     } finally {
       writing.unlock();
     }

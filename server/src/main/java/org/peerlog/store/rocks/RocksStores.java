@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -13,14 +12,10 @@ import org.peerlog.store.Lookahead;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
-import org.peerlog.store.cache.FactCache;
-import org.peerlog.store.rocks.cached.ReadCache;
-import org.peerlog.store.rocks.cached.ScanCache;
+import org.peerlog.store.rocks.cached.NodeCaches;
 import org.peerlog.store.rocks.commit.CommitLog;
-import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.NativeLibrary;
 import org.peerlog.store.rocks.database.Tuning;
-import org.peerlog.store.rocks.facts.BucketCache;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,15 +29,11 @@ public final class RocksStores implements Stores {
   private final StoreSettings settings;
   private final Tuning tuning;
   private final @Nullable CommitLog commitLog;
-  private final @Nullable FactCache cache;
+  private final @Nullable NodeCaches caches;
   private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService upkeep =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-upkeep").daemon().factory());
-
-  private final ExecutorService warmer =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("store-warmer").daemon().factory());
 
   /** Each store syncs its own writes. Not for writing to the folders of a node that has crashed. */
   public RocksStores(StoreSettings settings) {
@@ -58,7 +49,7 @@ public final class RocksStores implements Stores {
     this.settings = settings;
     long memory = settings.memoryBytes();
     long cacheBytes = Math.min(memory / 2, Runtime.getRuntime().maxMemory() / 3);
-    this.cache = settings.factCache() ? new FactCache(cacheBytes) : null;
+    this.caches = settings.factCache() ? new NodeCaches(cacheBytes) : null;
     this.tuning = new Tuning(memory / 6 + (settings.factCache() ? 0 : memory / 2), memory / 3);
     repeat(1000, tuning.writeBuffers()::flushIdle);
     repeat(1000, this::trimCommitLog);
@@ -91,23 +82,18 @@ public final class RocksStores implements Stores {
 
   @Override
   public Store open(Path folder) {
-    var store = new RocksStore(folder, settings, tuning, this::newCache, commitLog, open::remove);
+    var store = new RocksStore(folder, settings, tuning, caches, commitLog, open::remove);
     open.add(store);
     return store;
-  }
-
-  private @Nullable ReadCache newCache(Database database, long lastVersion) {
-    return cache == null
-        ? null
-        : new ReadCache(
-            new BucketCache(database, cache, warmer), new ScanCache(cache, lastVersion));
   }
 
   @Override
   public void close() {
     open.parallelStream().forEach(RocksStore::close);
     upkeep.close();
-    warmer.close();
+    if (caches != null) {
+      caches.close();
+    }
     tuning.close();
     if (commitLog != null) {
       commitLog.close();

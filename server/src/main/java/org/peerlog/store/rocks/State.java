@@ -40,15 +40,18 @@ final class State {
   /** A copy of the progress's, which every read checks; this one is seldom written. */
   private volatile long oldestVersion;
 
-  State(Database database, ReadCache.Factory caches, long logBudgetBytes) {
+  State(Database database, @Nullable ReadCache cache, long logBudgetBytes) {
     this.database = database;
+    this.cache = cache;
     this.logBudgetBytes = logBudgetBytes;
     this.log = new Log(database);
     this.catalog = new Catalog(database);
     byte[] saved = database.get(Keys.PROGRESS.prefix());
     this.progress = saved == null ? Progress.NONE : Progress.decode(saved);
     this.oldestVersion = progress.oldestVersion();
-    this.cache = caches.open(database, progress.lastVersion());
+    if (cache != null) {
+      cache.ruled(catalog.newest().indexes(), progress.lastVersion());
+    }
   }
 
   Database database() {
@@ -131,6 +134,9 @@ final class State {
             batch -> batch.put(Keys.SCHEMA.at(entry.version()), schema.encode()),
             false);
     catalog.installed(schema);
+    if (cache != null) {
+      cache.ruled(schema.indexes(), entry.version());
+    }
     progress = next;
   }
 
@@ -162,6 +168,13 @@ final class State {
       database.write(changes);
     }
     return next;
+  }
+
+  void close() {
+    database.close();
+    if (cache != null) {
+      cache.close();
+    }
   }
 
   void trimLog(long throughVersion) {

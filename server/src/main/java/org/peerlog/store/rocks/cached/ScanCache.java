@@ -34,6 +34,9 @@ public final class ScanCache {
   /** A page that is still right is saved again once it has to be checked against so many writes. */
   private static final int MOST_CHECKED = 32;
 
+  /** Later versions of a busy key's page take the places of earlier ones, so memory stays flat. */
+  private static final int DATED_PAGES = 256;
+
   private final FactCache.Region pages;
 
   /** By id, for the indexes that have been scanned. */
@@ -41,9 +44,8 @@ public final class ScanCache {
 
   private long lastVersion;
 
-  public ScanCache(FactCache shared, long lastVersion) {
+  ScanCache(FactCache shared) {
     this.pages = shared.newRegion();
-    this.lastVersion = lastVersion;
   }
 
   /**
@@ -87,10 +89,13 @@ public final class ScanCache {
     byte[] dated =
         new ByteWriter(key.length + 8)
             .putRaw(key, 0, key.length)
-            .putVarint(source.version())
+            .putVarint(source.version() % DATED_PAGES)
             .toArray();
     if (pages.find(dated) instanceof Cached hit) {
-      return ScannedPage.decode(hit, index);
+      ScannedPage kept = ScannedPage.decode(hit, index);
+      if (kept.version() == source.version()) {
+        return kept;
+      }
     }
     ScannedPage page = source.replay(index, prefix, from);
     pages.put(dated, page.encode(), pages.ticket());
@@ -128,13 +133,14 @@ public final class ScanCache {
     return recentWrites.computeIfAbsent(index.id(), _ -> new RecentWrites(lastVersion));
   }
 
-  /**
-   * To be called once events are on disk, and before their versions are shown.
-   *
-   * @param slots for each index, an event of each slot that was written
-   * @param version the last of those that wrote them
-   */
-  public synchronized void written(Map<StoredIndex, List<byte[]>> slots, long version) {
+  /** See {@link ReadCache#ruled}. */
+  synchronized void ruled(List<StoredIndex> indexes, long version) {
+    recentWrites.keySet().retainAll(indexes.stream().map(StoredIndex::id).toList());
+    lastVersion = version;
+  }
+
+  /** See {@link ReadCache#written}. */
+  synchronized void written(Map<StoredIndex, List<byte[]>> slots, long version) {
     slots.forEach(
         (index, events) -> {
           if (recentWrites.get(index.id()) instanceof RecentWrites writes) {

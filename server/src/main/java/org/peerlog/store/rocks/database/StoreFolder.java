@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  * lease      which records of the node's commit log are this database's
  * db/        the database
  * next/      a whole database that is about to replace it
- * scratch/   checkpoints on their way in or out, which a restart deletes
+ * scratch/   checkpoints on their way in or out, and packed facts, all of which a restart deletes
  * </pre>
  *
  * <p>Invariant: {@code next} appears by one rename, and from then on it is the state, whatever is
@@ -75,12 +75,16 @@ public final class StoreFolder {
     sync(root);
   }
 
+  public Path scratch() {
+    return root.resolve("scratch");
+  }
+
   public Path newScratch() throws IOException {
-    return Files.createTempDirectory(Files.createDirectories(root.resolve("scratch")), "");
+    return Files.createTempDirectory(Files.createDirectories(scratch()), "");
   }
 
   public void clearScratch() {
-    deleteScratch(root.resolve("scratch"));
+    deleteScratch(scratch());
   }
 
   public Path root() {

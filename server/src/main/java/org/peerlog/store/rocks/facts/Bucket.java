@@ -35,6 +35,25 @@ final class Bucket {
     this.in = new ByteReader(value);
   }
 
+  /**
+   * A bit for each slot with events, in just one of these.
+   *
+   * @param plain is one run of additions, as most are, and needs no replay
+   */
+  record Survey(int plain, int mixed, int spilled) {}
+
+  static Survey survey(byte[] value) {
+    int seen = 0;
+    int mixed = 0;
+    var bucket = new Bucket(value);
+    while (bucket.nextRun()) {
+      int bit = 1 << bucket.slot;
+      mixed |= Events.added(bucket.stamp) ? seen & bit : bit;
+      seen |= bit;
+    }
+    return new Survey(seen & ~mixed & ~bucket.spilled, mixed & ~bucket.spilled, bucket.spilled);
+  }
+
   static void putSpillMark(ByteWriter out, int slot) {
     out.putByte(SPILL_MARK | slot);
   }

@@ -18,9 +18,9 @@ public final class BucketImage {
   /** As an offset: the slot's facts are too many to be kept with their neighbours. */
   public static final int LARGE = 1;
 
-  static final int ALL_SLOTS = (1 << Events.SLOTS) - 1;
+  public static final int ALL_SLOTS = (1 << Events.SLOTS) - 1;
 
-  static final byte[] NO_EVENTS = new byte[Character.BYTES];
+  private static final byte[] NO_EVENTS = new byte[Character.BYTES];
 
   private static final VarHandle OFFSETS =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
@@ -30,23 +30,17 @@ public final class BucketImage {
   /**
    * @param value null if there is no such bucket
    * @param slots a bit for each slot that is wanted; the others are left empty
+   * @param floor the oldest version that it must serve
    */
-  public static byte[] of(byte[] key, byte @Nullable [] value, StoredIndex index, int slots) {
+  public static byte[] of(
+      byte[] key, byte @Nullable [] value, StoredIndex index, int slots, long floor) {
     if (value == null) {
       return NO_EVENTS;
     }
-    // Most slots are one run of additions, which is a group as it stands. The others are replayed.
-    int seen = 0;
-    int replayed = 0;
-    var bucket = new Bucket(value);
-    while (bucket.nextRun()) {
-      int bit = 1 << bucket.slot();
-      replayed |= Events.added(bucket.stamp()) ? seen & bit : bit;
-      seen |= bit;
-    }
-    int large = bucket.spilled() & slots;
-    int copied = seen & slots & ~replayed & ~large;
-    replayed &= slots & ~large;
+    Bucket.Survey survey = Bucket.survey(value);
+    int large = survey.spilled() & slots;
+    int copied = survey.plain() & slots;
+    int replayed = survey.mixed() & slots;
 
     int present = large | copied | replayed;
     int directoryBytes = (1 + Integer.bitCount(present)) * Character.BYTES;
@@ -56,7 +50,7 @@ public final class BucketImage {
     for (; large != 0; large &= large - 1) {
       setOffset(out, Integer.numberOfTrailingZeros(large), LARGE);
     }
-    bucket = new Bucket(value);
+    var bucket = new Bucket(value);
     while (bucket.nextRun()) {
       if ((copied >> bucket.slot() & 1) == 1) {
         int offset = out.size();
@@ -65,12 +59,12 @@ public final class BucketImage {
       }
     }
     if (replayed != 0) {
-      replay(new Bucket(value).events(key, index, replayed), key.length, out);
+      replay(new Bucket(value).events(key, index, replayed), key.length, floor, out);
     }
     return out.toArray();
   }
 
-  private static void replay(List<byte[]> events, int bucketLength, ByteWriter out) {
+  private static void replay(List<byte[]> events, int bucketLength, long floor, ByteWriter out) {
     for (int from = 0, to = 0; from < events.size(); from = to) {
       int slot = events.get(from)[bucketLength];
       while (to < events.size() && events.get(to)[bucketLength] == slot) {
@@ -78,7 +72,8 @@ public final class BucketImage {
       }
       int offset = out.size();
       boolean fits =
-          offset <= Character.MAX_VALUE && Group.put(out, events.subList(from, to), bucketLength);
+          offset <= Character.MAX_VALUE
+              && Group.put(out, floor, events.subList(from, to), bucketLength);
       setOffset(out, slot, fits ? offset : LARGE);
     }
   }

@@ -102,14 +102,18 @@ public final class Events {
   }
 
   public static Value lead(byte[] event) {
-    var in = new ByteReader(event, LEAD, event.length);
+    return lead(event, event[bucketLength(event)]);
+  }
+
+  static Value lead(byte[] bucket, int slot) {
+    var in = new ByteReader(bucket, LEAD, bucket.length);
     int tag = in.getInt();
     if (tag == INT_TAG) {
-      return new Int(in.getLong() | in.getByte());
+      return new Int(in.getLong() | slot);
     }
     byte[] utf8 = in.getRaw(tag - 1);
     if (utf8.length > 0) {
-      utf8[utf8.length - 1] |= (byte) in.getByte();
+      utf8[utf8.length - 1] |= (byte) slot;
     }
     return new Text(utf8);
   }

@@ -2,7 +2,6 @@ package org.peerlog.store.rocks.facts;
 
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.store.entry.Rows;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.Type;
@@ -14,9 +13,6 @@ public final class StoredIndex {
   private final String relation;
   private final int[] columns;
   private final List<Type> types;
-
-  /** Kept here by {@link BucketCache}, to spare most lookups a walk through a map. */
-  volatile @Nullable IndexWarmer warmer;
 
   /**
    * @param types in declared order

@@ -1,0 +1,142 @@
+package org.peerlog.store.rocks.facts;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Page;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Value;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * Walks an index, and gives each leading value's <i>holding</i>: the facts that it has at one
+ * version, without their history. A holding is a number of rows, and their rests.
+ */
+public final class Holdings {
+  public interface Sink {
+    /**
+     * @param holding is reused afterwards
+     */
+    void accept(Value lead, ByteWriter holding) throws IOException;
+  }
+
+  /** As a number of rows: they are too many for a holding, and must be scanned. */
+  private static final int LARGE = 0;
+
+  /** An iterator keeps old files alive, and the database from closing. */
+  private static final int SLICE_BUCKETS = 4096;
+
+  private final StoredIndex index;
+  private final long version;
+  private final Sink sink;
+  private final ByteWriter holding = new ByteWriter(256);
+  private final ByteWriter rests = new ByteWriter(256);
+
+  private Holdings(StoredIndex index, long version, Sink sink) {
+    this.index = index;
+    this.version = version;
+    this.sink = sink;
+  }
+
+  /** Leading values that have no facts may be left out. */
+  public static void walk(Database database, StoredIndex index, long version, Sink sink)
+      throws IOException {
+    var holdings = new Holdings(index, version, sink);
+    try {
+      for (byte[] next = Keys.space(index.id()); next != null; ) {
+        byte[] from = next;
+        next = database.<byte @Nullable []>iterateOnce(it -> holdings.walkSlice(it, from));
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Returns where the next slice starts. */
+  private byte @Nullable [] walkSlice(RocksIterator iterator, byte[] from) throws RocksDBException {
+    byte[] space = Keys.space(index.id());
+    iterator.seek(from);
+    for (int buckets = 0; Database.isValid(iterator); buckets++) {
+      byte[] key = iterator.key();
+      if (!Keys.startsWith(key, space)) {
+        break;
+      }
+      if (buckets == SLICE_BUCKETS) {
+        return key;
+      }
+      int bucketLength = Events.bucketLength(key);
+      if (bucketLength == key.length) {
+        giveBucket(key, iterator.value());
+        iterator.next();
+      } else {
+        byte[] pastSpills = Arrays.copyOf(key, bucketLength + 1);
+        pastSpills[bucketLength] = Events.SLOTS;
+        iterator.seek(pastSpills);
+      }
+    }
+    return null;
+  }
+
+  private void giveBucket(byte[] key, byte[] value) {
+    Bucket.Survey survey = Bucket.survey(value);
+    for (int large = survey.spilled(); large != 0; large &= large - 1) {
+      give(key, Integer.numberOfTrailingZeros(large), LARGE, value, 0, 0);
+    }
+    var bucket = new Bucket(value);
+    while (bucket.nextRun()) {
+      if ((survey.plain() >> bucket.slot() & 1) == 1 && Events.version(bucket.stamp()) <= version) {
+        give(key, bucket.slot(), bucket.count(), value, bucket.offset(), bucket.length());
+      }
+    }
+    if (survey.mixed() != 0) {
+      replay(key, new Bucket(value).events(key, index, survey.mixed()));
+    }
+  }
+
+  private void replay(byte[] key, List<byte[]> events) {
+    events.removeIf(event -> Events.version(Events.stamp(event)) > version);
+    List<byte[]> facts = Events.needed(events, version);
+    int rest = key.length + 1;
+    for (int from = 0, to = 0; from < facts.size(); from = to) {
+      int slot = facts.get(from)[key.length];
+      rests.clear();
+      for (; to < facts.size() && facts.get(to)[key.length] == slot; to++) {
+        rests.putRaw(facts.get(to), rest, Events.factLength(facts.get(to)) - rest);
+      }
+      give(key, slot, to - from, rests.array(), 0, rests.size());
+    }
+  }
+
+  private void give(byte[] key, int slot, int rows, byte[] bytes, int offset, int length) {
+    holding.clear();
+    if (rows > Snapshot.PAGE_ROWS) {
+      holding.putVarint(LARGE);
+    } else {
+      holding.putVarint(rows).putRaw(bytes, offset, length);
+    }
+    try {
+      sink.accept(Events.lead(key, slot), holding);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The facts of a holding that match a key; null if they must be scanned. */
+  public static @Nullable Page read(byte[] array, int offset, StoredIndex index, Value[] key) {
+    var in = new ByteReader(array, offset, array.length);
+    int count = in.getInt();
+    if (count == LARGE) {
+      return null;
+    }
+    var matches = new Matches(index, key, count);
+    matches.offer(array, in, count);
+    return matches.page();
+  }
+}
