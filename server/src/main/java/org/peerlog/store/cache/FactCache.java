@@ -28,9 +28,9 @@ public final class FactCache {
     return new Region(regions.incrementAndGet());
   }
 
-  /** How much more it can take before anything has to go. */
-  public long freeBytes() {
-    return Arrays.stream(shards).mapToLong(Shard::freeBytes).sum();
+  /** The heap that its entries take, and the room between them. */
+  public long heldBytes() {
+    return Arrays.stream(shards).mapToLong(Shard::heldBytes).sum();
   }
 
   /** One database's keys. */
@@ -45,11 +45,6 @@ public final class FactCache {
     public @Nullable Cached find(byte[] key) {
       long hash = hash(key, key.length);
       return shard(hash).find(hash, id, key);
-    }
-
-    public void expect(byte[] key, Prefetcher prefetcher) {
-      long hash = hash(key, key.length);
-      prefetcher.add(shard(hash), hash);
     }
 
     /** To be taken before reading the disk, and shown when keeping what was read. */

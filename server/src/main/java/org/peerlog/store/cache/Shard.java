@@ -1,5 +1,7 @@
 package org.peerlog.store.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,11 +9,13 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A ring of slabs that entries are appended to, and a set-associative table of pointers into them.
- * When the ring is full the oldest slab goes, whole.
+ * When the ring is full the oldest slab goes, whole. When most of it is dead, what is alive is
+ * copied to new slabs, so the memory held follows the live entries and not the rate of writes.
  *
  * <p>Invariant: bytes in a slab are written once, before a pointer to them is published, and a slab
  * is never reused. So readers need no lock: the collector keeps a dropped slab for whoever is still
@@ -20,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class Shard {
   /** Eight pointers are one processor cache line. */
   private static final int WAYS = 8;
-
-  private static final int LINE_BYTES = 64;
 
   // A pointer is the top of the key's hash, the slab's number, and the offset in that slab.
   private static final int OFFSET_BITS = 18;
@@ -32,13 +34,17 @@ final class Shard {
   /** Leaves room for the array's header, so that slabs fill the collector's regions. */
   private static final int LARGEST_SLAB = (1 << OFFSET_BITS) - 64;
 
-  // An entry is its region, its key's length, its key and its value.
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  // An entry is its region, its key's length, its own length, its key and its value.
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
+  private static final int LENGTH_AT = 2 * Integer.BYTES;
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
   /** By number, modulo its length, which is a power of two. A slab starts with its own number. */
   private final AtomicReferenceArray<byte @Nullable []> ring;
+
+  /** As the ring: the bytes of each slab that a pointer leads to. */
+  private final int[] liveBytes;
 
   private final int slabBytes;
   private final int mostSlabs;
@@ -50,13 +56,15 @@ final class Shard {
   private int newestNumber;
   private int used;
   private int pointers;
-  private long slabsStarted;
+  private int slabs;
+  private int slabsSinceRebuild;
 
   Shard(long budgetBytes) {
     long slabBudget = budgetBytes - budgetBytes / 8;
     slabBytes = Math.clamp(slabBudget / 8, 1024, LARGEST_SLAB);
     mostSlabs = Math.clamp(slabBudget / slabBytes, 2, 1 << (NUMBER_BITS - 3));
     ring = new AtomicReferenceArray<>(2 * Integer.highestOneBit(mostSlabs));
+    liveBytes = new int[ring.length()];
     mostPointers = budgetBytes / 8 / Long.BYTES;
   }
 
@@ -67,7 +75,7 @@ final class Shard {
       long pointer = table.getAcquire(way);
       byte[] bytes = sameTag(pointer, hash) ? slab(pointer) : null;
       if (bytes != null) {
-        int at = (int) pointer & ((1 << OFFSET_BITS) - 1);
+        int at = offset(pointer);
         int from = at + HEADER_BYTES;
         if ((int) INTS.get(bytes, at) == region
             && (int) INTS.get(bytes, at + Integer.BYTES) == key.length
@@ -79,40 +87,8 @@ final class Shard {
     return null;
   }
 
-  /** The three steps of a {@link #find}, for the {@link Prefetcher}. */
-  long touchPointers(long hash) {
-    AtomicLongArray table = this.table;
-    int set = set(table, hash);
-    return table.getPlain(set)
-        + table.getPlain(set + WAYS - 1); // An array does not start on a cache line.
-  }
-
-  long pointerTo(long hash) {
-    AtomicLongArray table = this.table;
-    int set = set(table, hash);
-    long found = 0;
-    for (int way = set; way < set + WAYS; way++) {
-      long pointer = table.getPlain(way);
-      found = sameTag(pointer, hash) ? pointer : found;
-    }
-    return found;
-  }
-
-  long touchEntry(long pointer) {
-    byte[] slab = pointer == 0 ? null : ring.getPlain(number(pointer) & (ring.length() - 1));
-    if (slab == null) {
-      return 0;
-    }
-    int at = (int) pointer & ((1 << OFFSET_BITS) - 1);
-    int last = slab.length - 1;
-    return (long) slab[Math.min(at, last)]
-        + slab[Math.min(at + LINE_BYTES, last)]
-        + slab[Math.min(at + 2 * LINE_BYTES, last)];
-  }
-
-  /** How much more it can take before it first drops a slab. */
-  synchronized long freeBytes() {
-    return Math.max(0, mostSlabs - slabsStarted) * slabBytes;
+  synchronized long heldBytes() {
+    return (long) slabs * slabBytes;
   }
 
   /**
@@ -123,44 +99,89 @@ final class Shard {
     if (length > slabBytes / 2 || !current.getAsBoolean()) {
       return;
     }
+    remove(hash);
+    if (used + length > newest.length && isMostlyDead()) {
+      compact();
+    }
+    if (2L * pointers > table.length() && 2L * table.length() <= mostPointers) {
+      rebuild(2 * table.length(), pointer -> pointer);
+    } else if (slabsSinceRebuild > ring.length()) {
+      // Numbers wrap around, so pointers to dropped slabs must not stay for ever.
+      rebuild(table.length(), pointer -> pointer);
+    }
+    long pointer = allocate(hash, length);
+    int at = offset(pointer);
+    INTS.set(newest, at, region);
+    INTS.set(newest, at + Integer.BYTES, key.length);
+    INTS.set(newest, at + LENGTH_AT, length);
+    System.arraycopy(key, 0, newest, at + HEADER_BYTES, key.length);
+    System.arraycopy(value, 0, newest, at + HEADER_BYTES + key.length, value.length);
+    link(table, pointer);
+  }
+
+  /** Makes room in the newest slab, and returns a pointer to it. */
+  private long allocate(long hashOrPointer, int length) {
     if (used + length > newest.length) {
       startSlab();
     }
-    byte[] bytes = newest;
-    INTS.set(bytes, used, region);
-    INTS.set(bytes, used + Integer.BYTES, key.length);
-    System.arraycopy(key, 0, bytes, used + HEADER_BYTES, key.length);
-    System.arraycopy(value, 0, bytes, used + HEADER_BYTES + key.length, value.length);
-    if (2L * pointers > table.length() && 2L * table.length() <= mostPointers) {
-      rebuild(2 * table.length());
-    }
-    remove(hash);
-    link(table, hash >>> TAG_SHIFT << TAG_SHIFT | (long) newestNumber << OFFSET_BITS | used);
+    long tag = hashOrPointer >>> TAG_SHIFT << TAG_SHIFT;
+    long pointer = tag | (long) newestNumber << OFFSET_BITS | used;
     used += length;
+    liveBytes[place(newestNumber)] += length;
+    return pointer;
   }
 
   private void startSlab() {
-    int number = (newestNumber + 1) & NUMBER_MASK;
-    ring.set((number - mostSlabs) & (ring.length() - 1), null);
+    if (slabs == mostSlabs) {
+      dropOldestSlab();
+    }
     newest = new byte[slabBytes];
-    newestNumber = number;
-    INTS.set(newest, 0, number);
-    ring.set(number & (ring.length() - 1), newest);
+    newestNumber = (newestNumber + 1) & NUMBER_MASK;
+    INTS.set(newest, 0, newestNumber);
+    ring.set(place(newestNumber), newest);
     used = Integer.BYTES;
-    slabsStarted++;
-    if (number % ring.length() == 0) {
-      // Numbers wrap around, so pointers to dropped slabs must not stay for ever.
-      rebuild(table.length());
+    slabs++;
+    slabsSinceRebuild++;
+  }
+
+  private void dropOldestSlab() {
+    slabs--;
+    int oldest = place(newestNumber - slabs);
+    ring.set(oldest, null);
+    liveBytes[oldest] = 0;
+  }
+
+  private boolean isMostlyDead() {
+    // In a full ring, copying would push out the slabs that it copies from; and there is no need.
+    long live = Arrays.stream(liveBytes).asLongStream().sum();
+    return 2 * live < heldBytes() && heldBytes() + live + slabBytes < (long) mostSlabs * slabBytes;
+  }
+
+  private void compact() {
+    startSlab();
+    int first = newestNumber;
+    rebuild(table.length(), this::move);
+    while (slabs > 1 + ((newestNumber - first) & NUMBER_MASK)) {
+      dropOldestSlab();
     }
   }
 
-  private void rebuild(int length) {
+  private long move(long pointer) {
+    byte[] from = requireNonNull(slab(pointer));
+    int length = (int) INTS.get(from, offset(pointer) + LENGTH_AT);
+    long moved = allocate(pointer, length);
+    System.arraycopy(from, offset(pointer), newest, offset(moved), length);
+    return moved;
+  }
+
+  private void rebuild(int length, LongUnaryOperator relocate) {
     var rebuilt = new AtomicLongArray(length);
     pointers = 0;
+    slabsSinceRebuild = 0;
     for (int way = 0; way < table.length(); way++) {
       long pointer = table.getPlain(way);
       if (slab(pointer) != null) {
-        link(rebuilt, pointer);
+        link(rebuilt, relocate.applyAsLong(pointer));
       }
     }
     table = rebuilt;
@@ -181,6 +202,7 @@ final class Shard {
         oldest = way;
       }
     }
+    died(into.getPlain(oldest));
     into.setRelease(oldest, pointer);
   }
 
@@ -191,18 +213,33 @@ final class Shard {
       if (pointer != 0 && sameTag(pointer, hash)) {
         table.setRelease(way, 0);
         pointers--;
+        died(pointer);
       }
+    }
+  }
+
+  private void died(long pointer) {
+    if (slab(pointer) instanceof byte[] slab) {
+      liveBytes[place(number(pointer))] -= (int) INTS.get(slab, offset(pointer) + LENGTH_AT);
     }
   }
 
   /** Null if the pointer is empty, or its slab has been dropped. */
   private byte @Nullable [] slab(long pointer) {
-    byte[] slab = ring.getAcquire(number(pointer) & (ring.length() - 1));
+    byte[] slab = ring.getAcquire(place(number(pointer)));
     return pointer != 0 && slab != null && (int) INTS.get(slab, 0) == number(pointer) ? slab : null;
   }
 
   private int age(long pointer) {
     return (newestNumber - number(pointer)) & NUMBER_MASK;
+  }
+
+  private int place(int number) {
+    return number & (ring.length() - 1);
+  }
+
+  private static int offset(long pointer) {
+    return (int) pointer & ((1 << OFFSET_BITS) - 1);
   }
 
   private static int number(long pointer) {

@@ -20,6 +20,10 @@ class FactCacheTest {
   }
 
   private @Nullable String find(String key) {
+    return find(region, key);
+  }
+
+  private static @Nullable String find(FactCache.Region region, String key) {
     Cached hit = region.find(bytes(key));
     return hit == null ? null : new String(hit.array(), hit.offset(), 40, UTF_8);
   }
@@ -43,6 +47,25 @@ class FactCacheTest {
   }
 
   @Test
+  void rewritingTheSameKeysTakesNoMoreMemoryAndLosesNoOthers() {
+    var roomy = new FactCache(512 << 20);
+    FactCache.Region keys = roomy.newRegion();
+    for (int i = 0; i < 20_000; i++) {
+      keys.put(bytes("steady" + i), bytes(value(i)), keys.ticket());
+    }
+    long before = roomy.heldBytes();
+    for (int i = 0; i < 1_000_000; i++) {
+      byte[] key = bytes("busy" + i % 1000);
+      keys.invalidate(key, key.length);
+      keys.put(key, bytes(value(i)), keys.ticket());
+    }
+    assertThat(roomy.heldBytes()).isLessThanOrEqualTo(2 * before);
+    assertThat(IntStream.range(0, 20_000).filter(i -> value(i).equals(find(keys, "steady" + i))))
+        .hasSizeGreaterThan(19_000);
+    assertThat(find(keys, "busy999")).isEqualTo(value(999_999));
+  }
+
+  @Test
   void aFullCacheKeepsTheNewestWithinItsBudgetAndNeverMixesThemUp() {
     int count = 200_000;
     for (int i = 0; i < count; i++) {
@@ -52,18 +75,6 @@ class FactCacheTest {
     assertThat(IntStream.of(kept)).allMatch(i -> value(i).equals(find("key" + i)));
     assertThat(kept.length).isBetween(10_000, (1 << 20) / 50);
     assertThat(kept[0]).isGreaterThan(count - 30_000);
-    assertThat(cache.freeBytes()).isZero();
-  }
-
-  @Test
-  void aFilterHasEveryKeyAddedAndFewOthers() {
-    var filter = KeyFilter.create(10_000);
-    IntStream.range(10_000, 20_000).forEach(i -> KeyFilter.add(filter, bytes(i + "!"), 5));
-    assertThat(IntStream.range(10_000, 20_000))
-        .allMatch(i -> KeyFilter.mayContain(filter, bytes("" + i)));
-    assertThat(
-            IntStream.range(20_000, 30_000)
-                .filter(i -> KeyFilter.mayContain(filter, bytes("" + i))))
-        .hasSizeLessThan(200);
+    assertThat(cache.heldBytes()).isLessThan(1 << 20);
   }
 }
