@@ -37,7 +37,7 @@ public final class HashedTable implements AutoCloseable {
 
   /** The high half of a hash picks the partition, and the low half the bin. */
   static int partitionOf(long hash, int partitions) {
-    return (int) ((hash >>> Integer.SIZE) * partitions >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * partitions) >>> Integer.SIZE);
   }
 
   Partition partition(long hash) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 record Partition(int bins, int[] starts, byte @Nullable [] bytes, long position) {
   /** Rises with the hash, taken as unsigned. */
   static int binOf(int hash, int bins) {
-    return (int) (Integer.toUnsignedLong(hash) * bins >>> Integer.SIZE);
+    return (int) ((Integer.toUnsignedLong(hash) * bins) >>> Integer.SIZE);
   }
 
   int start(int bin) {
