@@ -162,7 +162,8 @@ class PackedReadsTest {
     var random = ThreadLocalRandom.current();
     while (!done.get()) {
       long version =
-          Math.max(LOADED, store.lastVersion() - random.nextInt(6) / 4 * random.nextInt(400));
+          Math.max(
+              LOADED, store.lastVersion() - (random.nextInt(3) == 0 ? random.nextInt(400) : 0));
       Snapshot snapshot = Fixtures.at(store, version);
       check(snapshot, random.nextInt(KEYS));
       // Those that this version wrote, and that the next is writing.

@@ -7,7 +7,7 @@ import java.lang.foreign.Linker;
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.LoggerFactory;
 
-/** Threads that give way to queries. On Linux, Java's own priorities do nothing. */
+/** Threads that give way to queries on Linux, where Java's own priorities do nothing. */
 final class LowPriority {
   /** Beside one busy thread it gets a quarter of the core, so a saturated node still gets done. */
   private static final int NICENESS = 5;
@@ -24,7 +24,6 @@ final class LowPriority {
         Thread.ofPlatform()
             .name(name)
             .daemon()
-            .priority(Thread.MIN_PRIORITY)
             .unstarted(
                 () -> {
                   if (System.getProperty("os.name").equals("Linux")) {

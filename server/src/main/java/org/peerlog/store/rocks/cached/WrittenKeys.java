@@ -50,7 +50,7 @@ final class WrittenKeys {
   }
 
   int word(long hash) {
-    return (int) ((hash >>> Integer.SIZE) * words.length >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * words.length) >>> Integer.SIZE);
   }
 
   /** A shift uses only the low six bits of its distance. */
