@@ -4,10 +4,16 @@ package org.peerlog.plan;
  * A step and all that follows it. Rules that begin with the same steps share them, so the facts
  * that they have in common are read once.
  *
+ * @param refuted for a negation, what follows if its call has an answer after all. Rules that part
+ *     ways at {@code p} and {@code not p} make one call between them.
  * @param live the slots filled before this step that later steps read: what a supplementary
  *     relation has to keep
  * @param once whether nothing later reads what this step binds, so that one match is as good as
  *     many
  * @param callSite numbers the plan's calls from 0; unused for other steps
  */
-public record Branch(Step step, Branch[] next, int[] live, boolean once, int callSite) {}
+public record Branch(
+    Step step, Branch[] next, Branch[] refuted, int[] live, boolean once, int callSite) {
+  /** Shared, so that a look at it costs no wait for memory. */
+  static final Branch[] NONE = {};
+}

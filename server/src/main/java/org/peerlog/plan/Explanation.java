@@ -95,6 +95,10 @@ public record Explanation(String plan, List<String> warnings) {
           describe(body.roots(), inner + 1);
         }
         describe(branch.next(), inner);
+        if (branch.refuted().length > 0) {
+          lines.append("  ".repeat(inner)).append("or, if it is not empty:\n");
+          describe(branch.refuted(), inner + 1);
+        }
       }
     }
 

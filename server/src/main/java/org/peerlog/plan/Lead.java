@@ -34,6 +34,7 @@ public record Lead(Index index, int column) {
                 lead -> add(leads, lead.index, target.arguments().get(lead.column), bindingWidth));
       }
       Collections.addAll(branches, branch.next());
+      Collections.addAll(branches, branch.refuted());
     }
     return leads.isEmpty() ? List.of() : Common.of(List.copyOf(leads));
   }

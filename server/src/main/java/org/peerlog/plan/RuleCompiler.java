@@ -66,12 +66,12 @@ final class RuleCompiler {
           add(new Step.Forward(target(atom, placesOfAnswerIn(atom), Set.of(), Evidence.NONE)));
           return steps;
         }
-        case Literal.Atom atom -> call(atom);
+        case Literal.Atom atom -> call(unfolded(atom));
         case Literal.Negation(var atom)
             when context.scope().stored(atom) instanceof Declaration stored ->
             lookup(stored, atom, true);
         case Literal.Negation(var atom) -> {
-          add(new Step.Await(target(atom, List.of(), Set.of(), Evidence.NONE), null, 0));
+          add(new Step.Await(target(unfolded(atom), List.of(), Set.of(), Evidence.NONE), null, 0));
           premises.absence(atom);
         }
         case Literal.Comparison comparison -> compare(comparison);
@@ -111,6 +111,13 @@ final class RuleCompiler {
                     .map(slots::operand)
                     .toList())));
     return steps;
+  }
+
+  /** A proof follows the rules as they are written. */
+  private Literal.Atom unfolded(Literal.Atom atom) {
+    return context.evidence() == Evidence.NONE
+        ? Aliases.unfold(atom, context.scope(), slots.bound())
+        : atom;
   }
 
   private void lookup(Declaration declaration, Literal.Atom atom, boolean negated) {

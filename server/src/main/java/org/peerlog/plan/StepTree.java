@@ -2,14 +2,25 @@ package org.peerlog.plan;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of a goal's rules, merged wherever rules begin alike. */
 record StepTree(Branch[] roots, int frameSize, int callSites, boolean forwards) {
   /** A step in one rule: it fills the slots from {@code slotsBefore} up to {@code slotsAfter}. */
-  record Placed(Step step, int slotsBefore, int slotsAfter) {}
+  record Placed(Step step, int slotsBefore, int slotsAfter) {
+    /** If this is a negation, the call that goes on exactly when it does not. */
+    @Nullable Placed affirmation() {
+      if (!(step instanceof Step.Await await) || await.fold() != null) {
+        return null;
+      }
+      var noColumns = new Match(new Operands(List.of()), slotsBefore);
+      return new Placed(new Step.Call(await.target(), noColumns, 0, null), slotsBefore, slotsAfter);
+    }
+  }
 
   static StepTree of(List<List<Placed>> rules, int bindingWidth) {
     var merger = new Merger();
@@ -33,6 +44,12 @@ record StepTree(Branch[] roots, int frameSize, int callSites, boolean forwards) 
           alike.computeIfAbsent(rule.get(depth), _ -> new ArrayList<>()).add(rule);
         }
       }
+      Map<Placed, List<List<Placed>>> affirming = new HashMap<>();
+      for (Placed placed : List.copyOf(alike.keySet())) {
+        if (placed.affirmation() instanceof Placed opposite && alike.containsKey(opposite)) {
+          affirming.put(placed, alike.remove(opposite));
+        }
+      }
       List<Branch> branches = new ArrayList<>();
       alike.forEach(
           (placed, sharing) -> {
@@ -44,6 +61,7 @@ record StepTree(Branch[] roots, int frameSize, int callSites, boolean forwards) 
             int callSite = calls ? callSites++ : -1;
             var later = new BitSet();
             Branch[] next = merge(sharing, depth + 1, later);
+            Branch[] refuted = merge(affirming.getOrDefault(placed, List.of()), depth + 1, later);
             BitSet live = later.get(0, placed.slotsBefore());
             if (step instanceof Step.Call call) {
               // An answer is matched against the frame after it has been parked.
@@ -54,14 +72,14 @@ record StepTree(Branch[] roots, int frameSize, int callSites, boolean forwards) 
                   .forEach(live::set);
             }
             boolean once = later.get(placed.slotsBefore(), placed.slotsAfter()).isEmpty();
-            branches.add(new Branch(step, next, live.stream().toArray(), once, callSite));
+            branches.add(new Branch(step, next, refuted, live.stream().toArray(), once, callSite));
             read.or(live);
             step.operands()
                 .flatMapToInt(Operand::slots)
                 .filter(slot -> slot < placed.slotsBefore())
                 .forEach(read::set);
           });
-      return branches.toArray(Branch[]::new);
+      return branches.toArray(Branch.NONE);
     }
   }
 }

@@ -25,6 +25,11 @@ import org.peerlog.value.Value;
  * the origin. "Uncertified" never means "the certifier has not answered yet".
  */
 final class AwaitTable extends CallTable {
+  /** The outcomes of a negation. */
+  private static final Value HOLDS = Value.of(0);
+
+  private static final Value REFUTED = Value.of(1);
+
   private final Step.Await step;
   private final Chains answersBySeed = new Chains();
   private final BitSet decided = new BitSet();
@@ -87,10 +92,11 @@ final class AwaitTable extends CallTable {
 
   @Override
   void answered(int seed) {
-    answersBySeed.add(seed);
-    if (step.fold() == null) {
-      decide(seed);
-    } // One answer is enough to refute a negation.
+    if (step.fold() != null) {
+      answersBySeed.add(seed);
+    } else if (decide(seed) && branch.refuted().length > 0) { // One answer is enough.
+      conclude(seed, REFUTED);
+    }
   }
 
   @Override
@@ -103,15 +109,18 @@ final class AwaitTable extends CallTable {
       return;
     }
     try {
-      Value outcome =
-          step.fold() == null ? Folds.NOTHING : Folds.apply(step.fold(), firstColumn(seed));
+      Value outcome = step.fold() == null ? HOLDS : Folds.apply(step.fold(), firstColumn(seed));
       if (outcome != null) {
-        outcomes.put(seed, outcome);
-        resume(parked.newest(seed), Chains.END, outcome);
+        conclude(seed, outcome);
       }
     } catch (EvaluationException e) {
       caller.site.interpreter.report(caller, e);
     }
+  }
+
+  private void conclude(int seed, Value outcome) {
+    outcomes.put(seed, outcome);
+    resume(parked.newest(seed), Chains.END, outcome);
   }
 
   /** Returns whether this is news. */
@@ -139,6 +148,8 @@ final class AwaitTable extends CallTable {
     if (newest == end) {
       return;
     }
+    Branch[] onward =
+        step.fold() == null && outcome.equals(REFUTED) ? branch.refuted() : branch.next();
     Agenda agenda = caller.site.agenda;
     agenda.add(
         caller.level,
@@ -150,7 +161,7 @@ final class AwaitTable extends CallTable {
             if (step.fold() != null) {
               frame[step.slot()] = outcome;
             }
-            caller.site.interpreter.run(branch.next(), frame, parked.subgoal(next));
+            caller.site.interpreter.run(onward, frame, parked.subgoal(next));
             next = parked.older(next);
           } while (next != end && agenda.hasFuel());
           resume(next, end, outcome);

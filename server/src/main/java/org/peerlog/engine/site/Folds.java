@@ -11,9 +11,6 @@ import org.peerlog.value.Value;
 
 /** The aggregate functions, over the first column of each distinct tuple. */
 final class Folds {
-  /** The count or the sum of no tuples. */
-  static final Value NOTHING = Value.of(0);
-
   private Folds() {}
 
   /** Null for the least or the greatest of nothing. */

@@ -46,8 +46,8 @@ final class Interpreter {
             (Subgoal.Forwarding) subgoal, forward.target(), frame);
       } else if (step instanceof Step.Call call) {
         call(branch, call, frame, subgoal);
-      } else if (survives(branch, frame, subgoal)) {
-        run(branch.next(), frame, subgoal);
+      } else if (filter(branch, frame, subgoal) instanceof Branch[] onward) {
+        run(onward, frame, subgoal);
       }
     }
   }
@@ -122,17 +122,22 @@ final class Interpreter {
     }
   }
 
-  /** For the steps that let a frame through at most once. */
-  private boolean survives(Branch branch, Value[] frame, Subgoal subgoal) {
+  /** For the steps that let a frame through at most once: where it goes on, if it does so now. */
+  private Branch @Nullable [] filter(Branch branch, Value[] frame, Subgoal subgoal) {
     try {
-      if (branch.step() instanceof Step.Await await) {
-        return finishOrPark(branch, await.target(), true, frame, subgoal) instanceof Page answers
-            && Filters.decide(await, answers, frame, agenda);
+      if (!(branch.step() instanceof Step.Await await)) {
+        return Filters.compute(branch.step(), subgoal.table.visit, subgoal.table.plan, frame)
+            ? branch.next()
+            : null;
       }
-      return Filters.compute(branch.step(), subgoal.table.visit, subgoal.table.plan, frame);
+      Page answers = finishOrPark(branch, await.target(), true, frame, subgoal);
+      if (answers == null) {
+        return null;
+      }
+      return Filters.decide(await, answers, frame, agenda) ? branch.next() : branch.refuted();
     } catch (EvaluationException e) {
       report(subgoal.table, e);
-      return false;
+      return null;
     }
   }
 

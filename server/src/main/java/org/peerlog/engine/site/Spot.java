@@ -95,9 +95,10 @@ final class Spot {
         join(branch, lookup.match(), lookup.negated(), page, frame, finding);
       } else if (step instanceof Step.Call call) {
         join(branch, call.match(), false, call(call.target(), frame, finding), frame, finding);
-      } else if (step instanceof Step.Await await
-          ? Filters.decide(await, call(await.target(), frame, finding), frame, agenda)
-          : Filters.compute(step, finding.visit, finding.plan, frame)) {
+      } else if (step instanceof Step.Await await) {
+        boolean holds = Filters.decide(await, call(await.target(), frame, finding), frame, agenda);
+        run(holds ? branch.next() : branch.refuted(), frame, finding);
+      } else if (Filters.compute(step, finding.visit, finding.plan, frame)) {
         run(branch.next(), frame, finding);
       }
     }

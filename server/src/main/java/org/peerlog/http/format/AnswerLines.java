@@ -1,17 +1,20 @@
 package org.peerlog.http.format;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.ByteArrayOutputStream;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.value.Int;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -21,6 +24,11 @@ import org.peerlog.value.Value;
  */
 public final class AnswerLines {
   private static final JsonFactory JSON = new JsonFactoryBuilder().rootValueSeparator("").build();
+
+  // Rows are nearly all of an answer, so they are written without the generator.
+  private static final byte[] FIRST_ROW = "{\"rows\":[[".getBytes(US_ASCII);
+  private static final byte[] NEXT_ROW = ",[".getBytes(US_ASCII);
+  private static final byte[] END_OF_ROWS = "]}\n".getBytes(US_ASCII);
 
   private final Memory written = new Memory();
   private final JsonGenerator json;
@@ -40,41 +48,48 @@ public final class AnswerLines {
 
   /** The row that is {@code width} cells from {@code from}. */
   public void row(Value[] cells, int from, int width) {
-    try {
-      if (!inRows) {
-        json.writeStartObject();
-        json.writeArrayFieldStart("rows");
-        inRows = true;
+    written.put(inRows ? NEXT_ROW : FIRST_ROW);
+    inRows = true;
+    for (int i = from; i < from + width; i++) {
+      if (i > from) {
+        written.write(',');
       }
-      json.writeStartArray();
-      for (int i = from; i < from + width; i++) {
-        switch (cells[i]) {
-          case Text text when Utf8.isValid(text.utf8()) ->
-              json.writeUTF8String(text.utf8(), 0, text.utf8().length);
-          // Only a member that breaks the protocol can send this. The line must still be JSON.
-          case Text garbled -> json.writeString(garbled.toString());
-          case Int number -> json.writeNumber(number.value());
-        }
+      if (cells[i] instanceof Text text) {
+        text(text);
+      } else {
+        written.put(cells[i].toString().getBytes(US_ASCII));
       }
-      json.writeEndArray();
-    } catch (IOException e) {
-      throw impossible(e);
     }
+    written.write(']');
+  }
+
+  private void text(Text text) {
+    written.write('"');
+    // Decoding also mends bad UTF-8, which only a member that breaks the protocol can send.
+    written.put(
+        isPlain(text.utf8())
+            ? text.utf8()
+            : JsonStringEncoder.getInstance().quoteAsUTF8(text.toString()));
+    written.write('"');
+  }
+
+  private static boolean isPlain(byte[] utf8) {
+    for (byte next : utf8) {
+      if (next < ' ' || next == '"' || next == '\\') {
+        return false;
+      }
+    }
+    return true;
   }
 
   public int size() {
-    return written.size() + json.getOutputBuffered();
+    return written.bytes.size();
   }
 
   /** Hands over all that was written, as whole lines. */
   public ByteBuffer take() {
-    try {
-      endRows();
-      json.flush();
-      return written.take();
-    } catch (IOException e) {
-      throw impossible(e);
-    }
+    endRows();
+    return written.take();
   }
 
   /**
@@ -149,10 +164,9 @@ public final class AnswerLines {
     json.writeEndObject();
   }
 
-  private void endRows() throws IOException {
+  private void endRows() {
     if (inRows) {
-      json.writeEndArray();
-      endLine();
+      written.put(END_OF_ROWS);
       inRows = false;
     }
   }
@@ -160,6 +174,7 @@ public final class AnswerLines {
   private void endLine() throws IOException {
     json.writeEndObject();
     json.writeRaw('\n');
+    json.flush();
   }
 
   private static AssertionError impossible(IOException e) {
@@ -167,11 +182,28 @@ public final class AnswerLines {
   }
 
   /** Gives its array away instead of copying it. */
-  private static final class Memory extends ByteArrayOutputStream {
+  private static final class Memory extends OutputStream {
+    private static final int FIRST_BYTES = 4 << 10;
+
+    private ByteWriter bytes = new ByteWriter(FIRST_BYTES);
+
+    @Override
+    public void write(int next) {
+      bytes.putByte(next);
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) {
+      bytes.putRaw(source, offset, length);
+    }
+
+    void put(byte[] source) {
+      write(source, 0, source.length);
+    }
+
     ByteBuffer take() {
-      var lines = ByteBuffer.wrap(buf, 0, count);
-      buf = new byte[0];
-      count = 0;
+      var lines = ByteBuffer.wrap(bytes.array(), 0, bytes.size());
+      bytes = new ByteWriter(FIRST_BYTES);
       return lines;
     }
   }
