@@ -16,12 +16,20 @@ final class Residence {
   /** The backstop, should the origin never say that the query is over. */
   long expiresAt;
 
+  /** When the client asked, by this node's clock. */
+  long askedAt;
+
   @Nullable Site site;
 
   /** Repeated to the origin at every message, in case it was lost. */
   Message.@Nullable Trouble trouble;
 
   boolean isQueued;
+
+  /** With {@link #arrival}, its place in the {@link RunQueue}. */
+  long dueAt;
+
+  long arrival;
 
   Residence(long query, int attempt, int originNode, long expiresAt) {
     this.query = query;

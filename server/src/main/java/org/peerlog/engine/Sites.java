@@ -249,6 +249,7 @@ final class Sites {
             site.originNode(),
             host.nowMillis() + first.millisLeft() + GRACE_MILLIS);
     residence.site = site;
+    residence.askedAt = host.nowMillis() + first.millisLeft() - site.allowedMillis();
     living.put(first.query(), residence);
     return residence;
   }
@@ -269,7 +270,7 @@ final class Sites {
 
   private void schedule(Residence residence, boolean isFresh) {
     if (!heldBack.contains(residence)) {
-      runQueue.add(residence, isFresh);
+      runQueue.add(residence, isFresh, host.nowMillis());
     }
   }
 

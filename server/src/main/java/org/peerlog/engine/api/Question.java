@@ -12,6 +12,7 @@ import org.peerlog.language.Query;
  * @param query checked against that peer's rules, at its version in {@code asOf} if it has one
  * @param asOf versions by peer name
  * @param timeLeft until the deadline
+ * @param waited since it was asked
  * @param wantsProof whether each row is to be a {@link org.peerlog.proof.Proof} of the body
  */
 public record Question(
@@ -20,7 +21,13 @@ public record Question(
     Query query,
     Map<String, Long> asOf,
     Duration timeLeft,
+    Duration waited,
     boolean wantsProof) {
+  public Question(
+      Peer origin, Asker asker, Query query, Map<String, Long> asOf, Duration timeLeft, boolean wantsProof) {
+    this(origin, asker, query, asOf, timeLeft, Duration.ZERO, wantsProof);
+  }
+
   public Question(
       Peer origin, Asker asker, Query query, Map<String, Long> asOf, Duration timeLeft) {
     this(origin, asker, query, asOf, timeLeft, false);
@@ -38,6 +45,7 @@ public record Question(
         query,
         asOf,
         spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
+        waited.plus(spent),
         wantsProof);
   }
 

@@ -184,6 +184,10 @@ public final class Site {
     return terms.route().originNode();
   }
 
+  public long allowedMillis() {
+    return terms.allowedMillis();
+  }
+
   public IntSet usedLinks() {
     return outbox.usedLinks();
   }

@@ -11,9 +11,10 @@ import org.peerlog.value.ByteWriter;
  * What the origin lays down for one attempt.
  *
  * @param asker the auditor's name, for disclosure logs
+ * @param allowedMillis from the asking to the deadline, so that the time left tells the age
  * @param pins by peer; the rest use their latest version
  */
-public record Terms(Route route, String asker, Int2ObjectMap<Pin> pins) {
+public record Terms(Route route, String asker, long allowedMillis, Int2ObjectMap<Pin> pins) {
   private static final Pin LATEST = new Pin.Latest();
 
   public Pin pinOf(Peer peer) {
@@ -23,7 +24,7 @@ public record Terms(Route route, String asker, Int2ObjectMap<Pin> pins) {
   public byte[] encode() {
     var out = new ByteWriter(64);
     route.writeTo(out);
-    out.putString(asker).putVarint(pins.size());
+    out.putString(asker).putVarint(allowedMillis).putVarint(pins.size());
     for (Int2ObjectMap.Entry<Pin> entry : pins.int2ObjectEntrySet()) {
       out.putVarint(entry.getIntKey());
       switch (entry.getValue()) {
@@ -37,7 +38,7 @@ public record Terms(Route route, String asker, Int2ObjectMap<Pin> pins) {
 
   public static Terms decode(byte[] bytes) {
     var in = new ByteReader(bytes);
-    var terms = new Terms(Route.readFrom(in), in.getString(), new Int2ObjectOpenHashMap<>(0));
+    var terms = new Terms(Route.readFrom(in), in.getString(), in.getVarint(), new Int2ObjectOpenHashMap<>(0));
     for (int left = in.getCount(); left > 0; left--) {
       terms.pins.put(
           in.getInt(),

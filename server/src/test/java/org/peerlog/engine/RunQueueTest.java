@@ -1,0 +1,45 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RunQueueTest {
+  private static final long NOW = 1_000_000;
+
+  private final RunQueue queue = new RunQueue(4096);
+
+  @Test
+  void queriesOfOneAgeGoInTheOrderTheyCame() {
+    for (int query = 0; query < 10; query++) {
+      queue.add(askedAt(query, NOW), true, NOW);
+    }
+    for (int query = 0; query < 10; query++) {
+      assertNext(query);
+    }
+  }
+
+  @Test
+  void anOlderQueryOvertakesOneThatCameJustBefore() {
+    queue.add(askedAt(1, NOW), true, NOW);
+    queue.add(askedAt(2, NOW - 1000), true, NOW + 20);
+    assertNext(2);
+  }
+
+  @Test
+  void noAgeOvertakesOneThatHasWaitedLong() {
+    queue.add(askedAt(1, NOW), true, NOW);
+    queue.add(askedAt(2, 0), true, NOW + 300);
+    assertNext(1);
+  }
+
+  private static Residence askedAt(long query, long millis) {
+    var residence = new Residence(query, 0, 0, Long.MAX_VALUE);
+    residence.askedAt = millis;
+    return residence;
+  }
+
+  private void assertNext(long query) {
+    assertThat(queue.next()).extracting(residence -> residence.query).isEqualTo(query);
+  }
+}
