@@ -22,8 +22,7 @@ final class RunQueue {
   /** A site that has used more slices than this is old because it is large. */
   private static final int SMALL_SLICES = 4;
 
-  private final PriorityQueue<Residence> fresh =
-      new PriorityQueue<>(RunQueue::compare);
+  private final PriorityQueue<Residence> fresh = new PriorityQueue<>(RunQueue::compare);
   private final ArrayDeque<Residence> backlog = new ArrayDeque<>();
   private final long sliceFuel;
   private long freshFuel;

@@ -228,13 +228,15 @@ final class Sites {
     return living.size();
   }
 
-  /** Null if that attempt is over. */
+  /**
+   * Null if that attempt is over, or this node has lost its site, which the origin will hear of.
+   */
   private @Nullable Residence findOrCreate(Message.Work work) {
     Residence residence = living.get(work.query());
     if (residence != null && residence.attempt >= work.attempt()) {
       return residence.attempt == work.attempt() ? residence : null;
     }
-    return isBuried(work) ? null : create(work);
+    return isBuried(work) || work.terms().length == 0 ? null : create(work);
   }
 
   private Residence create(Message.Work first) {

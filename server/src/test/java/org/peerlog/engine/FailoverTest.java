@@ -2,9 +2,11 @@ package org.peerlog.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.peerlog.engine.wire.Message;
 
 /** Peer a asks from node 0, and so prefers b on node 2 to node 3, and c on node 4 to node 5. */
 class FailoverTest {
@@ -97,6 +99,27 @@ class FailoverTest {
     three.hold((_, to) -> to >= 6); // So no later attempt runs to its end.
     three.origin().restored(2);
     assertThat(three.finish(answer).missing()).containsExactly("c unreachable");
+  }
+
+  @Test
+  void pinnedVersionsAreNotSentToANodeThatIsKnownToHaveThem() {
+    var loop =
+        new Peers("", ".export p. p(X) :- p@c(X). p(1).", ".export p. p(X) :- p@b(X), X > 0.");
+    loop.hold((_, to) -> to == 4);
+    var answer = loop.start("?- p@b(X).", false, false);
+    loop.pass(20);
+    List<Boolean> carriedTerms = new ArrayList<>();
+    loop.tamper(
+        message -> {
+          if (message instanceof Message.Work work) {
+            carriedTerms.add(work.terms().length > 0);
+          }
+          return message;
+        });
+    loop.origin().suspected(4);
+    assertComplete(loop.finish(answer), 2);
+    assertThat(carriedTerms).as("once to b, and once to c").startsWith(true, true, false);
+    assertThat(carriedTerms.stream().skip(2)).containsOnly(false);
   }
 
   @Test

@@ -24,7 +24,12 @@ public record Question(
     Duration waited,
     boolean wantsProof) {
   public Question(
-      Peer origin, Asker asker, Query query, Map<String, Long> asOf, Duration timeLeft, boolean wantsProof) {
+      Peer origin,
+      Asker asker,
+      Query query,
+      Map<String, Long> asOf,
+      Duration timeLeft,
+      boolean wantsProof) {
     this(origin, asker, query, asOf, timeLeft, Duration.ZERO, wantsProof);
   }
 

@@ -130,8 +130,18 @@ final class Attempt {
       send(
           bundle.node,
           new Message.Bundle(
-              query, number, terms, bundle.trail, millisLeft, round.isWide(), bundle.parcels));
+              query,
+              number,
+              termsFor(bundle.node),
+              bundle.trail,
+              millisLeft,
+              round.isWide(),
+              bundle.parcels));
     }
+  }
+
+  private byte[] termsFor(int node) {
+    return ledger.hasHeardFrom(node) ? Terms.KNOWN : terms;
   }
 
   boolean isSettled() {

@@ -87,7 +87,11 @@ public final class Inquiry {
             office,
             query,
             attempts++,
-            new Terms(detours.route(now), question.asker().name(), question.waited().plus(question.timeLeft()).toMillis(), pins),
+            new Terms(
+                detours.route(now),
+                question.asker().name(),
+                question.waited().plus(question.timeLeft()).toMillis(),
+                pins),
             tally);
     attempt.start(question, Math.max(0, deadline - now));
   }

@@ -87,6 +87,10 @@ final class Ledger {
     return true;
   }
 
+  boolean hasHeardFrom(int node) {
+    return accounts.containsKey(node);
+  }
+
   boolean isDuplicate(int node, Message.Report report) {
     return accounts.get(node) instanceof Account account
         && account.site == report.site()

@@ -170,7 +170,7 @@ final class Outbox {
             post.send(
                 node,
                 new Message.Work(
-                    site.query, site.attempt, id, site.encodedTerms, trail, millisLeft, batch));
+                    site.query, site.attempt, id, site.termsFor(node), trail, millisLeft, batch));
       }
     }
     long[] done = consumed.toLongArray();

@@ -2,6 +2,7 @@ package org.peerlog.engine.site;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -40,7 +41,6 @@ public final class Site {
   final int attempt;
   final int node;
   final Terms terms;
-  final byte[] encodedTerms;
   final Directory directory;
   final Peer origin;
   final Limits limits;
@@ -56,6 +56,11 @@ public final class Site {
   @Nullable QueryText queryText;
 
   private final Surroundings surroundings;
+  private final byte[] encodedTerms;
+
+  /** Nodes that have sent work, and so have the terms. Kept only if those have pins. */
+  private final IntSet informed = new IntOpenHashSet(0);
+
   private final Int2ObjectMap<Visit> visits = new Int2ObjectLinkedOpenHashMap<>(4);
   private final LongSet seen = new LongOpenHashSet(4);
   private final ArrayDeque<Arrival> inbox = new ArrayDeque<>(4);
@@ -129,6 +134,9 @@ public final class Site {
 
   /** Queues a message, unless it is a duplicate. */
   public void receive(int sender, Message.Ledgered message, long now) {
+    if (!terms.pins().isEmpty()) {
+      informed.add(sender);
+    }
     if (seen.add(message.id())) {
       inbox.add(new Arrival(sender, message, now));
       inboxBytes += bytesOf(message);
@@ -253,6 +261,10 @@ public final class Site {
           throw new TroubleException(Message.Trouble.Cause.COPY_UNAVAILABLE, peerId);
     }
     return visit;
+  }
+
+  byte[] termsFor(int other) {
+    return informed.contains(other) ? Terms.KNOWN : encodedTerms;
   }
 
   /** An odd tag that no other site will make. */

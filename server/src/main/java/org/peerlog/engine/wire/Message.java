@@ -19,7 +19,8 @@ public sealed interface Message {
   /**
    * Subqueries and answers.
    *
-   * @param terms the encoded {@link Terms}, since any message may be the first to reach a node
+   * @param terms the encoded {@link Terms}, since any message may be the first to reach a node; or
+   *     {@link Terms#KNOWN}
    * @param batch written by {@link BatchWriter}
    */
   record Work(

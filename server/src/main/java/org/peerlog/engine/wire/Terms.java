@@ -15,6 +15,9 @@ import org.peerlog.value.ByteWriter;
  * @param pins by peer; the rest use their latest version
  */
 public record Terms(Route route, String asker, long allowedMillis, Int2ObjectMap<Pin> pins) {
+  /** Sent in their place to a node that is known to have them, since pins can run to kilobytes. */
+  public static final byte[] KNOWN = {};
+
   private static final Pin LATEST = new Pin.Latest();
 
   public Pin pinOf(Peer peer) {
@@ -38,7 +41,9 @@ public record Terms(Route route, String asker, long allowedMillis, Int2ObjectMap
 
   public static Terms decode(byte[] bytes) {
     var in = new ByteReader(bytes);
-    var terms = new Terms(Route.readFrom(in), in.getString(), in.getVarint(), new Int2ObjectOpenHashMap<>(0));
+    var terms =
+        new Terms(
+            Route.readFrom(in), in.getString(), in.getVarint(), new Int2ObjectOpenHashMap<>(0));
     for (int left = in.getCount(); left > 0; left--) {
       terms.pins.put(
           in.getInt(),
