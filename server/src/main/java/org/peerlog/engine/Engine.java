@@ -157,6 +157,11 @@ public final class Engine {
           sites.receive(node, bundle);
         }
       }
+      case Message.Briefing briefing -> {
+        if (node == surroundings.node() || !inquiries.containsKey(briefing.query())) {
+          sites.receive(node, briefing);
+        }
+      }
       case Message.Release release -> sites.receive(node, release);
       case Message.Check check -> sites.check(node, check);
       case Message.Finish finish -> sites.finish(node, finish);

@@ -16,6 +16,7 @@ import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.site.TroubleException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Post;
+import org.peerlog.engine.wire.Trail;
 import org.peerlog.store.Lookahead;
 
 /**
@@ -96,6 +97,23 @@ final class Sites {
       site.joinWideRound();
     }
     schedule(residence, true);
+  }
+
+  void receive(int origin, Message.Briefing briefing) {
+    var noWork =
+        new Message.Work(
+            briefing.query(),
+            briefing.attempt(),
+            0,
+            briefing.terms(),
+            Trail.START,
+            briefing.millisLeft(),
+            new byte[0]);
+    if (findOrCreate(noWork) instanceof Residence residence
+        && residence.originNode == origin
+        && residence.site != null) {
+      residence.site.pin(briefing.versions());
+    }
   }
 
   void check(int sender, Message.Check check) {

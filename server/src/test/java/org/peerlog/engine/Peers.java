@@ -32,6 +32,7 @@ import org.peerlog.language.Query;
 import org.peerlog.language.ast.Index;
 import org.peerlog.plan.Planner;
 import org.peerlog.store.Page;
+import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.value.Value;
@@ -49,6 +50,7 @@ final class Peers {
   private final Directory directory;
   private UnaryOperator<Message> tamper = UnaryOperator.identity();
   private long nowMillis;
+  private long latestVersion = 1;
   private final Set<List<Integer>> probes = new HashSet<>();
   private BiPredicate<Integer, Integer> isHeld = (_, _) -> false;
   private final List<Runnable> held = new ArrayList<>();
@@ -116,13 +118,7 @@ final class Peers {
     programs.forEach(_ -> heard.add(new StringBuilder()));
     for (int node = 0; node < 2 * rules.length; node++) {
       var surroundings =
-          new Surroundings(
-              node,
-              () -> directory,
-              (peer, _) -> new Reading.Ready(new RulesOnly(programs.get(peer.id()))),
-              Planner::new,
-              _ -> {},
-              limits);
+          new Surroundings(node, () -> directory, this::open, Planner::new, _ -> {}, limits);
       engines.add(new Engine(surroundings, new Machine(node)));
     }
   }
@@ -210,12 +206,17 @@ final class Peers {
     return heard.get(peer - 'a').toString();
   }
 
-  private record RulesOnly(Program program) implements Snapshot {
-    @Override
-    public long version() {
-      return 1;
-    }
+  /** Gives every peer a new version, with the same rules. */
+  void write() {
+    latestVersion++;
+  }
 
+  private Reading open(Peer peer, Pin pin) {
+    long version = pin instanceof Pin.Served(long served) ? served : latestVersion;
+    return new Reading.Ready(new RulesOnly(programs.get(peer.id()), version));
+  }
+
+  private record RulesOnly(Program program, long version) implements Snapshot {
     @Override
     public Program currentProgram() {
       return program;

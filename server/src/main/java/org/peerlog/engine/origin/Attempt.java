@@ -57,13 +57,19 @@ final class Attempt {
     this.checkAt = startedAt + stallMillis;
   }
 
-  void start(Question question, long millisLeft) {
+  void start(Question question, Pinning pinning, long millisLeft) {
     long id = nextId++;
     ledger.produce(
         office.node(), new Message.Produced(id, office.node(), 0, question.origin().id()));
     nodes.add(office.node());
     office.openSite(
         new Message.Work(query, number, id, terms, Trail.START, millisLeft, new byte[0]), question);
+    for (int node : pinning.briefings().keySet()) {
+      nodes.add(node);
+      send(
+          node,
+          new Message.Briefing(query, number, terms, millisLeft, pinning.briefings().get(node)));
+    }
   }
 
   /**

@@ -2,8 +2,6 @@ package org.peerlog.engine.origin;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -18,7 +16,6 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
-import org.peerlog.store.Pin;
 import org.peerlog.value.Value;
 
 /**
@@ -53,6 +50,7 @@ public final class Inquiry {
   private int attempts;
   private long retryAt;
   private boolean over;
+  private boolean wasSpoilt;
 
   /** From the last attempt that ran to its end, if that lacked a peer that may yet come back. */
   private List<Missing> lastMissing = List.of();
@@ -71,29 +69,22 @@ public final class Inquiry {
   }
 
   public void start() {
-    Int2ObjectMap<Pin> pins = new Int2ObjectLinkedOpenHashMap<>(0);
-    question
-        .asOf()
-        .forEach(
-            (name, version) -> {
-              if (office.directory().peer(Value.of(name)) instanceof Peer peer) {
-                pins.put(peer.id(), new Pin.AsOf(version));
-              }
-            });
-    tally.pin(pins);
     long now = office.nowMillis();
+    Route route = detours.route(now);
+    var pinning =
+        Pinning.of(question.asOf(), tally.versions(), !wasSpoilt, route, office.directory());
     attempt =
         new Attempt(
             office,
             query,
             attempts++,
             new Terms(
-                detours.route(now),
+                route,
                 question.asker().name(),
                 question.waited().plus(question.timeLeft()).toMillis(),
-                pins),
+                pinning.inTerms()),
             tally);
-    attempt.start(question, Math.max(0, deadline - now));
+    attempt.start(question, pinning, Math.max(0, deadline - now));
   }
 
   public boolean isOver() {
@@ -121,6 +112,7 @@ public final class Inquiry {
       detours.linkLost(office.node(), node, office.nowMillis());
       retry();
     } else if (!current.receive(node, report, listener)) {
+      wasSpoilt = true;
       retry();
     } else if (current.isSettled()) {
       settle(current.missing());

@@ -2,6 +2,7 @@ package org.peerlog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,6 @@ import org.peerlog.engine.table.Sieve;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Trail;
 import org.peerlog.store.Page;
-import org.peerlog.store.Pin;
 import org.peerlog.value.Value;
 
 /** What a query has come to so far, over all its attempts: rows, versions and costs. */
@@ -84,10 +84,14 @@ final class Tally {
   }
 
   /** A later attempt must see the versions that the rows already sent rest on. */
-  void pin(Int2ObjectMap<Pin> pins) {
+  List<Message.Version> versions() {
+    List<Message.Version> versions = new ArrayList<>(shares.size());
     shares
         .int2ObjectEntrySet()
-        .forEach(entry -> pins.put(entry.getIntKey(), new Pin.Served(entry.getValue().version)));
+        .forEach(
+            entry ->
+                versions.add(new Message.Version(entry.getIntKey(), entry.getValue().version)));
+    return versions;
   }
 
   long memoryBytes() {

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -25,6 +26,7 @@ import org.peerlog.engine.wire.Trail;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Planner;
 import org.peerlog.store.Lookahead;
+import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.value.MalformedException;
@@ -130,6 +132,15 @@ public final class Site {
                 Value.NONE);
           }
         });
+  }
+
+  /** Too late for a peer that has been visited. */
+  public void pin(List<Message.Version> versions) {
+    for (Message.Version each : versions) {
+      if (directory.peer(each.peer()) != null) {
+        terms.pins().put(each.peer(), new Pin.Served(each.version()));
+      }
+    }
   }
 
   /** Queues a message, unless it is a duplicate. */

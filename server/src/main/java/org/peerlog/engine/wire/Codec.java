@@ -29,6 +29,7 @@ public final class Codec {
   private static final int POLL = 7;
   private static final int SERVING = 8;
   private static final int BUNDLE = 9;
+  private static final int BRIEFING = 10;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
   private static final List<Message.Trouble.Cause> CAUSES = List.of(Message.Trouble.Cause.values());
@@ -64,6 +65,11 @@ public final class Codec {
             .putVarint(bundle.millisLeft())
             .putByte(bundle.isWide() ? 1 : 0);
         encodeParcels(bundle.parcels());
+      }
+      case Message.Briefing briefing -> {
+        out.putByte(BRIEFING).putBytes(briefing.terms()).putVarint(briefing.millisLeft());
+        out.putVarint(briefing.versions().size());
+        briefing.versions().forEach(each -> out.putVarint(each.peer()).putVarint(each.version()));
       }
       case Message.Report report -> encodeReport(report);
       case Message.Trouble trouble ->
@@ -113,6 +119,13 @@ public final class Codec {
               in.getInt(),
               in.getInt(1) == 1,
               parcels(in));
+      case BRIEFING ->
+          new Message.Briefing(
+              query,
+              attempt,
+              in.getBytes(),
+              in.getInt(),
+              list(in, () -> new Message.Version(in.getInt(), in.getVarint())));
       case REPORT -> decodeReport(query, attempt, in, heldUpMillis);
       case TROUBLE ->
           new Message.Trouble(

@@ -49,6 +49,10 @@ public sealed interface Message {
     }
   }
 
+  /** From the origin, as a later attempt starts: the versions that were seen of your peers. */
+  record Briefing(long query, int attempt, byte[] terms, long millisLeft, List<Version> versions)
+      implements Message {}
+
   /**
    * From the origin: the calls that were awaited at this level, as of that report, are complete.
    */
@@ -129,6 +133,8 @@ public sealed interface Message {
       return query ^ id;
     }
   }
+
+  record Version(int peer, long version) {}
 
   record PeerWork(int peer, long version, long factsRead, long tuplesShipped) {}
 
