@@ -138,6 +138,15 @@ public final class Settings {
               0,
               "Memory for the tables of all running queries. 0: two fifths of the heap."));
 
+  public static final Setting<Integer> QUERY_SORT_ABOVE =
+      add(
+          number(
+              "query.sort-above",
+              16,
+              0,
+              65_536,
+              "With more nodes than this, small batches go sealed by way of the origin."));
+
   public static final Setting<Long> STORE_MEMORY =
       add(
           bytes(

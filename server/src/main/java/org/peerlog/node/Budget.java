@@ -33,7 +33,9 @@ final class Budget {
 
   Workers.Settings workers() {
     return new Workers.Settings(
-        threads(Settings.QUERY_THREADS, cores), bytes(Settings.QUERY_MEMORY, heapBytes / 5 * 2));
+        threads(Settings.QUERY_THREADS, cores),
+        bytes(Settings.QUERY_MEMORY, heapBytes / 5 * 2),
+        folder.get(Settings.QUERY_SORT_ABOVE));
   }
 
   Limits http() {

@@ -50,7 +50,7 @@ class UnfoldingTest {
           """)
   void everyPartGetsTheOneGradeThatIsDue(String rules, String sound) {
     for (int spotFuel : new int[] {0, 1000}) {
-      var limits = new Limits(2, 2, 1 << 20, 1 << 10, spotFuel, 1L << 30);
+      var limits = new Limits(2, 2, 1 << 20, 1 << 10, 0, spotFuel, 1L << 30);
       var answer =
           new Peers(limits, GRADES + rules, LAB, OTHER_LAB).asOwner("?- part(P), grade(P, G).");
       assertThat(answer.missing()).isEmpty();

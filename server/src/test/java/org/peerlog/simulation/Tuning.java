@@ -25,6 +25,7 @@ record Tuning(Limits limits, int pageRows, long turnNanos) {
                 (int) dice.magnitude(1, usual.flushFuel()),
                 (int) dice.magnitude(1, 1 << 14),
                 (int) dice.magnitude(16, 1 << 14),
+                usual.fewNodes(),
                 (int) dice.magnitude(1, usual.spotFuel()),
                 memory);
     return new Tuning(

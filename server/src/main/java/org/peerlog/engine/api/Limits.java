@@ -8,12 +8,23 @@ package org.peerlog.engine.api;
  * @param flushFuel a query sends what it has after this much work, even if it has more to do
  * @param batchBytes or once it has this much to send
  * @param parcelBytes the largest batch that may travel by way of the origin
+ * @param fewNodes in a consortium of no more, none does
  * @param spotFuel the most that one binding may cost on the spot, where it can't be interrupted
  * @param queryBytes the memory of one query on one node
  */
 public record Limits(
-    int sliceFuel, int flushFuel, int batchBytes, int parcelBytes, int spotFuel, long queryBytes) {
+    int sliceFuel,
+    int flushFuel,
+    int batchBytes,
+    int parcelBytes,
+    int fewNodes,
+    int spotFuel,
+    long queryBytes) {
   public static Limits withMemory(long queryBytes) {
-    return new Limits(4096, 65_536, 1 << 20, 8 << 10, 32_768, queryBytes);
+    return usual(0, queryBytes);
+  }
+
+  public static Limits usual(int fewNodes, long queryBytes) {
+    return new Limits(4096, 65_536, 1 << 20, 8 << 10, fewNodes, 32_768, queryBytes);
   }
 }

@@ -142,9 +142,7 @@ final class Outbox {
     List<Message.Produced> produced = new ArrayList<>(drafts.size() + 1);
     byte[] forOrigin = NO_BATCH;
     List<Message.Parcel> parcels = new ArrayList<>();
-    boolean isWide =
-        isInWideRound || drafts.size() - (drafts.containsKey(origin) ? 1 : 0) > CHAIN_BATCHES;
-    int roomBytes = isWide ? site.limits.batchBytes() : 0;
+    int roomBytes = isWorthSorting(origin) ? site.limits.batchBytes() : 0;
     long bytes = localBytes;
     for (Draft draft : drafts.values()) {
       if (draft.batch.size() > Links.MAX_FRAME_BYTES / 4 * 3) {
@@ -204,6 +202,13 @@ final class Outbox {
             answer);
     post.send(origin, report);
     reset();
+  }
+
+  /** Among a few nodes, batches are full already, and rounds would only add to the wait. */
+  private boolean isWorthSorting(int origin) {
+    int batches = drafts.size() - (drafts.containsKey(origin) ? 1 : 0);
+    return site.directory.nodes().size() > site.limits.fewNodes()
+        && (isInWideRound || batches > CHAIN_BATCHES);
   }
 
   private void reset() {

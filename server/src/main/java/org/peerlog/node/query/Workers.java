@@ -43,8 +43,9 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   /**
    * @param memoryBytes for the tables of all queries together
+   * @param fewNodes see {@link Limits#fewNodes}
    */
-  public record Settings(int threads, long memoryBytes) {}
+  public record Settings(int threads, long memoryBytes, int fewNodes) {}
 
   public Workers(
       int node,
@@ -65,7 +66,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             snapshots,
             planners::get,
             disclosures,
-            Limits.withMemory(memoryBytes / 4 * 3));
+            Limits.usual(settings.fewNodes(), memoryBytes / 4 * 3));
     for (int i = 0; i < settings.threads(); i++) {
       workers.add(new Worker(i, surroundings, links, this::afterTick));
     }
