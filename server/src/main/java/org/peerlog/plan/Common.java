@@ -16,6 +16,7 @@ final class Common {
     boolean isPortable =
         step instanceof Step.Lookup
             || step instanceof Step.Test
+            || step instanceof Step.Among
             || step instanceof Step.Emit
             || (step instanceof Step.Forward(Target target) && target.local() == null);
     return isPortable ? of(step) : step;

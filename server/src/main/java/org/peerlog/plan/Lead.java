@@ -27,16 +27,14 @@ public record Lead(Index index, int column) {
       if (step instanceof Step.Lookup lookup && !lookup.key().isEmpty()) {
         add(leads, lookup.index(), lookup.key().getFirst(), bindingWidth);
       } else if (target != null && target.local() instanceof LocalGoal callee) {
-        callee
-            .plan()
-            .leads()
+        Arrays.stream(callee.plan().leads())
             .forEach(
                 lead -> add(leads, lead.index, target.arguments().get(lead.column), bindingWidth));
       }
       Collections.addAll(branches, branch.next());
       Collections.addAll(branches, branch.refuted());
     }
-    return leads.isEmpty() ? List.of() : Common.of(List.copyOf(leads));
+    return leads.stream().map(Common::of).toList();
   }
 
   private static void add(Set<Lead> leads, Index index, Operand value, int bindingWidth) {

@@ -33,6 +33,10 @@ public final class Operands extends AbstractList<Operand> {
     return source >= 0 ? frame[source] : constants[~source];
   }
 
+  public Value last(Value[] frame) {
+    return at(sources.length - 1, frame);
+  }
+
   public Value[] in(Value[] frame) {
     var row = new Value[sources.length];
     for (int i = 0; i < row.length; i++) {

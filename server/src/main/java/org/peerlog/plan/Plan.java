@@ -19,7 +19,7 @@ public final class Plan {
   private final int frameSize;
   private final int callSites;
   private final Branch[] roots;
-  private final List<Lead> leads;
+  private final Lead[] leads;
 
   /**
    * Whose rules these are.
@@ -47,7 +47,7 @@ public final class Plan {
       boolean joinsCalls,
       StepTree tree,
       List<Lead> leads) {
-    this.leads = leads;
+    this.leads = leads.toArray(Lead[]::new);
     this.joinsCalls = joinsCalls;
     this.isPublic = isPublic;
     this.goal = Common.of(goal);
@@ -92,7 +92,7 @@ public final class Plan {
     return joinsCalls;
   }
 
-  public List<Lead> leads() {
+  public Lead[] leads() {
     return leads;
   }
 

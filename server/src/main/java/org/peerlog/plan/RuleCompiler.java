@@ -18,6 +18,7 @@ import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
 import org.peerlog.proof.Proof;
+import org.peerlog.value.Value;
 
 /** Turns one rule, under one adornment of its head, into steps. */
 final class RuleCompiler {
@@ -62,6 +63,7 @@ final class RuleCompiler {
       switch (rest.removeFirst()) {
         case Literal.Atom atom when context.scope().stored(atom) instanceof Declaration stored ->
             lookup(stored, atom, false);
+        case Literal.Atom atom when among(atom, false) instanceof Step step -> add(step);
         case Literal.Atom atom when rest.isEmpty() && isTailCall(atom, slots.bound()) -> {
           add(new Step.Forward(target(atom, placesOfAnswerIn(atom), Set.of(), Evidence.NONE)));
           return steps;
@@ -70,6 +72,7 @@ final class RuleCompiler {
         case Literal.Negation(var atom)
             when context.scope().stored(atom) instanceof Declaration stored ->
             lookup(stored, atom, true);
+        case Literal.Negation(var atom) when among(atom, true) instanceof Step step -> add(step);
         case Literal.Negation(var atom) -> {
           add(new Step.Await(target(unfolded(atom), List.of(), Set.of(), Evidence.NONE), null, 0));
           premises.absence(atom);
@@ -111,6 +114,16 @@ final class RuleCompiler {
                     .map(slots::operand)
                     .toList())));
     return steps;
+  }
+
+  /** The test that takes the place of the atom's call, if there is one. */
+  private @Nullable Step among(Literal.Atom atom, boolean negated) {
+    return context.evidence() == Evidence.NONE
+            && context.scope().list(atom) instanceof Set<Value> constants
+            && atom.arguments().getFirst() instanceof Term term
+            && slots.isBound(term)
+        ? new Step.Among(new Operands(List.of(slots.operand(term))), constants, negated)
+        : null;
   }
 
   /** A proof follows the rules as they are written. */

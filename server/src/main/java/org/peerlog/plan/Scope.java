@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
+import org.peerlog.value.Value;
 
 /** The relations that some rules can see without leaving their peer. */
 final class Scope {
@@ -25,6 +27,7 @@ final class Scope {
   private final Map<String, Relation> own = new LinkedHashMap<>();
   private final Map<String, Plan.Source> sources = new HashMap<>();
   private final Set<String> selfContained = new HashSet<>();
+  private final Map<String, Set<Value>> lists = new HashMap<>();
   private final @Nullable Scope outer;
   private final Predicate<String> mayReadOuter;
   private final Function<Goal, @Nullable Plan> planner;
@@ -41,6 +44,9 @@ final class Scope {
     for (Relation relation : relations) {
       own.put(relation.name(), relation);
       sources.put(relation.name(), new Plan.Source(own.size(), outer != null));
+      if (listedBy(relation) instanceof Set<Value> constants) {
+        lists.put(relation.name(), constants);
+      }
     }
     for (int height = 0; height < MAX_HEIGHT; height++) {
       selfContained.addAll(
@@ -51,6 +57,21 @@ final class Scope {
               .map(Relation::name)
               .toList());
     }
+  }
+
+  private static @Nullable Set<Value> listedBy(Relation relation) {
+    if (relation.arity() != 1 || relation.declaration() != null) {
+      return null;
+    }
+    Set<Value> constants = new HashSet<>();
+    for (Rule rule : relation.rules()) {
+      if (!(rule.body().isEmpty()
+          && rule.head().arguments().getFirst() instanceof Term.Constant(Value constant))) {
+        return null;
+      }
+      constants.add(constant);
+    }
+    return constants;
   }
 
   static boolean isLocal(Literal.Atom atom) {
@@ -70,6 +91,11 @@ final class Scope {
     Scope home = homeOf(atom);
     Relation relation = home == null ? null : home.own(atom.relation());
     return relation != null && relation.rules().isEmpty() ? relation.declaration() : null;
+  }
+
+  /** Its constants, if the atom's relation is one column of facts that are written as rules. */
+  @Nullable Set<Value> list(Literal.Atom atom) {
+    return homeOf(atom) instanceof Scope home ? home.lists.get(atom.relation()) : null;
   }
 
   /** The atom's goal, if that is self-contained. */

@@ -52,7 +52,7 @@ public record Sequel(Goal goal, boolean negated, int width, Operands arguments) 
   }
 
   public Value peerIn(Value[] answer) {
-    return arguments.at(arguments.size() - 1, answer);
+    return arguments.last(answer);
   }
 
   public void writeTo(ByteWriter out) {

@@ -2,6 +2,7 @@ package org.peerlog.plan;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
@@ -26,6 +27,13 @@ public sealed interface Step {
         case GREATER -> one.compareTo(other) > 0;
         case AT_LEAST -> one.compareTo(other) >= 0;
       };
+    }
+  }
+
+  /** A call of a relation that is only a list of constants. */
+  record Among(Operands value, Set<Value> constants, boolean negated) implements Step {
+    public boolean holds(Value[] frame) {
+      return constants.contains(value.at(0, frame)) != negated;
     }
   }
 
@@ -76,6 +84,7 @@ public sealed interface Step {
     return switch (this) {
       case Lookup lookup -> lookup.match().operands();
       case Test test -> Stream.of(test.left(), test.right());
+      case Among among -> among.value().stream();
       case Assign assign -> Stream.of(assign.value());
       case Call call -> Stream.concat(call.target().arguments().stream(), call.match().operands());
       case Await await -> await.target().arguments().stream();

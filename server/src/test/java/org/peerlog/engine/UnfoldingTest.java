@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.engine.api.Limits;
 
 /**
- * Unfolded aliases, and rules that part ways at {@code p} and {@code not p}, mean what they say.
+ * Unfolded aliases and lists, and rules that part ways at {@code p} and {@code not p}, mean what
+ * they say.
  */
 class UnfoldingTest {
   private static final String GRADES =
@@ -44,6 +45,10 @@ class UnfoldingTest {
           sound(1) :- passed@b(3).                          | 1
           sound(P) :- passed@b(P). sound(4).                | 1 3 4
           sound(P) :- passed@b(P), P > 1.                   | 3
+          sound(2). sound(4). sound("1").                   | 2 4
+          sound(P) :- part(P), not bad(P). bad(2). bad(4).  | 1 3
+          sound(P) :- part(P), not bad(_). bad(2).          | none
+          sound(2). sound(self). sound(P) :- P = 3.         | 2 3
           sound(P) :- part(P), P > 2.                       | 3 4
           sound(P) :- at(P, b). at(P, b) :- passed@b(P).    | 1 3
           sound(P) :- part(P), not by(P, P). by(P, P) :- passed@b(P). | 2 4

@@ -3,9 +3,7 @@ package org.peerlog.engine.site;
 import java.util.ArrayDeque;
 import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.table.Sieve;
-import org.peerlog.plan.Lead;
 import org.peerlog.store.Lookahead;
-import org.peerlog.value.Value;
 
 /**
  * A site's work to do, first come first served: breadth first makes large batches. Every task stops
@@ -89,13 +87,6 @@ final class Agenda {
     }
   }
 
-  /** A task of the group that is being readied will start the table's goal on this binding. */
-  void expect(SubgoalTable table, Value[] binding) {
-    for (Lead lead : table.plan.leads()) {
-      lookahead.expect(table.visit.snapshot, lead.index(), binding[lead.column()]);
-    }
-  }
-
   private void readyGroup() {
     int count = Math.min(GROUP, waiting.size());
     long sifted = 0;
@@ -108,7 +99,7 @@ final class Agenda {
     for (int i = 0; i < count; i++) {
       Task task = ready.remove();
       if ((repeated >> i & 1) == 0) {
-        task.announce(this);
+        task.announce(lookahead);
         ready.add(task);
       } else {
         retire(task);

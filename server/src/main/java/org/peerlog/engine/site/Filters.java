@@ -19,6 +19,9 @@ final class Filters {
     if (step instanceof Step.Test test) {
       return test.holds(frame);
     }
+    if (step instanceof Step.Among among) {
+      return among.holds(frame);
+    }
     if (step instanceof Step.Assign assign) {
       frame[assign.slot()] = assign.value().in(frame);
     } else {

@@ -11,6 +11,7 @@ interface Inbox {
   /** The width of an answer. */
   int width();
 
+  /** The array may be reused afterwards. */
   void answer(long tag, Value[] cells, int from);
 
   default void edge(long parent, long child) {

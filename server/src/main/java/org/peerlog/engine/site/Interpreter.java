@@ -36,7 +36,7 @@ final class Interpreter {
     for (Branch branch : branches) {
       Step step = branch.step();
       if (step instanceof Step.Emit emit) {
-        subgoal.accept(emit.answer().in(frame));
+        subgoal.accept(emit.answer(), frame);
       } else if (step instanceof Step.Lookup lookup) {
 
         Page page = subgoal.table.visit.read(lookup.index(), lookup.key().in(frame));
@@ -146,12 +146,15 @@ final class Interpreter {
       Branch branch, Target target, boolean mayFinish, Value[] frame, Subgoal subgoal) {
     agenda.spend(1);
     SubgoalTable caller = subgoal.table;
-    Value[] arguments = target.arguments().in(frame);
-    Plan plan = mayFinish ? caller.site.switchboard.selfContained(caller, target, arguments) : null;
-    Page answers = plan == null ? null : spot.answers(caller.visit, plan, arguments);
+    Plan plan = mayFinish ? caller.site.switchboard.selfContained(caller, target, frame) : null;
+    Page answers =
+        plan == null
+            ? null
+            : spot.answers(
+                caller.visit, plan, plan.newFrame(caller.visit.name, target.arguments(), frame));
     if (answers == null) {
       subgoal.postpone();
-      caller.callTable(branch).park(subgoal, frame, arguments);
+      caller.callTable(branch).park(subgoal, frame, target.arguments().in(frame));
     }
     return answers;
   }

@@ -1,6 +1,7 @@
 package org.peerlog.engine.site;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.table.Chains;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.Subquery;
@@ -151,8 +152,7 @@ final class JoinTable extends CallTable {
     private final Branch second = branch.next()[0];
     private final int width;
 
-    /** Whether all that is left is to store a row, which need not wait its turn. */
-    private final boolean isLast = second.next()[0].step() instanceof Step.Emit;
+    private Value @Nullable [] lastFrame;
 
     Sequels(Sequel sequel) {
       width = sequel.width() + sequel.goal().answerWidth();
@@ -165,15 +165,17 @@ final class JoinTable extends CallTable {
 
     @Override
     public void answer(long tag, Value[] cells, int from) {
-      if (isLast) {
-        goOn(cells, from);
+      if (second.next()[0].step() instanceof Step.Emit) {
+        // All that is left is to store a row, which need not wait its turn, and keeps no frame.
+        lastFrame = lastFrame == null ? parked.frame(0) : lastFrame;
+        goOn(cells, from, lastFrame);
       } else {
-        caller.site.agenda.add(caller.level, () -> goOn(cells, from));
+        Value[] answer = Arrays.copyOfRange(cells, from, from + width);
+        caller.site.agenda.add(caller.level, () -> goOn(answer, 0, parked.frame(0)));
       }
     }
 
-    private void goOn(Value[] cells, int from) {
-      Value[] frame = parked.frame(0);
+    private void goOn(Value[] cells, int from, Value[] frame) {
       if (step.match().apply(cells, from, frame)
           && (!(second.step() instanceof Step.Call call)
               || call.match().apply(cells, from + step.match().width(), frame))) {

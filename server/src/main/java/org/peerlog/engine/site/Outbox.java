@@ -6,9 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +16,7 @@ import org.peerlog.engine.wire.BatchWriter;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Post;
 import org.peerlog.engine.wire.Trail;
+import org.peerlog.plan.Operands;
 import org.peerlog.store.Page;
 import org.peerlog.transport.Links;
 import org.peerlog.value.Text;
@@ -36,6 +35,9 @@ final class Outbox {
   /** More than this from one site adds nothing for the reader of a verdict. */
   private static final int MAX_FAILURES = 1000;
 
+  /** Room for more than this is not worth clearing at every report. */
+  private static final int KEPT_PAIRS = 256;
+
   /** A step of a chain sends no more batches than this, and would only lose time at the origin. */
   private static final int CHAIN_BATCHES = 2;
 
@@ -48,7 +50,7 @@ final class Outbox {
   private final Set<Message.Failure> everFailed = new HashSet<>();
   private final IntSet usedLinks = new IntLinkedOpenHashSet(4);
   private final List<Value> cells = new ArrayList<>();
-  private LongSet peerPairs = new LongOpenHashSet(4);
+  private final LongOpenHashSet peerPairs = new LongOpenHashSet(4);
   private long lastPeerPair = -1;
   private int deepestFailure = -1;
   private int rows;
@@ -102,8 +104,10 @@ final class Outbox {
     }
   }
 
-  void row(Value[] row) {
-    Collections.addAll(cells, row);
+  void row(Operands columns, Value[] frame) {
+    for (int i = 0; i < columns.size(); i++) {
+      cells.add(columns.at(i, frame));
+    }
     rows++;
   }
 
@@ -220,10 +224,7 @@ final class Outbox {
     isInWideRound = false;
     localBytes = 0;
     lastPeerPair = -1;
-    if (peerPairs.size() > 32) {
-      peerPairs = new LongOpenHashSet();
-    } else {
-      peerPairs.clear();
-    }
+    peerPairs.clear();
+    peerPairs.trim(KEPT_PAIRS);
   }
 }

@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.table.Sieve;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
+import org.peerlog.plan.Lead;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Sequel;
+import org.peerlog.store.Lookahead;
 import org.peerlog.store.Page;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
@@ -57,13 +59,11 @@ final class Shortcut {
   private final class Offer extends Task {
     private final long tag;
     private final Value[] first;
-    private final Value[] binding;
 
     Offer(long tag, Value[] first) {
       super(0);
       this.tag = tag;
       this.first = first;
-      this.binding = sequel.arguments().in(first);
     }
 
     @Override
@@ -73,20 +73,27 @@ final class Shortcut {
     }
 
     @Override
-    void announce(Agenda agenda) {
+    void announce(Lookahead lookahead) {
       if (table != null) {
-        agenda.expect(table, binding);
+        for (Lead lead : table.plan.leads()) {
+          lookahead.expect(
+              visit.snapshot, lead.index(), sequel.arguments().at(lead.column(), first));
+        }
       }
     }
 
     @Override
     void run() {
-      take(tag, first, binding);
+      take(tag, first);
     }
   }
 
-  private void take(long tag, Value[] first, Value[] binding) {
-    Page second = table == null ? null : table.onTheSpot(binding);
+  private void take(long tag, Value[] first) {
+    Page second =
+        table != null && table.plan.isSelfContained()
+            ? site.spot.answers(
+                visit, table.plan, table.plan.newFrame(visit.name, sequel.arguments(), first))
+            : null;
     if (table == null || (second == null && sequel.negated())) {
       site.switchboard.answer(visit, address, address.inbox(), tag, first, 0, first.length);
       return;
@@ -96,7 +103,7 @@ final class Shortcut {
       if (relay == null) {
         relay = new Relay(table);
       }
-      relay.call(tag, first, binding);
+      relay.call(tag, first, sequel.arguments().in(first));
     } else if (!sequel.negated()) {
       for (int row = 0; row < second.rows(); row++) {
         send(table, tag, first, second.cells(), row * table.plan.answerWidth());

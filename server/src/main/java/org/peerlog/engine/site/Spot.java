@@ -50,10 +50,12 @@ final class Spot {
   /**
    * All the goal's answers, now. Null if that takes too long or meets an error: the caller then
    * goes the general way, which can be interrupted and knows how to report.
+   *
+   * @param frame a new one, of that plan
    */
-  @Nullable Page answers(Visit visit, Plan plan, Value[] binding) {
+  @Nullable Page answers(Visit visit, Plan plan, Value[] frame) {
     deadlineFuel = agenda.spent() + spotFuel;
-    return solve(visit, plan, plan.newFrame(visit.name, binding));
+    return solve(visit, plan, frame);
   }
 
   private @Nullable Page solve(Visit visit, Plan plan, Value[] frame) {

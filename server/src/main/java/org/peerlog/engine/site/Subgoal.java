@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.plan.Operands;
 import org.peerlog.value.Value;
 
 /** One goal with one binding, being evaluated. Its kind says what becomes of its answers. */
@@ -19,7 +20,7 @@ abstract sealed class Subgoal {
   }
 
   /** May be given the same answer many times. */
-  abstract void accept(Value[] answer);
+  abstract void accept(Operands columns, Value[] frame);
 
   /** Some of the work goes on later, or elsewhere. */
   void postpone() {}
@@ -57,7 +58,8 @@ abstract sealed class Subgoal {
     }
 
     @Override
-    void accept(Value[] answer) {
+    void accept(Operands columns, Value[] frame) {
+      Value[] answer = columns.in(frame);
       if (RowSet.isNew(answers.add(0, answer, 0))) {
         for (Subscriber subscriber : subscribers) {
           table.answer(subscriber.address, subscriber.tag, answer, 0);
@@ -79,9 +81,9 @@ abstract sealed class Subgoal {
     }
 
     @Override
-    void accept(Value[] answer) {
+    void accept(Operands columns, Value[] frame) {
       barren = false;
-      table.answer(address, tag, answer, 0);
+      table.answer(address, tag, columns.in(frame), 0);
     }
 
     @Override
@@ -102,8 +104,8 @@ abstract sealed class Subgoal {
     }
 
     @Override
-    void accept(Value[] answer) {
-      table.site.outbox.row(answer);
+    void accept(Operands columns, Value[] frame) {
+      table.site.outbox.row(columns, frame);
     }
   }
 }

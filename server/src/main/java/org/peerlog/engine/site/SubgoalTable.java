@@ -10,8 +10,10 @@ import org.peerlog.engine.table.Sieve;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
+import org.peerlog.plan.Lead;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
+import org.peerlog.store.Lookahead;
 import org.peerlog.store.Page;
 import org.peerlog.value.Value;
 
@@ -100,8 +102,10 @@ final class SubgoalTable {
     }
 
     @Override
-    void announce(Agenda agenda) {
-      agenda.expect(SubgoalTable.this, binding);
+    void announce(Lookahead lookahead) {
+      for (Lead lead : plan.leads()) {
+        lookahead.expect(visit.snapshot, lead.index(), binding[lead.column()]);
+      }
     }
 
     @Override
@@ -133,7 +137,10 @@ final class SubgoalTable {
 
   /** Returns false if there will surely be no answer. */
   private boolean evaluate(ReturnAddress address, long tag, Value[] binding, boolean saysComplete) {
-    Page answers = onTheSpot(binding);
+    Page answers =
+        plan.isSelfContained()
+            ? site.spot.answers(visit, plan, plan.newFrame(visit.name, binding))
+            : null;
     if (answers != null) {
       for (int row = 0; row < answers.rows(); row++) {
         answer(address, tag, answers.cells(), row * plan.answerWidth());
@@ -162,11 +169,6 @@ final class SubgoalTable {
       site.interpreter.start(subgoal, binding);
     }
     return true;
-  }
-
-  /** As {@link Spot#answers}; and null if the goal is not self-contained. */
-  @Nullable Page onTheSpot(Value[] binding) {
-    return plan.isSelfContained() ? site.spot.answers(visit, plan, binding) : null;
   }
 
   void answer(ReturnAddress address, long tag, Value[] cells, int from) {

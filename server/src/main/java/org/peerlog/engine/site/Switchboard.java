@@ -163,11 +163,11 @@ final class Switchboard {
   }
 
   /** The plan of a call, if it stays at its peer and may be finished on the spot. */
-  @Nullable Plan selfContained(SubgoalTable caller, Target target, Value[] arguments) {
+  @Nullable Plan selfContained(SubgoalTable caller, Target target, Value[] frame) {
     if (target.local() != null) {
       return target.local().plan();
     }
-    return arguments[arguments.length - 1].equals(caller.visit.name)
+    return target.arguments().last(frame).equals(caller.visit.name)
             && ownPlan(caller, target.callee()) instanceof Plan plan
             && plan.isSelfContained()
         ? plan

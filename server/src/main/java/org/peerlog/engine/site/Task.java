@@ -1,6 +1,7 @@
 package org.peerlog.engine.site;
 
 import org.peerlog.engine.table.Sieve;
+import org.peerlog.store.Lookahead;
 
 /** One entry of an {@link Agenda}, which readies several together before it runs any. */
 abstract class Task {
@@ -20,7 +21,7 @@ abstract class Task {
   }
 
   /** Says which facts it is likely to want. */
-  void announce(Agenda agenda) {}
+  void announce(Lookahead lookahead) {}
 
   abstract void run();
 }

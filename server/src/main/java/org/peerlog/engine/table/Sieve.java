@@ -1,12 +1,15 @@
 package org.peerlog.engine.table;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.peerlog.value.Int;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -32,6 +35,7 @@ public final class Sieve {
   private static final int INTEGER = 64;
   private static final int LONG_TEXT = 65;
   private static final int MOST_WORDS_PER_VALUE = 8;
+  private static final int FIRST_WORDS = 64;
   private static final int LONG_TEXT_OVERHEAD_BYTES = 64;
 
   private final Meter meter;
@@ -39,13 +43,19 @@ public final class Sieve {
   /** Numbered rather than copied, since many rows may share one. */
   private final Object2IntMap<Text> longTexts = new Object2IntOpenHashMap<>(0);
 
-  /** The rows kept, and after them those that wait. The first word is unused. */
-  private long[] words = new long[64];
+  /** Chunks that are full, and never copied; and the address of each one's first word. */
+  private final List<long[]> chunks = new ArrayList<>();
 
-  private int kept = 1;
-  private int end = 1;
+  private final IntArrayList bases = new IntArrayList();
 
-  /** Open addressing. Each is a row's hash, and then where it starts; 0 is free. */
+  /** The newest chunk: the rows kept, and after them those that wait. */
+  private long[] words = new long[FIRST_WORDS];
+
+  private int base = 1;
+  private int kept;
+  private int end;
+
+  /** Open addressing. Each is a row's hash, and then its address; 0 is free. */
   private long[] entries = new long[32];
 
   private int size;
@@ -80,7 +90,7 @@ public final class Sieve {
 
   /** Keeps the waiting rows that are new, and gives a bit for each of those, the first's lowest. */
   public long sift() {
-    while (2L * (size + waitingCount) > entries.length) {
+    while (4L * (size + waitingCount) > 3L * entries.length) {
       growEntries();
     }
     long sum = 0;
@@ -112,7 +122,7 @@ public final class Sieve {
         return false;
       }
     }
-    entries[slot] = row - length + kept;
+    entries[slot] = row - length + base + kept;
     for (int i = 0; i < length; i++) {
       words[kept + i] = words[start + i];
     }
@@ -121,8 +131,18 @@ public final class Sieve {
     return true;
   }
 
-  private boolean areAlike(int one, int other, int length) {
-    return Arrays.equals(words, one, one + length, words, other, other + length);
+  /** Whether the row at that address is the one that waits at {@code start}. */
+  private boolean areAlike(int address, int start, int length) {
+    long[] chunk = words;
+    int from = address - base;
+    if (from < 0) {
+      int found = Arrays.binarySearch(bases.elements(), 0, bases.size(), address);
+      int number = found >= 0 ? found : ~found - 1;
+      chunk = chunks.get(number);
+      from = address - bases.getInt(number);
+    }
+    return from + length <= chunk.length
+        && Arrays.equals(chunk, from, from + length, words, start, start + length);
   }
 
   private int firstSlot(long entry) {
@@ -175,15 +195,30 @@ public final class Sieve {
   }
 
   private void reserve(int header, int width) {
-    int needed = Math.addExact(end, header + width * MOST_WORDS_PER_VALUE);
-    if (needed > words.length) {
-      words = Arrays.copyOf(words, Math.max(needed, grown(words)));
+    int room = header + width * MOST_WORDS_PER_VALUE;
+    if (end + room > words.length) {
+      startChunk(room);
     }
+  }
+
+  private void startChunk(int room) {
+    long[] old = words;
+    if (kept > 0) {
+      chunks.add(old);
+      bases.add(base);
+      base += kept;
+    }
+    end -= kept;
+    int last = Math.addExact(base, Math.max(2 * (end + room), FIRST_WORDS + base / 4));
+    words = Arrays.copyOfRange(old, kept, kept + (last - base));
+    kept = 0;
+    meter.charge((long) Long.BYTES * words.length);
   }
 
   private void growEntries() {
     long[] old = entries;
-    entries = new long[grown(old)];
+    entries = new long[Math.multiplyExact(old.length, old.length < 1 << 11 ? 4 : 2)];
+    meter.charge((long) Long.BYTES * entries.length);
     for (long entry : old) {
       if (entry != 0) {
         int slot = firstSlot(entry);
@@ -193,12 +228,5 @@ public final class Sieve {
         entries[slot] = entry;
       }
     }
-  }
-
-  /** The query is charged for the old array too, since for a moment it holds both. */
-  private int grown(long[] array) {
-    int length = Math.multiplyExact(array.length, array.length < 1 << 12 ? 4 : 2);
-    meter.charge((long) Long.BYTES * length);
-    return length;
   }
 }

@@ -16,6 +16,7 @@ public interface Batch {
    */
   void offer(ReturnAddress address, int callee, long tag, Value[] answer);
 
+  /** The sender may reuse the array. */
   void answer(int inbox, long tag, Value[] cells, int from, int width);
 
   /** Every answer tagged {@code child} also belongs to {@code parent}. */

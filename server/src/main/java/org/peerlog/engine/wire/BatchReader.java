@@ -3,11 +3,11 @@ package org.peerlog.engine.wire;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Adornment;
 import org.peerlog.plan.Goal;
 import org.peerlog.plan.Sequel;
@@ -23,8 +23,14 @@ import org.peerlog.value.Value;
 public final class BatchReader {
   private static final int MOST_REMEMBERED = 4096;
 
+  /** A first answer and its sequel's, each as wide as a binding pattern can be. */
+  private static final int WIDEST_ANSWER = 2 * (Byte.MAX_VALUE + 1);
+
   private final Map<Text, Subquery> knownSubqueries = new HashMap<>(4);
   private final Map<Text, ReturnAddress> knownAddresses = new HashMap<>(4);
+
+  /** The last value of each column. */
+  private Value[] row = new Value[BatchWriter.REPEATABLE];
 
   /**
    * @throws MalformedException perhaps after some entries were given
@@ -33,7 +39,7 @@ public final class BatchReader {
     var in = new ByteReader(batch);
     List<Subquery> subqueries = new ArrayList<>(2);
     ReturnAddress offered = null;
-    @Nullable Value[] above = new Value[BatchWriter.REPEATABLE];
+    Arrays.fill(row, 0, BatchWriter.REPEATABLE, null);
     while (in.remaining() > 0) {
       int start = in.getInt();
       int subject = start >> BatchWriter.KIND_BITS;
@@ -51,12 +57,13 @@ public final class BatchReader {
               in.getInt(),
               in.getInt(),
               tag(in, subquery.address()),
-              values(in, above, subquery.goal().adornment().given()));
+              copy(in, subquery.goal().adornment().given()));
         }
         case BatchWriter.ANSWER -> {
           long tag = in.getVarint();
-          int width = in.getInt(in.remaining() + BatchWriter.REPEATABLE);
-          receiver.answer(subject, tag, values(in, above, width), 0, width);
+          int width = in.getInt(WIDEST_ANSWER);
+          readRow(in, width);
+          receiver.answer(subject, tag, row, 0, width);
         }
         case BatchWriter.EDGE -> receiver.edge(subject, in.getVarint(), in.getVarint());
         case BatchWriter.COMPLETE -> receiver.complete(subject, in.getVarint());
@@ -66,7 +73,7 @@ public final class BatchReader {
             throw new MalformedException("an offer of no sequel");
           }
           receiver.offer(
-              offered, in.getInt(), tag(in, offered), values(in, above, offered.sequel().width()));
+              offered, in.getInt(), tag(in, offered), copy(in, offered.sequel().width()));
         }
         default -> throw new MalformedException("unknown kind of entry");
       }
@@ -119,21 +126,24 @@ public final class BatchReader {
     return address.traced() ? in.getVarint() : in.getInt(ReturnAddress.TAG_LIMIT - 1);
   }
 
-  private static Value[] values(ByteReader in, @Nullable Value[] above, int width) {
+  private Value[] copy(ByteReader in, int width) {
+    readRow(in, width);
     var values = new Value[width];
+    System.arraycopy(row, 0, values, 0, width);
+    return values;
+  }
+
+  private void readRow(ByteReader in, int width) {
+    if (width > row.length) {
+      row = Arrays.copyOf(row, width);
+    }
     int repeated = width == 0 ? 0 : in.getByte();
-    for (int i = 0; i < width; i++) {
-      if (i >= above.length) {
-        values[i] = in.getValue();
-      } else if ((repeated >> i & 1) == 0) {
-        values[i] = in.getValue();
-        above[i] = values[i];
-      } else if (above[i] instanceof Value value && BatchWriter.mayRepeat(value)) {
-        values[i] = value;
-      } else {
+    for (int i = 0; i < width; i++, repeated >>= 1) {
+      if ((repeated & 1) == 0) {
+        row[i] = in.getValue();
+      } else if (row[i] == null || !BatchWriter.mayRepeat(row[i])) {
         throw new MalformedException("a repeat of no value that may be repeated");
       }
     }
-    return values;
   }
 }

@@ -30,6 +30,8 @@ public final class AnswerLines {
   private static final byte[] NEXT_ROW = ",[".getBytes(US_ASCII);
   private static final byte[] END_OF_ROWS = "]}\n".getBytes(US_ASCII);
 
+  private static final int MOST_RESERVED = 64 << 10;
+
   private final Memory written = new Memory();
   private final JsonGenerator json;
   private boolean inRows;
@@ -89,7 +91,8 @@ public final class AnswerLines {
   /** Hands over all that was written, as whole lines. */
   public ByteBuffer take() {
     endRows();
-    return written.take();
+    return written.take(
+        Math.min(size() + size() / 8, MOST_RESERVED)); // The next is likely to be as long.
   }
 
   /**
@@ -113,7 +116,7 @@ public final class AnswerLines {
       }
       endLine();
       json.close();
-      return written.take();
+      return written.take(0);
     } catch (IOException e) {
       throw impossible(e);
     }
@@ -183,9 +186,7 @@ public final class AnswerLines {
 
   /** Gives its array away instead of copying it. */
   private static final class Memory extends OutputStream {
-    private static final int FIRST_BYTES = 4 << 10;
-
-    private ByteWriter bytes = new ByteWriter(FIRST_BYTES);
+    private ByteWriter bytes = new ByteWriter(4 << 10);
 
     @Override
     public void write(int next) {
@@ -201,9 +202,9 @@ public final class AnswerLines {
       write(source, 0, source.length);
     }
 
-    ByteBuffer take() {
+    ByteBuffer take(int nextCapacity) {
       var lines = ByteBuffer.wrap(bytes.array(), 0, bytes.size());
-      bytes = new ByteWriter(FIRST_BYTES);
+      bytes = new ByteWriter(nextCapacity);
       return lines;
     }
   }
