@@ -69,6 +69,11 @@ public final class Plan {
     return source;
   }
 
+  /** Whether it is a query's body, which is evaluated once, and whose answers are the rows. */
+  public boolean isQueryBody() {
+    return goal.relation().equals(Planner.QUERY) && !source.inBraces() && bindingWidth == 0;
+  }
+
   /** Whether it needs no other peer and no recursion, and so can be finished on the spot. */
   public boolean isSelfContained() {
     return selfContained;

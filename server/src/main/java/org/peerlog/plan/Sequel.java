@@ -18,10 +18,8 @@ import org.peerlog.value.Value;
 public record Sequel(Goal goal, boolean negated, int width, Operands arguments) {
   /** Null unless the plan is a query's body that begins with two such calls. */
   public static @Nullable Sequel in(Plan plan) {
-    if (!plan.goal().relation().equals(Planner.QUERY)
+    if (!plan.isQueryBody()
         || plan.goal().evidence() != Evidence.NONE
-        || plan.source().inBraces()
-        || plan.goal().adornment().given() > 0
         || !(plan.roots()[0].step() instanceof Step.Call first)
         || first.target().traced()
         || first.match().comparedColumns().findAny().isPresent()) {

@@ -6,6 +6,7 @@ import org.peerlog.engine.table.Chains;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
+import org.peerlog.plan.Match;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Sequel;
 import org.peerlog.plan.Step;
@@ -27,7 +28,10 @@ final class JoinTable extends CallTable {
     super(caller, branch, step.target(), step.match().width(), caller.level);
     this.step = step;
     this.probeKeys = new RowSet(step.probes(), caller.site.meter);
-    Inbox inbox = step.refinement() == null ? this : new Refinery(step.refinement());
+    Inbox inbox =
+        step.refinement() != null
+            ? new Refinery(step.refinement())
+            : isWholeQuery() ? new Outlet(null) : this;
     Sequel sequel = branch.callSite() == 0 ? Sequel.in(caller.plan) : null;
     this.subquery =
         new Subquery(
@@ -36,7 +40,7 @@ final class JoinTable extends CallTable {
             caller.negated,
             false);
     if (sequel != null) {
-      caller.site.switchboard.register(new Sequels(sequel));
+      caller.site.switchboard.register(new Outlet(branch.next()[0]));
     }
   }
 
@@ -59,6 +63,13 @@ final class JoinTable extends CallTable {
     int key = step.probes() == 0 ? seed : key(seed, answers.cells(), answer * width());
     answersByKey.add(key);
     joinFrames(parked.newest(key), answer);
+  }
+
+  private boolean isWholeQuery() {
+    return caller.plan.isQueryBody()
+        && caller.plan.roots()[0].callSite() == branch.callSite()
+        && !step.target().traced()
+        && branch.next()[0].step() instanceof Step.Emit;
   }
 
   private int key(int seed, Value[] probes, int from) {
@@ -145,17 +156,24 @@ final class JoinTable extends CallTable {
   }
 
   /**
-   * Takes answers whose {@link Sequel} was taken on the way, and so skips a step. The call has but
-   * one frame, the query's first.
+   * Takes answers that this table need not keep: the call has but one frame, the query's first, and
+   * the origin drops repeated rows anyway.
    */
-  private final class Sequels implements Inbox {
-    private final Branch second = branch.next()[0];
-    private final int width;
+  private final class Outlet implements Inbox {
+    /** For the columns that a {@link Sequel} added on the way. */
+    private final @Nullable Match second;
 
+    private final Branch[] rest;
+    private final int width;
     private Value @Nullable [] lastFrame;
 
-    Sequels(Sequel sequel) {
-      width = sequel.width() + sequel.goal().answerWidth();
+    /**
+     * @param sequel the query's second step, if the answers have been through that too
+     */
+    Outlet(@Nullable Branch sequel) {
+      second = sequel != null && sequel.step() instanceof Step.Call call ? call.match() : null;
+      rest = sequel == null ? branch.next() : sequel.next();
+      width = step.match().width() + (second == null ? 0 : second.width());
     }
 
     @Override
@@ -165,7 +183,7 @@ final class JoinTable extends CallTable {
 
     @Override
     public void answer(long tag, Value[] cells, int from) {
-      if (second.next()[0].step() instanceof Step.Emit) {
+      if (rest[0].step() instanceof Step.Emit) {
         // All that is left is to store a row, which need not wait its turn, and keeps no frame.
         lastFrame = lastFrame == null ? parked.frame(0) : lastFrame;
         goOn(cells, from, lastFrame);
@@ -177,9 +195,8 @@ final class JoinTable extends CallTable {
 
     private void goOn(Value[] cells, int from, Value[] frame) {
       if (step.match().apply(cells, from, frame)
-          && (!(second.step() instanceof Step.Call call)
-              || call.match().apply(cells, from + step.match().width(), frame))) {
-        caller.site.interpreter.run(second.next(), frame, parked.subgoal(0));
+          && (second == null || second.apply(cells, from + step.match().width(), frame))) {
+        caller.site.interpreter.run(rest, frame, parked.subgoal(0));
       }
     }
   }
