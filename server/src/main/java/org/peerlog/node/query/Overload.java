@@ -12,7 +12,7 @@ final class Overload {
   private static final long MEMORY_MILLIS = 2000;
 
   /** A burst has all come by now, or by a quarter of its time. */
-  private static final long STALE_MILLIS = 3000;
+  private static final long STALE_MILLIS = 8000;
 
   /** A shorter wait in vain only shows a short deadline. */
   private static final long LONG_WAIT_MILLIS = 1000;
