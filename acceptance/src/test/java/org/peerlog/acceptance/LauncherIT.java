@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.Launcher;
@@ -39,6 +40,39 @@ class LauncherIT {
     Files.createDirectory(tree.resolve("server/target/lib"));
     assertThat(Launcher.run(version).expect(1).err())
         .contains("Maven was called", "PEERLOG_NO_BUILD");
+  }
+
+  @Test
+  @Tag("long")
+  void aTrainedCacheIsUsedOnlyWithTheJarsThatItWasMadeFrom(@TempDir Path tree) throws Exception {
+    String script =
+        """
+        set -e
+        cp -rp "$1"/peerlog "$1"/server/target/{peerlog.jar,lib} .
+        main() { PEERLOG_JAVA_OPTS="-Xlog:class+load" ./peerlog --version | grep 'cli.Main source'; }
+        ./peerlog train & first=$!
+        ./peerlog train
+        wait $first
+        main
+        PEERLOG_JAVA_OPTS=-XX:-UseCompactObjectHeaders ./peerlog --version
+        echo >> peerlog.jar
+        main
+        """;
+    ProcessBuilder train =
+        Launcher.command()
+            .command("bash", "-c", script, "train", Launcher.ROOT.toString())
+            .directory(tree.toFile());
+
+    Launcher.Result result = Launcher.run(train).expect(0);
+    assertThat(result.err()).containsOnlyOnce("training");
+    assertThat(result.out().lines())
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("Trained"),
+            line -> assertThat(line).startsWith("Trained"),
+            line -> assertThat(line).endsWith("shared objects file"),
+            line -> assertThat(line).startsWith("peerlog "),
+            line -> assertThat(line).endsWith("peerlog.jar"));
+    assertThat(tree).isDirectoryNotContaining("glob:**/training.*");
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.peerlog.cli.backup.RestoreCommand;
 import org.peerlog.cli.cluster.ClusterCommand;
 import org.peerlog.cli.cluster.DemoCommand;
 import org.peerlog.cli.cluster.NodeCommand;
+import org.peerlog.cli.cluster.TrainCommand;
 import org.peerlog.cli.data.ImportCommand;
 import org.peerlog.cli.data.LoadCommand;
 import org.peerlog.cli.data.RulesCommand;
@@ -58,6 +59,7 @@ public final class Main {
           RestoreCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
+          TrainCommand.class,
           MemberCommand.class,
           AuthorityCommand.class,
           CompletionCommand.class);

@@ -107,7 +107,7 @@ final class DemoConsortium {
     }
   }
 
-  private static int freePorts() {
+  static int freePorts() {
     return IntStream.iterate(FIRST_PORT, base -> base < 10_000, base -> base + PORTS)
         .filter(base -> IntStream.range(base, base + PORTS).allMatch(DemoConsortium::isFree))
         .findFirst()

@@ -106,7 +106,7 @@ final class Supervisor {
     return cluster.nodes().stream().filter(node -> !local.contains(node)).toList();
   }
 
-  private void startAbsent(Lifetime lifetime) throws IOException {
+  private void startAbsent(Lifetime lifetime) throws IOException, InterruptedException {
     var absent = new ArrayList<>(local);
     started.forEach(each -> absent.remove(each.node));
     absent.removeIf(node -> NodeProcess.running(node.folder()).isPresent());
@@ -114,6 +114,9 @@ final class Supervisor {
       // One that is still starting has written no pid yet.
       List<ProcessHandle> nodes = NodeProcess.all();
       absent.removeIf(node -> nodes.stream().anyMatch(p -> NodeProcess.runs(p, node.folder())));
+    }
+    if (started.isEmpty() && MachineShare.ofThisMachine().isCrowdedBy(absent.size())) {
+      train();
     }
     for (Cluster.Node node : absent) {
       started.add(start(node, lifetime));
@@ -131,17 +134,12 @@ final class Supervisor {
   }
 
   private Started start(Cluster.Node node, Lifetime lifetime) throws IOException {
-    String launcher = System.getProperty("peerlog.launcher");
-    if (launcher == null) {
-      throw Failure.badInput(
-          "nodes are started through the `peerlog` script; run that, not the jar");
-    }
     if (!Files.isDirectory(node.folder())) {
       throw Failure.badInput(node.folder() + " is missing; restore it, or correct cluster.json");
     }
     // In a session of its own, a node gets neither the terminal's Ctrl-C nor its hang-up.
     var command =
-        new ArrayList<>(List.of(isOnPath("setsid") ? "setsid" : "nohup", launcher, "node"));
+        new ArrayList<>(List.of(isOnPath("setsid") ? "setsid" : "nohup", launcher(), "node"));
     command.add(node.folder().toAbsolutePath().toString());
     if (lifetime == Lifetime.TIED) {
       command.add(UNTIL_INPUT_ENDS);
@@ -160,6 +158,25 @@ final class Supervisor {
             (users, share) -> share + " " + users);
     long logOffset = log.length();
     return new Started(node, builder.start(), logOffset);
+  }
+
+  /** Takes no time if it has been done. If it fails, the nodes only start more slowly. */
+  private static void train() throws IOException, InterruptedException {
+    var builder =
+        new ProcessBuilder(launcher(), "train")
+            .redirectOutput(Redirect.DISCARD)
+            .redirectError(Redirect.INHERIT);
+    builder.environment().put("PEERLOG_NO_BUILD", "1");
+    builder.start().waitFor();
+  }
+
+  private static String launcher() {
+    String launcher = System.getProperty("peerlog.launcher");
+    if (launcher == null) {
+      throw Failure.badInput(
+          "nodes are started through the `peerlog` script; run that, not the jar");
+    }
+    return launcher;
   }
 
   private void checkAlive(Started each) throws IOException {
