@@ -24,7 +24,8 @@ Only the last was built. A killed process needs none of this: its kernel closes 
 | our ping is behind our backlog | The reader says `READING` every 250 ms while a one-way stream lasts. Our own progress in writing would not do: kernel buffers hide megabytes. |
 | we were paused ourselves | Time is counted by a clock that cannot run more than 100 ms past this thread's last tick. |
 
-A pause of the *other* JVM for over a second cannot be told from SIGSTOP, and is treated as one. `links.patience` is the remedy.
+A pause of the *other* JVM cannot be told from SIGSTOP. So silence now [only moves queries at first](failover.md#suspicion), and closes the link after 3 s.
+The times in this note are from when there was one limit, of 1 s.
 
 ## Two traps
 

@@ -146,4 +146,6 @@ It was run twice more, unchanged, after changes to the system, and failed both t
 slowest after a pause and after a kill took 5.1 and 3.7 s at b76ee23 (with a profiler on one node), and **4.9 and 4.5 s** with the code of a41db27,
 where 605 of 28,268 queries took over 3 s. With about 25 in flight they took 1.3 and 0.13 s. In the profile, the JIT compiler had 35% of the CPU, and the links 19%.
 
+What was done about it, and two more runs, are in [failover.md](failover.md).
+
 After one later fix (9357fcf), someone who had written none of it ran `FaultsIT` once more, in both forms. Both passed, with 965 and 13,205 complete answers.

@@ -38,8 +38,9 @@ Three changes went in together, with rests and held reports, so we can't say how
 back-off that doubles up to 1.6 s (b6b24c4), and `links.patience = 3s` for this network. Overload then lost 3 to 7 links a run. **The
 default patience was not tried again,** and 3 s alone spends the whole allowance for a paused node.
 
-Still open: a failed dial at start-up is not repeated until a query needs the link. A dozen nodes lacked up to 50 links each, and the
+A failed dial at start-up was not repeated until a query needed the link. A dozen nodes lacked up to 50 links each, and the
 first queries to use those stalled; some ended incomplete, naming peers whose nodes were running but could not be reached in time.
+Dials are now repeated (1c98523), and [one timer has become two](failover.md#suspicion).
 
 ## Warming up takes minutes
 
