@@ -32,8 +32,14 @@ public final class Adornment {
    */
   Adornment(byte[] columns) {
     this.columns = columns;
-    this.given = (int) IntStream.range(0, columns.length).filter(this::isGiven).count();
-    this.wanted = (int) IntStream.range(0, columns.length).filter(i -> columns[i] >= 0).count();
+    int givenCount = 0;
+    int wantedCount = 0;
+    for (int i = 0; i < columns.length; i++) {
+      givenCount += isGiven(i) ? 1 : 0;
+      wantedCount += columns[i] >= 0 ? 1 : 0;
+    }
+    this.given = givenCount;
+    this.wanted = wantedCount;
   }
 
   public static Adornment readFrom(ByteReader in) {

@@ -1,6 +1,7 @@
 package org.peerlog.plan;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.value.Value;
 
@@ -15,16 +16,17 @@ public final class Operands extends AbstractList<Operand> {
    * @param operands without arithmetic
    */
   Operands(List<? extends Operand> operands) {
-    constants =
-        operands.stream()
-            .filter(operand -> !(operand instanceof Operand.Slot))
-            .map(constant -> constant.in(Value.NONE))
-            .toArray(Value[]::new);
+    List<Value> values = new ArrayList<>();
     sources = new int[operands.size()];
-    int constant = 0;
     for (int i = 0; i < sources.length; i++) {
-      sources[i] = operands.get(i) instanceof Operand.Slot(int slot) ? slot : ~constant++;
+      if (operands.get(i) instanceof Operand.Slot(int slot)) {
+        sources[i] = slot;
+      } else {
+        sources[i] = ~values.size();
+        values.add(operands.get(i).in(Value.NONE));
+      }
     }
+    constants = values.toArray(Value.NONE);
   }
 
   /** The value of one of them. */

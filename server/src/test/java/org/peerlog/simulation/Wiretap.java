@@ -10,6 +10,7 @@ import java.util.Set;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.Headers;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
@@ -124,7 +125,7 @@ final class Wiretap {
 
   private static final class Offers implements Batch {
     final Set<Long> queries = new HashSet<>();
-    private final BatchReader reader = new BatchReader();
+    private final BatchReader reader = new BatchReader(new Headers());
     private long query;
 
     void read(Message.Work work) {

@@ -60,11 +60,12 @@ final class Outbox {
   private boolean isInWideRound;
 
   private static final class Draft {
-    final BatchWriter batch = new BatchWriter();
+    final BatchWriter batch;
     final int peer;
     int level;
 
-    Draft(int peer) {
+    Draft(BatchWriter batch, int peer) {
+      this.batch = batch;
       this.peer = peer;
     }
   }
@@ -77,7 +78,7 @@ final class Outbox {
   Batch batchFor(int node, int peer, int level) {
     Draft draft = drafts.get(node);
     if (draft == null) {
-      draft = new Draft(peer);
+      draft = new Draft(new BatchWriter(site.headers), peer);
       drafts.put(node, draft);
     }
     draft.level = Math.max(draft.level, level);

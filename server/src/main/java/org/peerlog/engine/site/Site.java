@@ -18,6 +18,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.Headers;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Post;
 import org.peerlog.engine.wire.Route;
@@ -47,6 +48,7 @@ public final class Site {
   final Peer origin;
   final Limits limits;
   final Meter meter = new Meter();
+  final Headers headers = new Headers();
   final Agenda agenda;
   final Waits waits = new Waits();
   final Spot spot;

@@ -30,7 +30,7 @@ import org.peerlog.value.Value;
 final class Switchboard {
   private final Site site;
   private final List<Inbox> inboxes = new ArrayList<>();
-  private final BatchReader reader = new BatchReader();
+  private final BatchReader reader;
   private final Batch local = new Delivery(-1);
   private @Nullable Subquery lastForwarded;
 
@@ -40,6 +40,7 @@ final class Switchboard {
 
   Switchboard(Site site) {
     this.site = site;
+    this.reader = new BatchReader(site.headers);
   }
 
   int register(Inbox inbox) {

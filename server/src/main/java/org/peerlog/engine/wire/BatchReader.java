@@ -1,36 +1,26 @@
 package org.peerlog.engine.wire;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
-import org.peerlog.plan.Adornment;
-import org.peerlog.plan.Goal;
-import org.peerlog.plan.Sequel;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.MalformedException;
-import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
-/**
- * Unpacks what {@link BatchWriter} packed, for one site. A header that comes again gives the same
- * object, which is cheap to compare.
- */
+/** Unpacks what {@link BatchWriter} packed. */
 public final class BatchReader {
-  private static final int MOST_REMEMBERED = 4096;
 
   /** A first answer and its sequel's, each as wide as a binding pattern can be. */
   private static final int WIDEST_ANSWER = 2 * (Byte.MAX_VALUE + 1);
 
-  private final Map<Text, Subquery> knownSubqueries = new HashMap<>(4);
-  private final Map<Text, ReturnAddress> knownAddresses = new HashMap<>(4);
+  private final Headers headers;
 
   /** The last value of each column. */
   private Value[] row = new Value[BatchWriter.REPEATABLE];
+
+  public BatchReader(Headers headers) {
+    this.headers = headers;
+  }
 
   /**
    * @throws MalformedException perhaps after some entries were given
@@ -49,7 +39,7 @@ public final class BatchReader {
             throw new MalformedException("a binding for no subquery");
           }
           if (subject == subqueries.size()) {
-            subqueries.add(header(in, knownSubqueries, this::subquery));
+            subqueries.add(headers.subqueries.read(in));
           }
           Subquery subquery = subqueries.get(subject);
           receiver.call(
@@ -68,7 +58,7 @@ public final class BatchReader {
         case BatchWriter.EDGE -> receiver.edge(subject, in.getVarint(), in.getVarint());
         case BatchWriter.COMPLETE -> receiver.complete(subject, in.getVarint());
         case BatchWriter.OFFER -> {
-          offered = subject == 0 ? offered : header(in, knownAddresses, BatchReader::address);
+          offered = subject == 0 ? offered : headers.addresses.read(in);
           if (offered == null || offered.sequel() == null) {
             throw new MalformedException("an offer of no sequel");
           }
@@ -78,48 +68,6 @@ public final class BatchReader {
         default -> throw new MalformedException("unknown kind of entry");
       }
     }
-  }
-
-  private static <T> T header(ByteReader in, Map<Text, T> known, Function<ByteReader, T> decode) {
-    if (known.size() > MOST_REMEMBERED) {
-      known.clear();
-    }
-    return known.computeIfAbsent(
-        new Text(in.getBytes()), bytes -> decode.apply(new ByteReader(bytes.utf8())));
-  }
-
-  private Subquery subquery(ByteReader in) {
-    var goal =
-        new Goal(
-            in.getString(),
-            Adornment.readFrom(in),
-            BatchWriter.EVIDENCE.get(in.getInt(BatchWriter.EVIDENCE.size() - 1)));
-    boolean forwarded = in.getByte() != 0;
-    ReturnAddress address = header(in, knownAddresses, BatchReader::address);
-    if (address.sequel() != null && address.sequel().width() != goal.answerWidth()) {
-      throw new MalformedException("a sequel of the wrong width");
-    }
-    LongList negated = address.level() == 0 ? LongList.of() : new LongArrayList();
-    while (negated.size() < address.level()) {
-      negated.add(in.getVarint());
-    }
-    return new Subquery(goal, address, negated, forwarded);
-  }
-
-  private static ReturnAddress address(ByteReader in) {
-    int node = in.getInt(Codec.MAX_NODE);
-    int peer = in.getInt();
-    int inbox = in.getInt(ReturnAddress.MAX_INBOX);
-    int level = in.getInt(Codec.MAX_LEVEL);
-    int flags = in.getByte();
-    return new ReturnAddress(
-        node,
-        peer,
-        inbox,
-        level,
-        (flags & BatchWriter.TRACED) != 0,
-        (flags & BatchWriter.AWAITS) != 0,
-        (flags & BatchWriter.HAS_SEQUEL) != 0 ? Sequel.readFrom(in) : null);
   }
 
   private static long tag(ByteReader in, ReturnAddress address) {

@@ -3,7 +3,6 @@ package org.peerlog.engine.wire;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.plan.Evidence;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -25,12 +24,6 @@ public final class BatchWriter implements Batch {
   static final int OFFER = 4;
   static final int KIND_BITS = 3;
 
-  static final int TRACED = 1;
-  static final int AWAITS = 2;
-  static final int HAS_SEQUEL = 4;
-
-  static final List<Evidence> EVIDENCE = List.of(Evidence.values());
-
   /** How far back to look for a subquery before spelling it out again. */
   private static final int RECENT = 16;
 
@@ -39,17 +32,23 @@ public final class BatchWriter implements Batch {
 
   private static final int LONGEST_REPEATED = 128;
 
+  private final Headers headers;
   private final ByteWriter out = new ByteWriter(256);
   private final List<Subquery> subqueries = new ArrayList<>(2);
   private final @Nullable Value[] above = new Value[REPEATABLE];
   private @Nullable ReturnAddress lastOffered;
+
+  public BatchWriter(Headers headers) {
+    this.headers = headers;
+  }
 
   @Override
   public void call(Subquery subquery, int caller, int callee, long tag, Value[] binding) {
     int number = numberOf(subquery);
     start(CALL, number);
     if (number == subqueries.size()) {
-      define(subquery);
+      subqueries.add(subquery);
+      headers.subqueries.write(subquery, out);
     }
     out.putVarint(caller).putVarint(callee).putVarint(tag);
     values(binding, 0, subquery.goal().adornment().given());
@@ -60,7 +59,7 @@ public final class BatchWriter implements Batch {
     boolean repeats = address.equals(lastOffered);
     start(OFFER, repeats ? 0 : 1);
     if (!repeats) {
-      out.putBytes(encode(address));
+      headers.addresses.write(address, out);
     }
     lastOffered = address;
     out.putVarint(callee).putVarint(tag);
@@ -98,37 +97,6 @@ public final class BatchWriter implements Batch {
       }
     }
     return subqueries.size();
-  }
-
-  private void define(Subquery subquery) {
-    subqueries.add(subquery);
-    var header = new ByteWriter(96).putString(subquery.goal().relation());
-    subquery.goal().adornment().writeTo(header);
-    header
-        .putByte(EVIDENCE.indexOf(subquery.goal().evidence()))
-        .putByte(subquery.forwarded() ? 1 : 0)
-        .putBytes(encode(subquery.address()));
-    for (int level = 0; level < subquery.address().level(); level++) {
-      header.putVarint(subquery.negated().getLong(level));
-    }
-    out.putVarint(header.size()).putRaw(header.array(), 0, header.size());
-  }
-
-  private static byte[] encode(ReturnAddress address) {
-    var out =
-        new ByteWriter(48)
-            .putVarint(address.node())
-            .putVarint(address.peer())
-            .putVarint(address.inbox())
-            .putVarint(address.level());
-    out.putByte(
-        (address.traced() ? TRACED : 0)
-            | (address.awaits() ? AWAITS : 0)
-            | (address.sequel() != null ? HAS_SEQUEL : 0));
-    if (address.sequel() != null) {
-      address.sequel().writeTo(out);
-    }
-    return out.toArray();
   }
 
   private ByteWriter start(int kind, int subject) {
