@@ -108,8 +108,8 @@ writer has nothing to group or pipeline, and its spread (90 to 467 a second) sho
 Small writes need grouping and loads need pipelining, so we keep both.
 
 A lone write is dear. Spread over 30 peers, at about 1,450 a second, each cost 1.2 ms of CPU over both nodes once warm: two thirds
-on the replication threads, half of that in the kernel. Each copy has its own log, so different peers' writes share no sync. One log for a
-whole node would mend that, at the price of copies that can no longer be moved, lost or rebuilt alone. It is not built.
+on the replication threads, half of that in the kernel. Each copy had its own log, so different peers' writes shared no sync.
+[Small writes](small-writes.md) tells how they came to.
 
 At 200 a second on fresh nodes, a write cost 5.0, 4.3 and 2.4 ms in successive quarter-minutes: a rarely used path stays uncompiled
 for long. We guessed that taking the 16 threads in turn kept their caches cold, and tried a pool that wakes the last one used (a3f062a).
