@@ -218,6 +218,16 @@ class CrashTest {
     ((RocksStore) store).database().sync();
     grow(store, 30);
     Path sound = crash(live);
+    damageEachFile(sound, places);
+
+    // A start makes a table of the logs, and begins a new manifest.
+    var restarted = (RocksStore) start(sound).open(sound.resolve("a"));
+    grow(restarted, 35);
+    restarted.database().sync();
+    damageEachFile(crash(sound), places);
+  }
+
+  private void damageEachFile(Path sound, int places) throws IOException {
     for (Path file : files(sound)) {
       byte[] bytes = Files.readAllBytes(file);
       if (bytes.length == 0 || file.getFileName().toString().matches("LOG.*|OPTIONS.*|IDENTITY")) {

@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks.database;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,11 +58,20 @@ public final class Database implements AutoCloseable {
     this.tuning = tuning;
     this.health = health;
     try {
+      if (ManifestSeal.isBroken(folder)) {
+        throw health.stop(StoreFolder.CORRUPT + " (the manifest is damaged)", null);
+      }
       db = RocksDB.open(tuning.database(), folder.toString(), tuning.families(), families);
-    } catch (RocksDBException e) {
+    } catch (RocksDBException | IOException e) {
       throw health.stop(e);
     }
     compactions = new Compactions(this);
+    try {
+      ManifestSeal.renew(folder);
+    } catch (IOException e) {
+      close();
+      throw health.stop(e);
+    }
   }
 
   public Compactions compactions() {
