@@ -32,7 +32,12 @@ merely old, and catches up. The same setting covers a hole that the commit log w
 in RocksDB, power loss can keep a later log and lose the end of an earlier one. RocksDB calls the setting experimental. A false alarm would
 lose writes at one copy, so `CrashTest` also crashes a store 30 times running, in mid-flush, and demands everything back.
 
-**Wrong guess.** The test of that second hole passed before the fix. Its facts shared a bucket, and the sampled rewrite of a bucket had
+That was not all of it. When the test also damaged a store that had been *restarted*, it failed again: the first log after a start describes
+none before it, and the table that the start made could still be forgotten. So `ManifestSeal` records the manifest's length and checksum once the
+database is open, and the next start refuses a manifest that no longer begins so. Forcing a new log at each start would also do, at the
+price of a flush and one more run for every copy.
+
+**Wrong guess.** The test of the hole between two logs passed before the fix. Its facts shared a bucket, and the sampled rewrite of a bucket had
 carried the lost facts into the later log. Each fact now has a bucket of its own.
 
 ## What is left

@@ -82,6 +82,39 @@ At 532cb90, 50 million facts, with a heap of 1,200 MiB:
 that we aimed for. The cost is for each key, and a second index in random order has nearly a key for each fact. Next we would buffer
 several entries and write sorted files directly, which skips the skip list and the flush.
 
+## Loading, again: rewrite each fact once
+
+Through HTTP, 16 million facts with scrambled names cost the primary 6.9 µs each (0d514df): compaction 32%, the skip list 16%, flushes 16%, and our
+own sorting and packing 17%. Universal compaction as we had set it merges a run into any older one of its size, so a fact is rewritten again at
+each doubling.
+
+`StoreBenchmark` with `-Dfacts=16000000 -DmemoryMiB=256` flushes about as often as a full-sized load does. One core each, all at once, on a busy machine;
+the settings were changed by hand in `Tuning`, at 0e6871e:
+
+| | load, µs of CPU a fact | bytes a fact | lookup that misses, µs |
+|---|---|---|---|
+| 8 runs, merged by total size | 6.5 | 46 | 12 |
+| tiers of 10 runs of a similar size | 3.8 | 50 | 27 |
+| tiers of 14 | 3.9 | 50 | 15 |
+
+Tiers save 40%, but end with a tail of small runs, whose length is luck and which every lookup must probe. So we kept tiers, of 12, and
+`Compactions` merges the tail three seconds after the last flush: 256 MiB at most, a few seconds' work (749f82e). One full merge at the end would read
+best, but takes a minute for 50 million facts, just as queries begin. Tiers are slow to reclaim space, so a sweep now ends with a full merge.
+
+With `-Dfacts=10000000 -DmemoryMiB=682`, again side by side:
+
+| | load, µs of CPU a fact | lookup that misses, µs |
+|---|---|---|
+| before | 5.4 | 9.4 |
+| **tiers, the tail merged, and 07c4784** | 4.4 | 8.2 |
+| the same, with entries of 120,000 rows | 4.9, 5.0 | 9.0, 8.7 |
+
+07c4784 samples a row or two less often, starts the sort after the bytes that all events share, and touches sorted events ahead of their use.
+
+**Wrong guess.** Larger entries should have halved the skip list's work. They cost more in all, probably because their events no longer fit in the processor's cache. That also
+counts against writing sorted files directly, which needs entries larger still. It would spare the third that goes to the skip list, the log and
+reading the skip list back, and is still the next thing to try, with events packed in one array.
+
 ## Smaller decisions
 
 - **A database for each copy,** so that a checkpoint is hard links and a rebuild is a rename. 170 copies held 1,467 file handles at most.

@@ -1,0 +1,62 @@
+# What a small write costs
+
+## The problem
+
+The main job runs beside 1,000 writes a second, each of a fact or two, spread over 400 peers on 12 nodes. They took 1.6 cores, against
+PostgreSQL's 0.4 without a replica. Group commit did nothing, since one peer writes only 2.5 times a second.
+
+The profile (0d514df, kernel included) is flat. Of a node's CPU, the two syncs took 20%, the rest of RocksDB 8%, the rest of the replication
+threads 17%, the links 22% and HTTP 23%. A write wakes a thread 17 times. A node sees one every 12 ms, so each step starts with cold caches:
+`{"version":7}` cost about 30 µs to print. So no single step was worth tuning, and the only way was to take each once for several writes.
+
+## The sync alone
+
+A C loop that writes 200 bytes and syncs them every 2 ms, on this machine's ext4, which has no journal:
+
+| | CPU, µs | wall, µs |
+|---|---|---|
+| append, `fdatasync` (as RocksDB does) | 257 | 955 |
+| **overwrite zeros, `fdatasync`** | 199 | 764 |
+| the same, with `O_DIRECT` | 189 | 773 |
+| `O_DIRECT` and `O_DSYNC` | 174 | 713 |
+
+We had expected preallocation to save most of it. It saves a fifth: the cost is in talking to the disk and sleeping. Direct I/O is not on every file
+system, and gains too little.
+
+## What we built (1f2a9da)
+
+**A commit log for the node.** A few facts are synced in one shared, zero-filled file, and then applied to the copy's RocksDB without a sync or
+even a system call. Rules and large writes sync RocksDB as before, which covers all that came earlier. When a segment of 1 MiB is full, the
+stores that used it sync, and it goes. A store that has stopped just keeps its segments.
+
+We had feared that copies could then no longer be moved, lost or rebuilt alone. They can, by a *lease*: a random number in the copy's folder,
+new at each start and each rebuild, which its commits carry. Matching on versions and epochs would not do, since a copy that lost a fork would replay the losing
+entry on top of the winner's checkpoint. What remains is that after a crash, a folder without the commit log is an old disk.
+
+**Convoys.** The copies that have a small write take their turns on one thread: each stages its entries, the first syncs for all, and their
+frames leave as one bundle. The replica's node and the confirmations then travel the same way. The protocol is unchanged but for `stage`,
+a hint that lets nothing out. A copy with long work leaves the convoy.
+
+**A commit delay,** since at 83 writes a second nothing groups by itself. PostgreSQL's `commit_delay` is the same idea. A fixed delay would
+throttle any client that awaits each reply to 40 writes a second. So a write waits only if its owner was not answered just now, another write came
+lately, and recent waits were joined in their *second* half, which such clients never do.
+
+## Figures
+
+`tools/bench run --rate 0 --warm-up 80 --warm-up-rate 0 --seconds 30`, 400 peers and 2 million facts on 12 fresh nodes, held with the driver
+to 4 cores of a busy machine. Microseconds of CPU for a write, at both nodes, by thread. One run each, back to back.
+
+| | replication | HTTP | links | sum | wakings |
+|---|---|---|---|---|---|
+| before (0d514df) | 972 | 588 | 427 | 1,987 | 17.8 |
+| commit log, delay of 1 ms (749f82e) | 903 | 493 | 410 | 1,806 | 16.3 |
+| **25 ms, as shipped** | 591 | 492 | 260 | **1,343** | 7.1 |
+| 50 ms | 486 | 454 | 192 | 1,132 | 4.8 |
+
+The HTTP column also has three small things: no web-socket handler, no lookup of SHA-256 for each token, and no JSON tree for the reply.
+
+**That is a third less, and we wanted several times less.** The commit log is worth little without the delay. We stopped at 25 ms because every such write pays
+about two thirds of the delay in latency; we did not measure that apart from the noise. What is left is for each write and can't be shared: an HTTP request
+through Vert.x, and five or so RocksDB inserts at each copy, all from cold caches. Next we would keep the newest entries in memory, in front of
+RocksDB, and apply them by the hundred; and match routes without regular expressions, which is about a seventh of the HTTP column.
+A node that hosts one or two peers gains only the cheaper sync.
