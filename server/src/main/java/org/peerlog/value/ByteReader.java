@@ -37,6 +37,12 @@ public final class ByteReader {
     return position;
   }
 
+  /** Whether these are the next bytes. */
+  public boolean isAt(byte[] wanted) {
+    return wanted.length <= remaining()
+        && Arrays.equals(bytes, position, position + wanted.length, wanted, 0, wanted.length);
+  }
+
   public void skip(int length) {
     advance(length);
   }

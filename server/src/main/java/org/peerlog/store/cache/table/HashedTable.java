@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.store.cache.Cached;
 import org.peerlog.store.cache.Hashes;
 import org.peerlog.value.ByteReader;
 
@@ -45,10 +44,10 @@ public final class HashedTable implements AutoCloseable {
   }
 
   /**
-   * @return null if there is no such value
+   * @return a reader that stands at the value; null if there is no such value
    * @throws IOException if the file is damaged, or has been closed
    */
-  public @Nullable Cached find(long hash, byte[] key, int column) throws IOException {
+  public @Nullable ByteReader find(long hash, byte[] key, int column) throws IOException {
     Partition partition = partition(hash);
     int bin = Partition.binOf((int) hash, partition.bins());
     int from = partition.start(bin);
@@ -64,7 +63,8 @@ public final class HashedTable implements AutoCloseable {
   }
 
   /** A key may have several records, if another has the same hash. */
-  private static @Nullable Cached search(byte[] bytes, int from, int to, byte[] key, int column) {
+  private static @Nullable ByteReader search(
+      byte[] bytes, int from, int to, byte[] key, int column) {
     var in = new ByteReader(bytes, from, to);
     while (in.remaining() > 0) {
       int keyLength = in.getInt();
@@ -79,7 +79,7 @@ public final class HashedTable implements AutoCloseable {
         boolean wanted = in.getInt() == column;
         int length = in.getInt();
         if (wanted) {
-          return new Cached(bytes, in.position());
+          return in;
         }
         in.skip(length);
       }

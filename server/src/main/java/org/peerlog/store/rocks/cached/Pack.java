@@ -5,12 +5,12 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Page;
-import org.peerlog.store.cache.Cached;
 import org.peerlog.store.cache.table.HashedTable;
 import org.peerlog.store.cache.table.Prefetcher;
 import org.peerlog.store.cache.table.TableBuilder;
 import org.peerlog.store.rocks.facts.Holdings;
 import org.peerlog.store.rocks.facts.StoredIndex;
+import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Int;
 import org.peerlog.value.Text;
@@ -63,10 +63,8 @@ public final class Pack {
       return null;
     }
     try {
-      Cached holding = table.find(hash, lead, column(index, key[0]));
-      return holding == null
-          ? Page.EMPTY
-          : Holdings.read(holding.array(), holding.offset(), index, key);
+      ByteReader holding = table.find(hash, lead, column(index, key[0]));
+      return holding == null ? Page.EMPTY : Holdings.read(holding, index, key);
     } catch (IOException e) {
       onFailure.accept(this, e);
       return null;

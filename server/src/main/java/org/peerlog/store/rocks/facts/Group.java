@@ -74,7 +74,7 @@ public final class Group {
       long removed = in.getVarint();
       int count = in.getInt();
       if (added <= version && (removed == NEVER_REMOVED || version < removed)) {
-        matches.offer(array, in, count);
+        matches.offer(in, count);
       } else {
         for (int i = 0; i < count; i++) {
           index.skipRest(in);

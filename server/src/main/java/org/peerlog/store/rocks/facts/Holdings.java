@@ -129,14 +129,20 @@ public final class Holdings {
   }
 
   /** The facts of a holding that match a key; null if they must be scanned. */
-  public static @Nullable Page read(byte[] array, int offset, StoredIndex index, Value[] key) {
-    var in = new ByteReader(array, offset, array.length);
+  public static @Nullable Page read(ByteReader in, StoredIndex index, Value[] key) {
     int count = in.getInt();
     if (count == LARGE) {
       return null;
     }
-    var matches = new Matches(index, key, count);
-    matches.offer(array, in, count);
-    return matches.page();
+    if (key.length > 1) {
+      var matches = new Matches(index, key, count);
+      matches.offer(in, count);
+      return matches.page();
+    }
+    var cells = new Value[count * index.arity()];
+    for (int row = 0; row < count; row++) {
+      index.readRow(key[0], in, cells, row);
+    }
+    return new Page(cells, count, null);
   }
 }

@@ -22,12 +22,9 @@ final class Matches {
     this.cells = new Value[mostRows * index.arity()];
   }
 
-  /**
-   * @param rests reads {@code array}, and is left after them
-   */
-  void offer(byte[] array, ByteReader rests, int count) {
+  void offer(ByteReader rests, int count) {
     for (int i = 0; i < count; i++) {
-      if (wanted == null || isAt(array, rests.position(), wanted)) {
+      if (wanted == null || rests.isAt(wanted)) {
         index.readRow(lead, rests, cells, rows++);
       } else {
         index.skipRest(rests);
@@ -46,10 +43,5 @@ final class Matches {
       out.putValue(key[i]);
     }
     return out.toArray();
-  }
-
-  private static boolean isAt(byte[] array, int offset, byte[] wanted) {
-    int end = Math.min(array.length, offset + wanted.length);
-    return Arrays.equals(array, offset, end, wanted, 0, wanted.length);
   }
 }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.store.cache.Cached;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 
@@ -87,10 +86,8 @@ class HashedTableTest {
   }
 
   private static @Nullable String find(HashedTable table, int key, int column) throws IOException {
-    Cached hit = table.find(HashedTable.hash(bytes(key)), bytes(key), column);
-    return hit == null
-        ? null
-        : new ByteReader(hit.array(), hit.offset(), hit.array().length).getString();
+    ByteReader hit = table.find(HashedTable.hash(bytes(key)), bytes(key), column);
+    return hit == null ? null : hit.getString();
   }
 
   private static boolean has(int key, int column) {
