@@ -157,7 +157,11 @@ public final class Settings {
                   + " up to 1 GiB. Half of it is on the heap."));
 
   public static final Setting<Boolean> STORE_FACT_CACHE =
-      add(flag("store.fact-cache", true, "Whether to keep recently read facts ready in memory."));
+      add(
+          flag(
+              "store.fact-cache",
+              true,
+              "Whether to cache facts, and to pack busy indexes for quick lookups."));
 
   public static final Setting<Duration> STORE_RETENTION =
       add(

@@ -14,8 +14,8 @@ import org.peerlog.value.ByteWriter;
 
 /** The cells of one partition as they arrived, and their sorting into bins. */
 final class Pile {
-  /** A pile is sorted on the heap. */
-  private static final int MOST_BYTES = 48 << 20;
+  /** A pile is sorted on the heap, where it then takes three times its size. */
+  private static final long MOST_BYTES = Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 24);
 
   private final CRC32C spilledChecksum = new CRC32C();
 

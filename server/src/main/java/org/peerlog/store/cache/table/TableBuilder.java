@@ -19,6 +19,9 @@ public final class TableBuilder implements AutoCloseable {
   private static final int MOST_PARTITIONS = 1024;
   private static final int MOST_BUFFERED_BYTES = 16 << 20;
 
+  /** Directories are on the heap even when the room is used up: a 64th of their files. */
+  private static final long MOST_OVERDRAWN_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   /** On the heap a bin is about one key. In the file it is larger, to keep the directory small. */
   private static final int FILE_BIN_BYTES = 256;
 
@@ -37,7 +40,8 @@ public final class TableBuilder implements AutoCloseable {
   public TableBuilder(long expectedBytes, Room room, Path folder) {
     this.room = room;
     this.folder = folder;
-    this.piles = new Pile[Math.clamp(expectedBytes / PARTITION_BYTES, 1, MOST_PARTITIONS)];
+    this.piles =
+        new Pile[Math.clamp(Math.ceilDiv(expectedBytes, PARTITION_BYTES), 1, MOST_PARTITIONS)];
     Arrays.setAll(piles, _ -> new Pile());
   }
 
@@ -65,6 +69,9 @@ public final class TableBuilder implements AutoCloseable {
       checkWanted.run();
       out.clear();
       partitions.add(layOut(pile, out));
+      if (room.freeBytes() < -MOST_OVERDRAWN_BYTES) {
+        throw new IOException("there is too little memory for the table's directory");
+      }
     }
     return handOver();
   }
