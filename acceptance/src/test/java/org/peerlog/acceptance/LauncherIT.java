@@ -55,7 +55,7 @@ class LauncherIT {
         wait $first
         main
         PEERLOG_JAVA_OPTS=-XX:-UseCompactObjectHeaders ./peerlog --version
-        echo >> peerlog.jar
+        cp lib/peerlog-client-*.jar lib/peerlog-more.jar
         main
         """;
     ProcessBuilder train =
