@@ -12,8 +12,8 @@ final class Ticket {
 
   long startedAt;
 
-  /** How far the window was open when it started. */
   double windowAtStart;
+  int runningAtStart;
 
   boolean isConfirmed;
 

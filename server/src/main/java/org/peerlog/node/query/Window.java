@@ -53,6 +53,7 @@ final class Window {
   void enter(Ticket ticket) {
     peak = Math.max(peak, ++running);
     ticket.windowAtStart = size;
+    ticket.runningAtStart = running;
   }
 
   void leave() {
@@ -63,12 +64,14 @@ final class Window {
   void learn(Ticket ticket, long now) {
     long target = targetMillis(ticket);
     double ratio = Math.min(MOST_GROWTH, target / (ticket.queuedMillis() + 1.0));
+    double used = Math.min(ticket.windowAtStart, Math.max(peak, ticket.runningAtStart));
     double wanted =
         ratio < 1
-            ? Math.min(size, ratio * Math.min(ticket.windowAtStart, peak))
+            ? Math.min(size, ratio * used)
             : Math.max(size, Math.min(ratio * ticket.windowAtStart, usable()));
-    // A window's worth of verdicts moves it most of the way, and no one odd query moves it far.
-    size *= Math.pow(wanted / size, 1.0 / running);
+    // A window's worth of verdicts moves it most of the way, and no one odd query moves it far,
+    // even if it is the last to end, as the largest are.
+    size *= Math.pow(wanted / size, 1 / Math.max(running, used));
     size = Math.max(size, ticket.hadCompany ? SMALLEST : 1);
     learntAt = now;
     if (size < 1) {

@@ -195,6 +195,20 @@ class LobbyTest {
   }
 
   @Test
+  void oneStragglerDoesNotCloseAWideWindow() {
+    serviceMillis = 0;
+    for (int i = 0; i < 200; i++) {
+      ask(i, DEADLINE, 100);
+    }
+    pass(300);
+    Client straggler = running.getLast();
+    straggler.queued = DEADLINE / 2;
+    straggler.endsAt = now + DEADLINE / 2;
+    pass(DEADLINE / 2 + 1);
+    assertThat(lobby.windowSize()).isGreaterThan(4);
+  }
+
+  @Test
   void aQueryThatACrowdMakesLateIsRefusedBeforeItsDeadline() {
     Client client = run(100, 0.9);
     assertThat(client.confirmations).isZero();
