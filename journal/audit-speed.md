@@ -43,7 +43,7 @@ elsewhere; a review caught it (35592ac).
 - **Resting between slices** ([full-size.md](full-size.md)) was made for 400 machines and first applied everywhere. On 12 nodes it saved no CPU, and took an unloaded
   audit from 60 ms to 341 and the left-recursive one from 107 to 1,112 (medians of five). Since 2318442 it is off up to 16 nodes, and at the origin.
 - **Merging a site's reports** to save packets deadlocked the ledger in the simulation, and was never committed: two merged reports can each rest on the other.
-  They are now held whole, and share a packet (`Mailroom`).
+  Holding them whole did work, until [sorting at the origin](sorting-office.md) replaced that, and the rests.
 - **The quick compiler alone** (`-XX:TieredStopAtLevel=1`), to escape the warm-up: 185 ms an audit against 113, on two like machines.
 - **Switches on types** in the inner loop took 10% of the CPU in that run, as method handles. Every JVM passes through that tier, so they are now `instanceof` chains.
 - Shipping the whole rest of a query to other peers was rejected by argument. It would show them the query, and need its own rules for access.

@@ -23,7 +23,7 @@ load. They hardly did: 1.2 frames to a write. A site answers each small message 
 
 So rests cut frames by about 30%, and **were not shown to raise the peak.** Other commits lie between the two columns, and the JVMs were
 not equally warm. They also cost latency: on a small cluster an unloaded audit went from 60 to 341 ms, so 2318442 turns them off up to 16
-nodes, and at the origin. That change was not run at 400. Rests deserve a clean comparison, and removal if they lose it.
+nodes, and at the origin. That change was not run at 400. Both were later replaced by [sorting at the origin](sorting-office.md).
 
 ## 400 machines, first try: collapse
 

@@ -15,8 +15,8 @@ answer is in flight, whatever was delayed, reordered or duplicated. And when it 
 | Dijkstra-Scholten | Every message is acknowledged, a peer's first one last | The acknowledgements unwind the tree of calls, so a loop of 60 hops is walked twice. The origin knows only which of its own children is late |
 | **A ledger at the origin** | Each site reports the ids of the messages that it consumed and produced | The origin gets a report for each turn that a site takes |
 
-That price shows on hundreds of machines, where the origin is the first to run out of packets; so reports now wait a little to share
-one (`Mailroom`). But forwarded answers go to the origin anyway, and they travel in the report. And the ledger does
+On hundreds of machines that is many packets, so we now [put them to more use](sorting-office.md).
+Forwarded answers go to the origin anyway, and they travel in the report. And the ledger does
 three more jobs: it lists the debtors at the deadline, it tells when a [negation](negation.md) may be decided, and it carries the versions.
 
 ## Why an empty ledger is enough

@@ -61,6 +61,8 @@ public final class Figures {
     put("rows_p99", quantile(values(hits, Sample::rows), 0.99));
     put("hops_p50", quantile(values(hits, Sample::hops), 0.5));
     put("hops_p99", quantile(values(hits, Sample::hops), 0.99));
+    long inBound = hits.stream().filter(s -> s.waitMillis() <= 600 + 40 * s.hops()).count();
+    put("within_wide_area_bound", (double) inBound / all.size());
     work(hits);
     int[] writes = result.writing().waitMillis();
     put("writes_per_s", writes.length / result.elapsedSeconds());
