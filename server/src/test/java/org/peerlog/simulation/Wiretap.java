@@ -142,12 +142,12 @@ final class Wiretap {
     public void call(Subquery subquery, int caller, int callee, long tag, Value[] binding) {}
 
     @Override
-    public void answer(int inbox, long tag, Value[] cells, int from, int width) {}
+    public void answer(long inbox, long tag, Value[] cells, int from, int width) {}
 
     @Override
-    public void edge(int inbox, long parent, long child) {}
+    public void edge(long inbox, long parent, long child) {}
 
     @Override
-    public void complete(int inbox, long tag) {}
+    public void complete(long inbox, long tag) {}
   }
 }

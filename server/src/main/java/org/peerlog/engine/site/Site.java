@@ -106,7 +106,7 @@ public final class Site {
     lastSender = node;
     spot = new Spot(agenda, limits.spotFuel());
     interpreter = new Interpreter(agenda, spot);
-    switchboard = new Switchboard(this);
+    switchboard = new Switchboard(this, id);
     outbox = new Outbox(this, id);
     flushAt = limits.flushFuel();
   }

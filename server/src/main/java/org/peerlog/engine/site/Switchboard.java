@@ -30,6 +30,7 @@ import org.peerlog.value.Value;
 final class Switchboard {
   private final Site site;
   private final List<Inbox> inboxes = new ArrayList<>();
+  private final long firstInbox;
   private final BatchReader reader;
   private final Batch local = new Delivery(-1);
   private @Nullable Subquery lastForwarded;
@@ -38,17 +39,18 @@ final class Switchboard {
   private @Nullable Value lastName;
   private @Nullable Peer lastNamed;
 
-  Switchboard(Site site) {
+  Switchboard(Site site, long siteId) {
     this.site = site;
+    this.firstInbox = siteId & ~ReturnAddress.MAX_INBOX;
     this.reader = new BatchReader(site.headers);
   }
 
-  int register(Inbox inbox) {
+  long register(Inbox inbox) {
     if (inboxes.size() > ReturnAddress.MAX_INBOX) {
       throw site.tooBig();
     }
     inboxes.add(inbox);
-    return inboxes.size() - 1;
+    return firstInbox + inboxes.size() - 1;
   }
 
   /** Makes a tail call. Equal subqueries in a row are one object, which is cheap to compare. */
@@ -131,7 +133,7 @@ final class Switchboard {
   void answer(
       Visit from,
       ReturnAddress address,
-      int inbox,
+      long inbox,
       long tag,
       Value[] cells,
       int offset,
@@ -317,7 +319,7 @@ final class Switchboard {
     }
 
     @Override
-    public void answer(int inbox, long tag, Value[] cells, int from, int width) {
+    public void answer(long inbox, long tag, Value[] cells, int from, int width) {
       Inbox target = inbox(inbox);
       if (width != target.width()) {
         throw new MalformedException("an answer of the wrong width");
@@ -327,20 +329,21 @@ final class Switchboard {
     }
 
     @Override
-    public void edge(int inbox, long parent, long child) {
+    public void edge(long inbox, long parent, long child) {
       inbox(inbox).edge(parent, child);
     }
 
     @Override
-    public void complete(int inbox, long tag) {
+    public void complete(long inbox, long tag) {
       inbox(inbox).complete(tag);
     }
 
-    private Inbox inbox(int number) {
-      if (number >= inboxes.size()) {
+    private Inbox inbox(long inbox) {
+      long number = inbox - firstInbox;
+      if (number < 0 || number >= inboxes.size()) {
         throw new MalformedException("a reply to a call that was never made");
       }
-      return inboxes.get(number);
+      return inboxes.get((int) number);
     }
   }
 }

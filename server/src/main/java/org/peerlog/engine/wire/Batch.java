@@ -17,11 +17,11 @@ public interface Batch {
   void offer(ReturnAddress address, int callee, long tag, Value[] answer);
 
   /** The sender may reuse the array. */
-  void answer(int inbox, long tag, Value[] cells, int from, int width);
+  void answer(long inbox, long tag, Value[] cells, int from, int width);
 
   /** Every answer tagged {@code child} also belongs to {@code parent}. */
-  void edge(int inbox, long parent, long child);
+  void edge(long inbox, long parent, long child);
 
   /** Every answer with this tag is in this batch. */
-  void complete(int inbox, long tag);
+  void complete(long inbox, long tag);
 }

@@ -29,6 +29,7 @@ public final class BatchReader {
     var in = new ByteReader(batch);
     List<Subquery> subqueries = new ArrayList<>(2);
     ReturnAddress offered = null;
+    long site = 0;
     Arrays.fill(row, 0, BatchWriter.REPEATABLE, null);
     while (in.remaining() > 0) {
       int start = in.getInt();
@@ -49,14 +50,15 @@ public final class BatchReader {
               tag(in, subquery.address()),
               copy(in, subquery.goal().adornment().given()));
         }
+        case BatchWriter.SITE -> site = in.getLong();
         case BatchWriter.ANSWER -> {
           long tag = in.getVarint();
           int width = in.getInt(WIDEST_ANSWER);
           readRow(in, width);
-          receiver.answer(subject, tag, row, 0, width);
+          receiver.answer(site + subject, tag, row, 0, width);
         }
-        case BatchWriter.EDGE -> receiver.edge(subject, in.getVarint(), in.getVarint());
-        case BatchWriter.COMPLETE -> receiver.complete(subject, in.getVarint());
+        case BatchWriter.EDGE -> receiver.edge(site + subject, in.getVarint(), in.getVarint());
+        case BatchWriter.COMPLETE -> receiver.complete(site + subject, in.getVarint());
         case BatchWriter.OFFER -> {
           offered = subject == 0 ? offered : headers.addresses.read(in);
           if (offered == null || offered.sequel() == null) {

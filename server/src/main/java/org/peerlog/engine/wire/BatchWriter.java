@@ -22,6 +22,10 @@ public final class BatchWriter implements Batch {
   static final int EDGE = 2;
   static final int COMPLETE = 3;
   static final int OFFER = 4;
+
+  /** The site's part of the inboxes that follow. */
+  static final int SITE = 5;
+
   static final int KIND_BITS = 3;
 
   /** How far back to look for a subquery before spelling it out again. */
@@ -37,6 +41,7 @@ public final class BatchWriter implements Batch {
   private final List<Subquery> subqueries = new ArrayList<>(2);
   private final @Nullable Value[] above = new Value[REPEATABLE];
   private @Nullable ReturnAddress lastOffered;
+  private long lastSite;
 
   public BatchWriter(Headers headers) {
     this.headers = headers;
@@ -67,19 +72,19 @@ public final class BatchWriter implements Batch {
   }
 
   @Override
-  public void answer(int inbox, long tag, Value[] cells, int from, int width) {
-    start(ANSWER, inbox).putVarint(tag).putVarint(width);
+  public void answer(long inbox, long tag, Value[] cells, int from, int width) {
+    startReply(ANSWER, inbox).putVarint(tag).putVarint(width);
     values(cells, from, width);
   }
 
   @Override
-  public void edge(int inbox, long parent, long child) {
-    start(EDGE, inbox).putVarint(parent).putVarint(child);
+  public void edge(long inbox, long parent, long child) {
+    startReply(EDGE, inbox).putVarint(parent).putVarint(child);
   }
 
   @Override
-  public void complete(int inbox, long tag) {
-    start(COMPLETE, inbox).putVarint(tag);
+  public void complete(long inbox, long tag) {
+    startReply(COMPLETE, inbox).putVarint(tag);
   }
 
   public int size() {
@@ -97,6 +102,15 @@ public final class BatchWriter implements Batch {
       }
     }
     return subqueries.size();
+  }
+
+  private ByteWriter startReply(int kind, long inbox) {
+    long site = inbox & ~ReturnAddress.MAX_INBOX;
+    if (site != lastSite) {
+      lastSite = site;
+      start(SITE, 0).putLong(site);
+    }
+    return start(kind, (int) (inbox - site));
   }
 
   private ByteWriter start(int kind, int subject) {

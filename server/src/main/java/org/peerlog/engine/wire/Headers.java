@@ -54,7 +54,7 @@ public final class Headers {
   private static void writeAddress(ReturnAddress address, ByteWriter out) {
     out.putVarint(address.node())
         .putVarint(address.peer())
-        .putVarint(address.inbox())
+        .putLong(address.inbox())
         .putVarint(address.level());
     out.putByte(
         (address.traced() ? TRACED : 0)
@@ -68,7 +68,7 @@ public final class Headers {
   private static ReturnAddress readAddress(ByteReader in) {
     int node = in.getInt(Codec.MAX_NODE);
     int peer = in.getInt();
-    int inbox = in.getInt(ReturnAddress.MAX_INBOX);
+    long inbox = in.getLong();
     int level = in.getInt(Codec.MAX_LEVEL);
     int flags = in.getByte();
     return new ReturnAddress(

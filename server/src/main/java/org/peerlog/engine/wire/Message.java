@@ -128,7 +128,10 @@ public sealed interface Message {
    * @param node the addressee on the way to the origin, and the sender on the way from it
    */
   record Parcel(int node, long id, byte[] sealed) {
-    /** Binds a seal to one message of one query. */
+    /**
+     * Binds a seal to one message of one query. An origin can get round that by its choice of ids,
+     * so replies name their site too: see {@link ReturnAddress#inbox}.
+     */
     public static long context(long query, long id) {
       return query ^ id;
     }

@@ -7,7 +7,9 @@ import org.peerlog.plan.Sequel;
  * The call table that a subquery's answers go to. Each answer carries a tag that only that table
  * can read.
  *
- * @param inbox the table's number at its site
+ * @param inbox the table's number at its site, up to {@link #MAX_INBOX}, and in the bits above, that
+ *     site's id. An origin holds on to the parcels that it passes on, and must not be able to replay
+ *     one to another site, whose table of that number might answer the origin.
  * @param level how many negations and aggregates lie above the call
  * @param traced see {@link org.peerlog.plan.Target#traced}
  * @param awaits whether the caller would like to hear that a binding is complete
@@ -17,7 +19,7 @@ import org.peerlog.plan.Sequel;
 public record ReturnAddress(
     int node,
     int peer,
-    int inbox,
+    long inbox,
     int level,
     boolean traced,
     boolean awaits,
@@ -29,11 +31,11 @@ public record ReturnAddress(
 
   /** A number for this address and an untraced tag, unique within an attempt. */
   public long key(long tag) {
-    return (long) node << 48 | (long) inbox << 28 | (traced ? TAG_LIMIT : tag);
+    return (long) node << 48 | (inbox & MAX_INBOX) << 28 | (traced ? TAG_LIMIT : tag);
   }
 
   /** Where an answer goes once its sequel has been taken. */
-  public int sequelInbox() {
+  public long sequelInbox() {
     return inbox + 1;
   }
 
