@@ -80,7 +80,10 @@ public final class Engine {
 
   /** See {@link Links.Listener#lost}. */
   public void lost(int node) {
-    health.lost(node);
+    // Members can make us call any number, and what is down is in the terms of every query.
+    if (office.directory().node(node) != null) {
+      health.lost(node);
+    }
     sites.lost(node);
     advanceAll(inquiry -> inquiry.lost(node));
   }

@@ -127,9 +127,11 @@ public final class Codec {
               in.getInt(),
               list(in, () -> new Message.Version(in.getInt(), in.getVarint())));
       case REPORT -> decodeReport(query, attempt, in, heldUpMillis);
-      case TROUBLE ->
-          new Message.Trouble(
-              query, attempt, CAUSES.get(in.getInt(CAUSES.size() - 1)), in.getInt());
+      case TROUBLE -> {
+        Message.Trouble.Cause cause = CAUSES.get(in.getInt(CAUSES.size() - 1));
+        yield new Message.Trouble(
+            query, attempt, cause, in.getInt(cause.isAboutNode() ? MAX_NODE : Integer.MAX_VALUE));
+      }
       case CHECK -> new Message.Check(query, attempt);
       case FINISH -> new Message.Finish(query, attempt);
       case POLL -> new Message.Poll(query, attempt, in.getInt());

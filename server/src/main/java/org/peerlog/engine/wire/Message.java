@@ -98,7 +98,11 @@ public sealed interface Message {
       /** A bug, met while working for the subject, a peer. */
       INTERNAL_ERROR,
       /** The subject, a node, is slow to answer. The site carries on, and the origin decides. */
-      LINK_SILENT
+      LINK_SILENT;
+
+      boolean isAboutNode() {
+        return this == LINK_LOST || this == LINK_SILENT;
+      }
     }
   }
 
