@@ -287,6 +287,11 @@ public final class Engine {
     }
 
     @Override
+    public boolean isCongested(int node) {
+      return host.links().isCongested(node);
+    }
+
+    @Override
     public void openSite(Message.Work first, Question question) {
       sites.open(first, question);
     }

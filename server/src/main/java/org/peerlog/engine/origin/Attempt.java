@@ -1,5 +1,6 @@
 package org.peerlog.engine.origin;
 
+import java.util.ArrayDeque;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashSet;
@@ -37,9 +38,12 @@ final class Attempt {
   private final byte[] terms;
   private final Ledger ledger = new Ledger();
   private final SortingOffice sortingOffice = new SortingOffice();
+  private final ArrayDeque<SortingOffice.Bundle> leaving = new ArrayDeque<>(0);
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final Set<Missing> missing = new LinkedHashSet<>();
   private long nextId;
+  private long leavingBytes;
+  private boolean isWide;
   private long stallMillis = STALL_MILLIS;
   private long movedAt;
   private long checkAt;
@@ -126,24 +130,35 @@ final class Attempt {
     }
   }
 
+  /** A bundle waits for a congested link, or one member could flood the link to another. */
   void sendRoundIfDue(long millisLeft) {
-    if (sortingOffice.dueAt() > office.nowMillis()) {
-      return;
+    long now = office.nowMillis();
+    if (sortingOffice.dueAt() <= now) {
+      SortingOffice.Round round = sortingOffice.takeRound(now);
+      isWide = round.isWide();
+      for (SortingOffice.Bundle bundle : round.bundles()) {
+        leaving.add(bundle);
+        leavingBytes += bundle.bytes;
+      }
     }
-    SortingOffice.Round round = sortingOffice.takeRound(office.nowMillis());
-    for (SortingOffice.Bundle bundle : round.bundles()) {
+    for (int left = leaving.size(); left > 0; left--) {
+      SortingOffice.Bundle bundle = leaving.remove();
       nodes.add(bundle.node);
+      if (office.isCongested(bundle.node)) {
+        leaving.add(bundle);
+        continue;
+      }
+      leavingBytes -= bundle.bytes;
+      byte[] needed = termsFor(bundle.node);
       send(
           bundle.node,
           new Message.Bundle(
-              query,
-              number,
-              termsFor(bundle.node),
-              bundle.trail,
-              millisLeft,
-              round.isWide(),
-              bundle.parcels));
+              query, number, needed, bundle.trail, millisLeft, isWide, bundle.parcels));
     }
+  }
+
+  long memoryBytes() {
+    return ledger.memoryBytes() + sortingOffice.memoryBytes() + leavingBytes;
   }
 
   private byte[] termsFor(int node) {

@@ -96,7 +96,7 @@ public final class Inquiry {
   }
 
   public long memoryBytes() {
-    return tally.memoryBytes();
+    return tally.memoryBytes() + (attempt == null ? 0 : attempt.memoryBytes());
   }
 
   /**
@@ -187,6 +187,7 @@ public final class Inquiry {
     } else if (attempt != null && isHeldUpBySuspect(attempt, now)) {
       hedge();
     } else if (attempt != null) {
+      wake();
       attempt.checkIfStalled();
     } else if (now >= retryAt && awaitsReturn) {
       lastMissing.forEach(this::poll);
@@ -196,7 +197,7 @@ public final class Inquiry {
     }
   }
 
-  /** Ends because the rows, which are kept so that none is sent twice, take too much memory. */
+  /** Ends because its reports, or the rows that are kept so that none is sent twice, are too many. */
   public void shed() {
     giveUp(tooBig(question.origin().id()));
   }

@@ -37,6 +37,7 @@ final class Ledger {
   private final TreeMap<Integer, Int2IntLinkedOpenHashMap> waiting = new TreeMap<>();
 
   private int deepestFailure = -1;
+  private long heldBytes;
 
   record Debt(int sender, Message.Produced message) {}
 
@@ -81,6 +82,7 @@ final class Ledger {
       return false;
     }
     account.held.put(report.sequence(), report);
+    heldBytes += report.memoryBytes();
     if (report.sequence() == account.next) {
       ready.add(account);
     }
@@ -103,6 +105,7 @@ final class Ledger {
       Message.Report report = account.held.get(account.next);
       if (report != null && causesAreKnown(account, report)) {
         account.held.remove(account.next++);
+        heldBytes -= report.memoryBytes();
         if (!account.held.isEmpty()) {
           ready.add(account);
         }
@@ -134,6 +137,10 @@ final class Ledger {
    */
   boolean isSettled() {
     return outstanding.isEmpty();
+  }
+
+  long memoryBytes() {
+    return heldBytes + (long) Message.ENTRY_BYTES * outstanding.size();
   }
 
   Collection<Debt> debts() {

@@ -29,6 +29,9 @@ public interface Office extends Post {
   /** See {@link Links#probe}. */
   void probe(int node);
 
+  /** See {@link Links#isCongested}. */
+  boolean isCongested(int node);
+
   /** Opens the origin's own site for an attempt, in place of any earlier one. */
   void openSite(Message.Work first, Question question);
 

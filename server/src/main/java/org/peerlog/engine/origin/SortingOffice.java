@@ -25,10 +25,13 @@ final class SortingOffice {
   private static final long SLACK_MILLIS = 20;
 
   private static final long LONGEST_ROUND_MILLIS = 200;
+  /** A round of this many leaves at once, and a bundle of this many takes no more. */
   private static final int MOST_BYTES = 1 << 20;
 
   /** By addressee. */
   private final Int2ObjectMap<Bundle> bundles = new Int2ObjectLinkedOpenHashMap<>(0);
+
+  private final List<Bundle> full = new ArrayList<>(0);
 
   /** The nodes that have not reported since they were sent a bundle in the last round. */
   private final IntSet awaited = new IntOpenHashSet(0);
@@ -37,13 +40,14 @@ final class SortingOffice {
   private long leftAt;
   private long givesUpAt;
   private int parcels;
-  private int bytes;
+  private long bytes;
 
   /** What one node is to get. Each parcel names its sender. */
   static final class Bundle {
     final int node;
     final List<Message.Parcel> parcels = new ArrayList<>(4);
     Trail trail = Trail.START;
+    long bytes;
 
     private Bundle(int node) {
       this.node = node;
@@ -65,7 +69,11 @@ final class SortingOffice {
       bundle.parcels.add(new Message.Parcel(sender, parcel.id(), parcel.sealed()));
       bundle.trail = bundle.trail.longest(trail);
       parcels++;
-      bytes += parcel.sealed().length;
+      bytes += parcel.memoryBytes();
+      bundle.bytes += parcel.memoryBytes();
+      if (bundle.bytes > MOST_BYTES) {
+        full.add(bundles.remove(bundle.node));
+      }
     }
   }
 
@@ -78,13 +86,20 @@ final class SortingOffice {
     return isReady ? Long.MIN_VALUE : givesUpAt;
   }
 
+  long memoryBytes() {
+    return bytes;
+  }
+
   Round takeRound(long now) {
-    var round = new Round(List.copyOf(bundles.values()), 2 * parcels >= 3 * bundles.size());
+    List<Bundle> leaving = new ArrayList<>(full);
+    leaving.addAll(bundles.values());
+    var round = new Round(leaving, 2 * parcels >= 3 * leaving.size());
     awaited.clear();
-    awaited.addAll(bundles.keySet());
-    lastRoundNodes = bundles.size();
+    leaving.forEach(bundle -> awaited.add(bundle.node));
+    lastRoundNodes = awaited.size();
     leftAt = now;
     givesUpAt = now + LONGEST_ROUND_MILLIS;
+    full.clear();
     bundles.clear();
     parcels = 0;
     bytes = 0;

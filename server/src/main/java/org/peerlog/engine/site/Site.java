@@ -40,6 +40,9 @@ import org.peerlog.value.Value;
 public final class Site {
   private static final int TASK_BYTES = 64;
 
+  /** Terms are kept both as they came and decoded. */
+  private static final long TERMS_EXPANSION = 8;
+
   final long query;
   final int attempt;
   final int node;
@@ -109,6 +112,7 @@ public final class Site {
     switchboard = new Switchboard(this, id);
     outbox = new Outbox(this, id);
     flushAt = limits.flushFuel();
+    meter.charge(TERMS_EXPANSION * encodedTerms.length);
   }
 
   /** Makes this the origin's site, which evaluates the query's own text. */

@@ -6,6 +6,9 @@ import org.peerlog.store.Page;
 
 /** One frame between two nodes. All of a node's peers share its frames. */
 public sealed interface Message {
+  /** About what the heap spends on a small record, and on its place in a collection. */
+  int ENTRY_BYTES = 64;
+
   long query();
 
   /** Counts from 0. A higher attempt supersedes a lower one. */
@@ -84,7 +87,20 @@ public sealed interface Message {
       byte[] batch,
       List<Parcel> parcels,
       Page rows)
-      implements Message {}
+      implements Message {
+    /** Roughly, and but for the rows, which never wait. */
+    public long memoryBytes() {
+      long entries = consumed.length + produced.size() + waiting.length + peers.size();
+      long total = ENTRY_BYTES * (1 + entries) + batch.length;
+      for (Parcel parcel : parcels) {
+        total += parcel.memoryBytes();
+      }
+      for (Failure failure : failures) {
+        total += ENTRY_BYTES + failure.missing.peer().length() + failure.missing.detail().length();
+      }
+      return total;
+    }
+  }
 
   /** To the origin: the site has met a fault. But for a silent link, it has dropped its tables. */
   record Trouble(long query, int attempt, Cause cause, int subject) implements Message {
@@ -138,6 +154,10 @@ public sealed interface Message {
      */
     public static long context(long query, long id) {
       return query ^ id;
+    }
+
+    public int memoryBytes() {
+      return ENTRY_BYTES + sealed.length;
     }
   }
 
