@@ -47,7 +47,8 @@ final class SealKeys {
     if (issued.payload().length != KEY_BYTES) {
       throw new MalformedException("a key of the wrong length");
     }
-    sealing = new Sealing(key(issued.payload()), new AtomicLong());
+    // Not from 0: a hostile end may issue one key twice, and the JDK refuses to repeat a nonce.
+    sealing = new Sealing(key(issued.payload()), new AtomicLong(RANDOM.nextLong()));
   }
 
   byte @Nullable [] seal(long context, byte[] contents) {
