@@ -40,7 +40,7 @@ export function disclosuresView(client) {
           {},
           entries.length
             ? plainTable("Disclosures", COLUMNS, entries)
-            : h("p.empty", {}, "No other peer has asked this copy yet."),
+            : h("p.empty", {}, "Nothing has left this copy yet."),
         ),
         next &&
           h(

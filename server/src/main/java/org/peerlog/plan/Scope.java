@@ -93,9 +93,12 @@ final class Scope {
     return relation != null && relation.rules().isEmpty() ? relation.declaration() : null;
   }
 
-  /** Its constants, if the atom's relation is one column of facts that are written as rules. */
+  /**
+   * Its constants, if the atom's relation is one column of facts that are written as rules. A query
+   * must call for the peer's, so that the disclosure log hears of it.
+   */
   @Nullable Set<Value> list(Literal.Atom atom) {
-    return homeOf(atom) instanceof Scope home ? home.lists.get(atom.relation()) : null;
+    return equals(homeOf(atom)) ? lists.get(atom.relation()) : null;
   }
 
   /** The atom's goal, if that is self-contained. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.Limits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
@@ -35,6 +37,7 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
+import org.peerlog.transport.Seals;
 import org.peerlog.value.Value;
 
 /**
@@ -54,6 +57,9 @@ final class Peers {
   private final Set<List<Integer>> probes = new HashSet<>();
   private BiPredicate<Integer, Integer> isHeld = (_, _) -> false;
   private final List<Runnable> held = new ArrayList<>();
+  private final List<String> disclosed = new ArrayList<>();
+  private IntPredicate isCongested = _ -> false;
+  private boolean hasSeals;
 
   static final class Answer implements AnswerListener {
     final List<List<Value>> cells = new ArrayList<>();
@@ -118,9 +124,15 @@ final class Peers {
     programs.forEach(_ -> heard.add(new StringBuilder()));
     for (int node = 0; node < 2 * rules.length; node++) {
       var surroundings =
-          new Surroundings(node, () -> directory, this::open, Planner::new, _ -> {}, limits);
+          new Surroundings(node, () -> directory, this::open, Planner::new, this::log, limits);
       engines.add(new Engine(surroundings, new Machine(node)));
     }
+  }
+
+  /** Small batches may then travel by way of the origin. */
+  Peers withSeals() {
+    hasSeals = true;
+    return this;
   }
 
   Answer asAuditor(String text) {
@@ -180,6 +192,21 @@ final class Peers {
   /** From now on, frames from the first node to the second wait for {@link #release}. */
   void hold(BiPredicate<Integer, Integer> which) {
     isHeld = which;
+  }
+
+  /** From now on, the links to these nodes say that they are congested. */
+  void congest(IntPredicate which) {
+    isCongested = which;
+  }
+
+  /** Each as "peer relation bindings tuples". */
+  List<String> disclosed() {
+    return disclosed;
+  }
+
+  private void log(Disclosures.Disclosure one) {
+    disclosed.add(
+        "%s %s %d %d".formatted(one.peer().name(), one.relation(), one.bindings(), one.tuples()));
   }
 
   boolean hasProbed(int from, int to) {
@@ -246,6 +273,19 @@ final class Peers {
     @Override
     public void probe(int other) {
       probes.add(List.of(node, other));
+      if (directory.node(other) == null) {
+        network.add(() -> engines.get(node).lost(other));
+      }
+    }
+
+    @Override
+    public boolean isCongested(int other) {
+      return isCongested.test(other);
+    }
+
+    @Override
+    public Seals seals() {
+      return hasSeals ? new ClearSeals(node) : Seals.NONE;
     }
   }
 }

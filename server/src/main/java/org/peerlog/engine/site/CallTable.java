@@ -60,10 +60,14 @@ abstract sealed class CallTable implements Inbox permits JoinTable, AwaitTable {
 
   final ReturnAddress addressOf(
       Inbox inbox, boolean traced, boolean awaits, @Nullable Sequel sequel) {
+    long number = caller.site.switchboard.register(inbox);
+    if (caller.site.ownReads != null) {
+      caller.site.ownReads.registered(caller.plan, number);
+    }
     return new ReturnAddress(
         caller.site.node,
         caller.visit.peer.id(),
-        caller.site.switchboard.register(inbox),
+        number,
         level,
         traced,
         awaits,

@@ -39,7 +39,7 @@ final class Interpreter {
         subgoal.accept(emit.answer(), frame);
       } else if (step instanceof Step.Lookup lookup) {
 
-        Page page = subgoal.table.visit.read(lookup.index(), lookup.key().in(frame));
+        Page page = subgoal.table.visit.read(subgoal.table.plan, lookup.index(), lookup.key().in(frame));
         join(branch, lookup.match(), lookup.negated(), page, 0, frame, subgoal);
       } else if (step instanceof Step.Forward forward) {
         subgoal.table.site.switchboard.forward(
@@ -152,7 +152,9 @@ final class Interpreter {
             ? null
             : spot.answers(
                 caller.visit, plan, plan.newFrame(caller.visit.name, target.arguments(), frame));
-    if (answers == null) {
+    if (plan != null && answers != null) {
+      caller.visit.called(caller.plan, plan, answers);
+    } else {
       subgoal.postpone();
       caller.callTable(branch).park(subgoal, frame, target.arguments().in(frame));
     }

@@ -98,7 +98,7 @@ final class Shortcut {
       site.switchboard.answer(visit, address, address.inbox(), tag, first, 0, first.length);
       return;
     }
-    table.bindingsFromOthers += isForOthers() ? 1 : 0;
+    table.bindingsFromOthers += table.discloses(address) ? 1 : 0;
     if (second == null) {
       if (relay == null) {
         relay = new Relay(table);
@@ -118,12 +118,8 @@ final class Shortcut {
     for (int i = 0; i < both.length; i++) {
       both[i] = i < first.length ? first[i] : cells[offset + i - first.length];
     }
-    from.tuplesToOthers += isForOthers() ? 1 : 0;
+    from.tuplesToOthers += from.discloses(address) ? 1 : 0;
     site.switchboard.answer(visit, address, address.sequelInbox(), tag, both, 0, both.length);
-  }
-
-  private boolean isForOthers() {
-    return address.peer() != visit.id;
   }
 
   /** For answers that come later, as when this peer has to ask a certifier. */

@@ -62,6 +62,9 @@ public final class Site {
   /** Only at the origin. */
   @Nullable QueryText queryText;
 
+  /** Only at the origin, and unless its owner asks. */
+  @Nullable OwnReads ownReads;
+
   private final Surroundings surroundings;
   private final byte[] encodedTerms;
 
@@ -128,6 +131,7 @@ public final class Site {
                     question.query(),
                     relation -> isOwner || visit.refusal(relation, origin) == null);
             queryText = new QueryText(planner, isOwner);
+            ownReads = isOwner ? null : new OwnReads();
             interpreter.start(
                 new Subgoal.Root(
                     visit.table(
@@ -236,20 +240,26 @@ public final class Site {
       visit.forEachTable(
           table -> {
             if (table.bindingsFromOthers > 0 || table.tuplesToOthers > 0) {
-              surroundings
-                  .disclosures()
-                  .record(
-                      new Disclosures.Disclosure(
-                          query,
-                          visit.peer,
-                          origin,
-                          terms.asker(),
-                          table.plan.goal().relation(),
-                          table.bindingsFromOthers,
-                          table.tuplesToOthers));
+              disclose(
+                  visit.peer,
+                  table.plan.goal().relation(),
+                  table.bindingsFromOthers,
+                  table.tuplesToOthers);
             }
           });
     }
+    if (ownReads != null) {
+      ownReads.forEach(
+          (relation, count) -> disclose(origin, relation, count.bindings, count.tuples));
+    }
+  }
+
+  private void disclose(Peer peer, String relation, long bindings, long tuples) {
+    surroundings
+        .disclosures()
+        .record(
+            new Disclosures.Disclosure(
+                query, peer, origin, terms.asker(), relation, bindings, tuples));
   }
 
   /**

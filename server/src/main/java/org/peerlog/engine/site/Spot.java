@@ -93,7 +93,7 @@ final class Spot {
       if (step instanceof Step.Emit emit) {
         finding.add(emit, frame);
       } else if (step instanceof Step.Lookup lookup) {
-        Page page = finding.visit.read(lookup.index(), lookup.key().in(frame));
+        Page page = finding.visit.read(finding.plan, lookup.index(), lookup.key().in(frame));
         join(branch, lookup.match(), lookup.negated(), page, frame, finding);
       } else if (step instanceof Step.Call call) {
         join(branch, call.match(), false, call(call.target(), frame, finding), frame, finding);
@@ -136,6 +136,7 @@ final class Spot {
     Plan plan = requireNonNull(target.local()).plan();
     Value[] own = plan.newFrame(caller.visit.name, target.arguments(), frame);
     if (solve(caller.visit, plan, own) instanceof Page answers) {
+      caller.visit.called(caller.plan, plan, answers);
       return answers;
     }
     throw new Abandoned();

@@ -173,10 +173,16 @@ final class SubgoalTable {
 
   void answer(ReturnAddress address, long tag, Value[] cells, int from) {
     site.agenda.spend(1);
-    if (address.peer() != visit.id) {
+    if (discloses(address)) {
       tuplesToOthers++;
     }
     site.switchboard.answer(visit, address, tag, cells, from, plan.answerWidth());
+  }
+
+  /** Whether what goes there is for another peer, or for an auditor. */
+  boolean discloses(ReturnAddress address) {
+    return address.peer() != visit.id
+        || (site.ownReads != null && site.ownReads.covers(plan, address));
   }
 
   /** Where frames wait at one of the plan's calls. */

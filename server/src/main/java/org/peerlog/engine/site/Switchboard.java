@@ -77,10 +77,11 @@ final class Switchboard {
     Peer to = named(name);
     if (to != null && to.id() == from.id()) {
       if (ownPlan(caller, callee) instanceof Plan plan) {
-        caller
-            .visit
-            .table(plan, subquery.negated())
-            .request(
+        SubgoalTable table = caller.visit.table(plan, subquery.negated());
+        if (caller.plan.source().isQueryText() && table.discloses(subquery.address())) {
+          table.bindingsFromOthers++;
+        }
+        table.request(
                 admitted(subquery, caller.visit, plan, /* isEntry= */ !subquery.forwarded()),
                 tag,
                 arguments);

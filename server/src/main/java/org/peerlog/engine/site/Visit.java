@@ -126,11 +126,19 @@ final class Visit {
     return new Missing(peer.name().toString(), reason, detail);
   }
 
-  Page read(Index index, Value[] key) {
+  Page read(Plan reader, Index index, Value[] key) {
     try {
-      return counted(snapshot.read(index, key));
+      Page page = counted(snapshot.read(index, key));
+      return site.ownReads == null ? page : site.ownReads.lookedUp(reader, index.relation(), page);
     } catch (UnreadableException _) {
       throw new TroubleException(Message.Trouble.Cause.COPY_UNAVAILABLE, peer.id());
+    }
+  }
+
+  /** A call has been finished on the spot. */
+  void called(Plan caller, Plan callee, Page answers) {
+    if (site.ownReads != null) {
+      site.ownReads.called(caller, callee, answers);
     }
   }
 

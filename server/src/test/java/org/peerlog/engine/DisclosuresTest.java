@@ -1,0 +1,53 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Entries are given as "peer relation bindings tuples". */
+class DisclosuresTest {
+  private static final String OWN =
+      """
+      .decl stored(x: int).
+      .export stored, listed, derived, chain, far, mixed.
+      hidden(1, 2). hidden(2, 3).
+      listed(1). listed(2).
+      derived(X) :- hidden(X, _).
+      chain(X, Y) :- hidden(X, Y).
+      chain(X, Z) :- chain(X, Y), hidden(Y, Z), Z > 0.
+      far(X) :- at@b(X, _), X > 0.
+      mixed(X) :- far(X), derived(X).
+      """;
+
+  private final Peers peers = new Peers(OWN, ".export at. at(1, a).");
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ?- stored(X).                                | a stored 1 0
+          ?- N = count { X : stored(X) }.              | a stored 1 0
+          ?- listed(2).                                | a listed 1 1
+          ?- derived(X).                               | a derived 1 2
+          ?- not derived(7).                           | a derived 1 0
+          mine(X) :- derived(X), X > 1. ?- mine(X).    | a derived 1 2
+          ?- chain(1, Y).                              | a chain 1 2
+          ?- mixed(X).                                 | a mixed 1 1, b at 1 1
+          ?- at@b(X, S), derived@S(X).                 | a derived 1 1, b at 1 1
+          mine(X) :- at@b(X, S), X > 0. ?- mine(X).    | b at 1 1
+          """)
+  void whatAnAuditorReadsFromItsOwnPeerIsLoggedLikeAnyOtherCall(String query, String entries) {
+    assertThat(peers.asAuditor(query).missing()).isEmpty();
+    assertThat(peers.disclosed()).containsExactlyInAnyOrder(entries.split(", "));
+  }
+
+  @Test
+  void whatTheOwnerReadsThereIsNoDisclosure() {
+    assertThat(peers.asOwner("?- stored(X). ").missing()).isEmpty();
+    assertThat(peers.asOwner("?- mixed(X), chain(X, Y).").missing()).isEmpty();
+    assertThat(peers.disclosed()).containsExactly("b at 1 1");
+  }
+}
