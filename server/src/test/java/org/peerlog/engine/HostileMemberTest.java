@@ -1,0 +1,191 @@
+package org.peerlog.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.engine.wire.Trail;
+import org.peerlog.store.Page;
+import org.peerlog.transport.Links;
+import org.peerlog.value.MalformedException;
+
+/** Well-formed frames that no honest node would send. Peer a is on node 0, b on 2, and c on 4. */
+class HostileMemberTest {
+  private static final int MIB = 1 << 20;
+  private static final String ONE = ".export p. p(1).";
+
+  private final List<Message> sent = new ArrayList<>();
+
+  @Test
+  void anOriginCannotReadAParcelByReplayingItToATableThatAnswersTheOrigin() {
+    String keeper =
+        """
+        .export ok, open.
+        ok() :- name@c(2, N), N != none.
+        ok() :- p@d(0).
+        ok() :- p@e(0).
+        open(X) :- p@d(X), X != none.
+        """;
+    String names = ".export name. name(1, plain). name(2, classified).";
+    var peers = new Peers("", keeper, names, ONE, ONE).withSeals();
+    peers.tamper(message -> note(message instanceof Message.Bundle one ? wide(one) : message));
+    assertThat(peers.asAuditor("?- ok@b().").rows()).hasSize(1);
+    Message.Bundle toKeeper = last(Message.Bundle.class);
+    Message.Parcel answer =
+        toKeeper.parcels().stream().filter(each -> each.node() == 4).findAny().orElseThrow();
+
+    peers.hold((_, to) -> to == 6);
+    var spying = peers.start("?- open@b(X).", false, false);
+    peers.pass(5);
+    Message.Work second = last(Message.Work.class);
+    long id = Message.Parcel.context(toKeeper.query(), answer.id()) ^ second.query();
+    var parcel = new Message.Parcel(4, id, answer.sealed());
+    inject(
+        peers,
+        0,
+        2,
+        new Message.Bundle(
+            second.query(), 0, second.terms(), Trail.START, 1000, false, List.of(parcel)));
+    peers.pass(5);
+    peers.release();
+    assertThat(all(Message.Report.class))
+        .noneMatch(report -> new String(report.batch(), UTF_8).contains("classified"));
+    assertThat(peers.finish(spying).rows()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, Codec.MAX_NODE + 1})
+  void troubleWithAMadeUpNodeLeavesNoMarkOnLaterQueries(int node) {
+    var peers = new Peers("", ONE);
+    long query = askAndHold(peers);
+    inject(peers, 2, 0, new Message.Trouble(query, 0, Message.Trouble.Cause.LINK_SILENT, node));
+    peers.release();
+    peers.pass(20);
+
+    assertThat(peers.asAuditor("?- p@b(X).").missing()).isEmpty();
+    assertThat(Terms.decode(last(Message.Work.class).terms()).route().down().size()).isZero();
+  }
+
+  @Test
+  void reportsThatCanNeverBeAppliedCountAgainstTheirQuery() {
+    var peers = new Peers(Limits.withMemory(4 * MIB), "", ONE, ONE);
+    long query = askAndHold(peers);
+    for (int sequence = 1; sequence <= 8; sequence++) {
+      inject(peers, 2, 0, report(query, sequence, List.of(parcel(4, MIB))));
+      peers.step();
+    }
+    assertThat(peers.origin().footprint().inquiries()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8 << 10, MIB})
+  void noFloodOfParcelsMakesAFrameTooLargeToSend(int bytes) {
+    var peers = new Peers("", ONE, ONE);
+    long query = askAndHold(peers);
+    int count = 2 * MIB / (bytes + 32);
+    List<Message.Parcel> parcels = Collections.nCopies(count, parcel(4, bytes));
+    for (int sequence = 0; sequence < 20; sequence++) {
+      inject(peers, 2, 0, report(query, sequence, parcels));
+    }
+    peers.step();
+    assertThat(all(Message.Bundle.class))
+        .isNotEmpty()
+        .allMatch(bundle -> new Codec().encode(bundle).length < Links.MAX_FRAME_BYTES / 4);
+  }
+
+  @Test
+  void parcelsWaitForACongestedLinkWhichOtherQueriesNeedToo() {
+    var peers = new Peers("", ONE, ONE);
+    long query = askAndHold(peers);
+    peers.congest(node -> node == 4);
+    IntStream.range(0, 3)
+        .forEach(sequence -> inject(peers, 2, 0, report(query, sequence, List.of(parcel(4, MIB)))));
+    peers.pass(300);
+    assertThat(all(Message.Bundle.class)).isEmpty();
+    assertThat(peers.origin().footprint().bytes()).isGreaterThan(3 * MIB);
+
+    peers.congest(_ -> false);
+    peers.pass(30);
+    assertThat(all(Message.Bundle.class).stream().flatMap(each -> each.parcels().stream()))
+        .hasSize(3);
+  }
+
+  @Test
+  void aSiteThatIsGivenNoWorkStillCountsItsTerms() {
+    var peers = new Peers("", ONE);
+    askAndHold(peers);
+    Terms honest = Terms.decode(last(Message.Work.class).terms());
+    byte[] terms = new Terms(honest.route(), "x".repeat(MIB), 1000, honest.pins()).encode();
+    inject(peers, 0, 2, new Message.Bundle(7, 0, terms, Trail.START, 1000, false, List.of()));
+    assertThat(peers.node(2).footprint().bytes()).isGreaterThan(MIB);
+  }
+
+  /** Returns the id of a query that is waiting for b, and that nothing more is heard of. */
+  private long askAndHold(Peers peers) {
+    peers.tamper(this::note);
+    peers.hold((from, _) -> from == 0);
+    peers.start("?- p@b(X).", false, false);
+    peers.pass(2);
+    return sent.getFirst().query();
+  }
+
+  private static void inject(Peers peers, int from, int to, Message message) {
+    try {
+      peers.node(to).receive(from, new Codec().encode(message));
+    } catch (MalformedException refused) {
+      // A worker counts it and goes on.
+    }
+  }
+
+  private static Message.Parcel parcel(int node, int bytes) {
+    return new Message.Parcel(node, 1, new byte[bytes]);
+  }
+
+  private static Message.Report report(long query, int sequence, List<Message.Parcel> parcels) {
+    return new Message.Report(
+        query,
+        0,
+        1,
+        sequence,
+        Trail.START,
+        new long[0],
+        List.of(),
+        new int[0],
+        List.of(),
+        List.of(),
+        0,
+        0,
+        new byte[0],
+        parcels,
+        Page.EMPTY);
+  }
+
+  /** Asks that the replies come by way of the origin too. */
+  private static Message wide(Message.Bundle one) {
+    return new Message.Bundle(
+        one.query(), one.attempt(), one.terms(), one.trail(), one.millisLeft(), true, one.parcels());
+  }
+
+  private Message note(Message message) {
+    sent.add(message);
+    return message;
+  }
+
+  private <T extends Message> List<T> all(Class<T> kind) {
+    return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  private <T extends Message> T last(Class<T> kind) {
+    return all(kind).getLast();
+  }
+}
