@@ -58,7 +58,7 @@ final class Network {
       this.from = from;
       this.to = to;
       suspicion = new Suspicion(from, to, () -> down, this::answers, doubts);
-      key = dice.chance(keylessShare) ? NO_KEY : dice.chance(0.5) ? to.incarnation() : 0;
+      key = keys.chance(keylessShare) ? NO_KEY : keys.chance(0.5) ? to.incarnation() : 0;
     }
 
     byte @Nullable [] seal(long context, byte[] contents) {
@@ -72,8 +72,7 @@ final class Network {
       if (in.getLong() == stamp(to.incarnation(), context)) {
         return in.getBytes();
       }
-      from.suspect = true;
-      to.suspect = true;
+      wiretap.countUnopened();
       return null;
     }
 
@@ -199,6 +198,7 @@ final class Network {
   private final Wiretap wiretap;
   private final Dice dice;
   private final Dice doubts;
+  private final Dice keys;
   private final double falseAlarmRate;
   private final Map<Ends, Link> links = new LinkedHashMap<>();
   private final boolean reorders;
@@ -210,18 +210,22 @@ final class Network {
   private final long patience;
   private int carried;
 
-  Network(Scheduler scheduler, Wiretap wiretap, Dice dice, Dice doubts) {
+  /**
+   * @param extras for suspicion and keys, so that a seed draws all else as it would without them
+   */
+  Network(Scheduler scheduler, Wiretap wiretap, Dice dice, Dice extras) {
     this.scheduler = scheduler;
     this.wiretap = wiretap;
     this.dice = dice;
-    this.doubts = doubts;
+    this.doubts = extras.split();
+    this.keys = extras.split();
     falseAlarmRate = doubts.pick(0, 0, 5, 30) / 100.0;
     latency = dice.magnitude(10 * MICROSECOND, 2 * MILLISECOND);
     reorders = dice.chance(0.7);
     duplicateRate = dice.pick(0, 0, 2, 10, 40) / 100.0;
     stragglerRate = dice.pick(0, 0, 1, 5) / 100.0;
     slowShare = dice.pick(0, 10, 30) / 100.0;
-    keylessShare = dice.pick(0, 0, 30, 100) / 100.0;
+    keylessShare = keys.pick(0, 0, 30, 100) / 100.0;
     promptness = dice.pick(0, 30, 100) / 100.0;
     patience = dice.magnitude(20 * MILLISECOND, 800 * MILLISECOND);
   }

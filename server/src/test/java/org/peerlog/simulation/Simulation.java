@@ -43,8 +43,9 @@ final class Simulation {
     scheduler = new Scheduler(tracing);
     consortium = new Consortium(dice.split(), workloads.apply(dice.split()));
     wiretap = new Wiretap(scheduler);
-    network = new Network(scheduler, wiretap, dice.split(), new Dice(~seed));
-    Tuning tuning = Tuning.draw(dice.split());
+    var extras = new Dice(~seed);
+    network = new Network(scheduler, wiretap, dice.split(), extras);
+    Tuning tuning = Tuning.draw(dice.split(), extras.split());
     for (int id = 0; id < consortium.directory.nodes().size(); id++) {
       network.nodes.add(
           new SimulatedNode(id, scheduler, network, consortium, tuning, dice.split()));

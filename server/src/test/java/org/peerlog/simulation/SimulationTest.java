@@ -13,6 +13,7 @@ class SimulationTest {
     Coverage coverage = run(0, 300);
     assertThat(coverage.counts().get("complete with rows")).isGreaterThan(300);
     assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(50);
+    assertThat(coverage.counts().get("parcels")).isGreaterThan(1000);
     assertThat(
             coverage.counts().get("queries whose answers took a sequel's shortcut between nodes"))
         .isGreaterThan(10);
@@ -32,6 +33,7 @@ class SimulationTest {
   @Tag("long")
   void andOnManyMoreSeedsWhichMeetEveryReasonForAnIncompleteAnswer() {
     Coverage coverage = run(300, 3000);
+    assertThat(coverage.counts().get("parcels under a stale key")).isGreaterThan(10);
     for (Missing.Reason reason : Missing.Reason.values()) {
       assertThat(coverage.counts()).containsKey("incomplete: " + reason.code());
     }

@@ -14,9 +14,12 @@ import org.peerlog.simulation.workload.Dice;
 record Tuning(Limits limits, int pageRows, long turnNanos) {
   private static final long AMPLE_BYTES = 1L << 30;
 
-  static Tuning draw(Dice dice) {
+  /**
+   * @param parcels for what concerns them. Some consortia send none, as small ones don't.
+   */
+  static Tuning draw(Dice dice, Dice parcels) {
     long memory = dice.chance(0.03) ? dice.magnitude(2_000, 200_000) : AMPLE_BYTES;
-    Limits usual = Limits.withMemory(memory);
+    Limits usual = Limits.usual(parcels.chance(0.25) ? Integer.MAX_VALUE : 0, memory);
     Limits limits =
         dice.chance(0.15)
             ? usual
@@ -24,7 +27,7 @@ record Tuning(Limits limits, int pageRows, long turnNanos) {
                 (int) dice.magnitude(1, usual.sliceFuel()),
                 (int) dice.magnitude(1, usual.flushFuel()),
                 (int) dice.magnitude(1, 1 << 14),
-                (int) dice.magnitude(16, 1 << 14),
+                (int) parcels.magnitude(16, 1 << 14),
                 usual.fewNodes(),
                 (int) dice.magnitude(1, usual.spotFuel()),
                 memory);

@@ -1,5 +1,7 @@
 package org.peerlog.simulation;
 
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.value.ByteReader;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +36,11 @@ final class Wiretap {
 
     void arrived() {
       boolean first = underway(message.query(), message.attempt()).remove(this);
+      if (message instanceof Message.Bundle bundle) {
+        for (Message.Parcel parcel : bundle.parcels()) {
+          underway(bundle.query(), bundle.attempt()).remove(parcels.remove(parcel.id()));
+        }
+      }
       scheduler.trace(() -> "  arrives" + (first ? " " : " (perhaps again) ") + this);
     }
 
@@ -72,8 +79,14 @@ final class Wiretap {
 
   private final Scheduler scheduler;
   private final Map<Attempt, Set<Passage>> underway = new HashMap<>();
+
+  /** By id. A parcel is under way while it lies at the origin too. */
+  private final Map<Long, Passage> parcels = new HashMap<>();
+
   private final Offers offers = new Offers();
   private long frames;
+  private long sealed;
+  private long unopened;
   private long fingerprint;
 
   Wiretap(Scheduler scheduler) {
@@ -96,7 +109,41 @@ final class Wiretap {
     if (message instanceof Message.Work work) {
       offers.read(work);
     }
+    if (message instanceof Message.Report report) {
+      report.parcels().forEach(parcel -> sent(from, report, parcel));
+    }
     return passage;
+  }
+
+  private void sent(int from, Message.Report report, Message.Parcel parcel) {
+    sealed++;
+    var in = new ByteReader(parcel.sealed());
+    in.getLong(); // The simulated seal.
+    var work =
+        new Message.Work(
+            report.query(),
+            report.attempt(),
+            parcel.id(),
+            Terms.KNOWN,
+            report.trail(),
+            0,
+            in.getBytes());
+    var passage = new Passage(from, parcel.node(), work);
+    parcels.put(parcel.id(), passage);
+    underway(work.query(), work.attempt()).add(passage);
+    offers.read(work);
+  }
+
+  void countUnopened() {
+    unopened++;
+  }
+
+  long parcels() {
+    return sealed;
+  }
+
+  long unopened() {
+    return unopened;
   }
 
   /**
