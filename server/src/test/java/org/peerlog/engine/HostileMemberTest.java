@@ -173,7 +173,13 @@ class HostileMemberTest {
   /** Asks that the replies come by way of the origin too. */
   private static Message wide(Message.Bundle one) {
     return new Message.Bundle(
-        one.query(), one.attempt(), one.terms(), one.trail(), one.millisLeft(), true, one.parcels());
+        one.query(),
+        one.attempt(),
+        one.terms(),
+        one.trail(),
+        one.millisLeft(),
+        true,
+        one.parcels());
   }
 
   private Message note(Message message) {

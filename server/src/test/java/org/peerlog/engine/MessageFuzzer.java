@@ -22,6 +22,7 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.Message;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Index;
@@ -29,6 +30,7 @@ import org.peerlog.plan.Planner;
 import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
+import org.peerlog.transport.Seals;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -37,16 +39,28 @@ import org.peerlog.value.Value;
  * Runs two queries at once on three engines, and damages the frames of one as the input says. That
  * reaches far deeper than random frames, which no engine would recognise. Whatever happens, nothing
  * but a {@link MalformedException} is thrown, the damaged query gets a verdict, no private fact
- * leaves its node, and the other query's answer is exact.
+ * leaves its node, and the other query's answer is exact, as is that of one asked afterwards.
+ *
+ * <p>In a second pass there are five engines, and a query that fans out, so that batches travel as
+ * parcels. Their seals are clear, since a hostile sender can seal what it likes.
  *
  * <p>The input is a list of edits: which frame, what to do, where, how many bytes, and the bytes.
  */
 public final class MessageFuzzer {
-  private static final int NODES = 3;
+  private static final int NODES = 5;
+
+  /** The first few supply each other in a ring. */
+  private static final int RING = 3;
+
   private static final long VICTIM = 1;
   private static final long BYSTANDER = 2;
+  private static final long LATECOMER = 3;
   private static final int DEADLINE_MILLIS = 3000;
   private static final int TICK_MILLIS = 500;
+
+  /** A member's word may keep a node out of use for this long. */
+  private static final int SHUNNED_MILLIS = 2000;
+
   private static final int MOST_STEPS_IN_A_TICK = 300;
 
   /** In the private relation {@code statut}, whose name is one edit away from an exported one. */
@@ -57,7 +71,7 @@ public final class MessageFuzzer {
   @SuppressWarnings("InlineFormatString") // A whole program reads better under a name.
   private static final String RULES =
       """
-      .export source, status, breadth, supplied.
+      .export source, status, breadth, supplied, survey, poll.
       bom("k%1$d", "k%2$d", p%2$d). bom("k%1$d", "m%1$d", p%1$d).
       certified("k1"). certified("m2"). statut("m%1$d", "%3$s").
       source(P, C, S) :- bom(P, C, S).
@@ -66,21 +80,26 @@ public final class MessageFuzzer {
       status(P, good) :- certified(P).
       status(P, leaf) :- bom(_, P, S), not supplied@S(P).
       breadth(P, N) :- bom(P, _, _), N = count { X : source(P, X, _) }.
+      member(p1). member(p2). member(p3). member(p4).
+      poll(X, M) :- member(M), supplied@M(X), not status@M(X, good), X != "".
+      survey(X, M, N) :- member(S), poll@S(X, M), breadth@M(X, N).
       """;
-
-  private static final String AUDIT =
-      "?- source(\"k0\", X, M), not status@M(X, good), breadth@p1(\"k1\", N).";
-
-  private static final List<String> ANSWER = List.of("k0 p0 6", "k2 p2 6", "m0 p0 6", "m1 p1 6");
 
   private static final List<Program> PROGRAMS =
       IntStream.range(0, NODES)
-          .mapToObj(i -> Program.parse(RULES.formatted(i, (i + 1) % NODES, SECRET)))
+          .mapToObj(i -> Program.parse(RULES.formatted(i, (i + 1) % RING, SECRET)))
           .toList();
 
   private static final List<Planner> PLANNERS = PROGRAMS.stream().map(Planner::new).toList();
 
-  private static final Query QUERY = Query.parse(AUDIT, PROGRAMS.getFirst());
+  private static final Audit CHAIN =
+      new Audit(
+          "?- source(\"k0\", X, M), not status@M(X, good), breadth@p1(\"k1\", N).",
+          List.of("k0 p0 6", "k2 p2 6", "m0 p0 6", "m1 p1 6"),
+          RING);
+
+  private static final Audit FAN =
+      new Audit("?- survey(X, M, N).", List.of("k2 p2 6", "k3 p3 7", "k4 p4 7"), NODES);
 
   /** Node K has peer pK; the replicas are on nodes that never answer. */
   private static final Directory DIRECTORY =
@@ -92,6 +111,12 @@ public final class MessageFuzzer {
           IntStream.range(0, NODES)
               .mapToObj(i -> new Peer(i, new Text(("p" + i).getBytes(UTF_8)), i, i + 6))
               .toList());
+
+  private record Audit(Query query, List<String> answer, int nodes) {
+    Audit(String text, List<String> answer, int nodes) {
+      this(Query.parse(text, PROGRAMS.getFirst()), answer, nodes);
+    }
+  }
 
   private record InFlight(int from, int to, byte[] frame) {}
 
@@ -114,14 +139,18 @@ public final class MessageFuzzer {
     }
   }
 
+  private final Audit audit;
   private final List<Engine> engines = new ArrayList<>();
   private final ArrayDeque<InFlight> network = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> losses = new ArrayDeque<>();
   private final List<Edit> edits = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private int victimsFrames;
+  private int bundles;
   private long nowMillis;
 
-  private MessageFuzzer(byte[] input) {
+  private MessageFuzzer(Audit audit, byte[] input) {
+    this.audit = audit;
     for (var in = ByteBuffer.wrap(input); in.remaining() >= 4; ) {
       int frame = in.get() & 0x3F;
       int kind = in.get() & 0x7;
@@ -130,7 +159,7 @@ public final class MessageFuzzer {
       in.get(bytes);
       edits.add(new Edit(frame, kind, place, bytes));
     }
-    for (int node = 0; node < NODES; node++) {
+    for (int node = 0; node < audit.nodes; node++) {
       var surroundings =
           new Surroundings(
               node,
@@ -144,37 +173,56 @@ public final class MessageFuzzer {
   }
 
   public static void fuzzerTestOneInput(byte[] input) {
-    new MessageFuzzer(input).run();
+    new MessageFuzzer(CHAIN, input).run();
+    new MessageFuzzer(FAN, input).run();
   }
 
   private void run() {
     Answer victim = ask(VICTIM);
-    Answer bystander = ask(BYSTANDER);
-    while (victim.verdict == null || bystander.verdict == null) {
-      if (nowMillis > DEADLINE_MILLIS + 1000) {
+    checkUnharmed(ask(BYSTANDER));
+    await(victim, 0);
+    nowMillis += SHUNNED_MILLIS;
+    checkUnharmed(ask(LATECOMER));
+    if (edits.isEmpty() && (bundles > 0) != audit.equals(FAN)) {
+      throw new AssertionError("it is the fan, and that alone, that should travel as parcels");
+    }
+  }
+
+  private void checkUnharmed(Answer answer) {
+    Verdict verdict = await(answer, nowMillis);
+    if (!verdict.isComplete() || !List.copyOf(answer.rows).equals(audit.answer)) {
+      throw new AssertionError("another query got " + answer.rows + ", " + verdict);
+    }
+  }
+
+  private Verdict await(Answer answer, long askedAt) {
+    while (answer.verdict == null) {
+      if (nowMillis > askedAt + DEADLINE_MILLIS + 1000) {
         throw new AssertionError("no verdict a second after the deadline");
       }
       for (int step = 0; step < MOST_STEPS_IN_A_TICK && step(); step++) {}
       nowMillis += TICK_MILLIS;
       engines.forEach(Engine::tick);
     }
-    if (!bystander.verdict.isComplete() || !List.copyOf(bystander.rows).equals(ANSWER)) {
-      throw new AssertionError("another query got " + bystander.rows + ", " + bystander.verdict);
-    }
+    return answer.verdict;
   }
 
   private Answer ask(long query) {
     var answer = new Answer();
     var asker = new Question.Asker("auditor", /* isOwner= */ false);
     Peer origin = DIRECTORY.peers().getFirst();
-    var question = new Question(origin, asker, QUERY, Map.of(), Duration.ofMillis(DEADLINE_MILLIS));
+    var question =
+        new Question(origin, asker, audit.query, Map.of(), Duration.ofMillis(DEADLINE_MILLIS));
     engines.getFirst().ask(query, question, answer);
     return answer;
   }
 
   private boolean step() {
+    if (losses.poll() instanceof Runnable loss) {
+      loss.run();
+    }
     InFlight next = network.poll();
-    if (next != null && next.to >= 0 && next.to < NODES) {
+    if (next != null && next.to >= 0 && next.to < audit.nodes) {
       try {
         engines.get(next.to).receive(next.from, next.frame);
       } catch (MalformedException refused) {
@@ -202,8 +250,9 @@ public final class MessageFuzzer {
         case 2 ->
             sent = new InFlight(sent.from, sent.to, splice(frame, at, frame.length, edit.bytes));
         case 3 -> network.add(sent);
-        case 4 -> sent = new InFlight(sent.from, (sent.from + 1 + edit.place % 2) % NODES, frame);
-        case 5 -> sent = new InFlight((sent.to + 1 + edit.place % 2) % NODES, sent.to, frame);
+        case 4 ->
+            sent = new InFlight(sent.from, (sent.from + 1 + edit.place % 2) % audit.nodes, frame);
+        case 5 -> sent = new InFlight((sent.to + 1 + edit.place % 2) % audit.nodes, sent.to, frame);
         default ->
             sent =
                 new InFlight(sent.from, sent.to, splice(frame, at, edit.bytes.length, edit.bytes));
@@ -250,7 +299,21 @@ public final class MessageFuzzer {
     }
 
     @Override
+    public Seals seals() {
+      return audit.equals(FAN) ? new ClearSeals(node) : Seals.NONE;
+    }
+
+    @Override
+    public void probe(int other) {
+      if (DIRECTORY.node(other) == null) {
+        losses.add(() -> engines.get(node).lost(other));
+      }
+    }
+
+    @Override
     public void send(int to, byte[] frame) {
+      probe(to);
+      bundles += edits.isEmpty() && Codec.decode(frame) instanceof Message.Bundle ? 1 : 0;
       if (new String(frame, UTF_8).contains(SECRET)) {
         throw new AssertionError("a private fact left node " + node);
       }

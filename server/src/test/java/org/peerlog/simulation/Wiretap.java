@@ -1,7 +1,5 @@
 package org.peerlog.simulation;
 
-import org.peerlog.engine.wire.Terms;
-import org.peerlog.value.ByteReader;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +14,8 @@ import org.peerlog.engine.wire.Headers;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.value.ByteReader;
 import org.peerlog.value.Value;
 
 /** Sees every frame, and so knows what no node can: whether any is still on its way. */

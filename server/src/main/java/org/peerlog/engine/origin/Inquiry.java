@@ -197,7 +197,9 @@ public final class Inquiry {
     }
   }
 
-  /** Ends because its reports, or the rows that are kept so that none is sent twice, are too many. */
+  /**
+   * Ends because its reports, or the rows that are kept so that none is sent twice, are too many.
+   */
   public void shed() {
     giveUp(tooBig(question.origin().id()));
   }

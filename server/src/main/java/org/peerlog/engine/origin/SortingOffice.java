@@ -25,6 +25,7 @@ final class SortingOffice {
   private static final long SLACK_MILLIS = 20;
 
   private static final long LONGEST_ROUND_MILLIS = 200;
+
   /** A round of this many leaves at once, and a bundle of this many takes no more. */
   private static final int MOST_BYTES = 1 << 20;
 

@@ -65,13 +65,7 @@ abstract sealed class CallTable implements Inbox permits JoinTable, AwaitTable {
       caller.site.ownReads.registered(caller.plan, number);
     }
     return new ReturnAddress(
-        caller.site.node,
-        caller.visit.peer.id(),
-        number,
-        level,
-        traced,
-        awaits,
-        sequel);
+        caller.site.node, caller.visit.peer.id(), number, level, traced, awaits, sequel);
   }
 
   @Override

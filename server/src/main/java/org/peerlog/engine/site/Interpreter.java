@@ -39,7 +39,8 @@ final class Interpreter {
         subgoal.accept(emit.answer(), frame);
       } else if (step instanceof Step.Lookup lookup) {
 
-        Page page = subgoal.table.visit.read(subgoal.table.plan, lookup.index(), lookup.key().in(frame));
+        Page page =
+            subgoal.table.visit.read(subgoal.table.plan, lookup.index(), lookup.key().in(frame));
         join(branch, lookup.match(), lookup.negated(), page, 0, frame, subgoal);
       } else if (step instanceof Step.Forward forward) {
         subgoal.table.site.switchboard.forward(

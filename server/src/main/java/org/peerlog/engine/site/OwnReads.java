@@ -11,8 +11,8 @@ import org.peerlog.plan.Plan;
 import org.peerlog.store.Page;
 
 /**
- * What an auditor's text reads from the peer that it was sent to, for the disclosure log. Such reads
- * cross no border between peers, and most pass through no table that could count them.
+ * What an auditor's text reads from the peer that it was sent to, for the disclosure log. Such
+ * reads cross no border between peers, and most pass through no table that could count them.
  */
 final class OwnReads {
   private final Map<String, Count> counts = new LinkedHashMap<>();

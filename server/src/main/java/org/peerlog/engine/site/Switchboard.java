@@ -82,9 +82,9 @@ final class Switchboard {
           table.bindingsFromOthers++;
         }
         table.request(
-                admitted(subquery, caller.visit, plan, /* isEntry= */ !subquery.forwarded()),
-                tag,
-                arguments);
+            admitted(subquery, caller.visit, plan, /* isEntry= */ !subquery.forwarded()),
+            tag,
+            arguments);
       } else {
         refuse(level, caller.visit, callee.goal(), outsider(caller));
       }

@@ -7,9 +7,9 @@ import org.peerlog.plan.Sequel;
  * The call table that a subquery's answers go to. Each answer carries a tag that only that table
  * can read.
  *
- * @param inbox the table's number at its site, up to {@link #MAX_INBOX}, and in the bits above, that
- *     site's id. An origin holds on to the parcels that it passes on, and must not be able to replay
- *     one to another site, whose table of that number might answer the origin.
+ * @param inbox the table's number at its site, up to {@link #MAX_INBOX}, and in the bits above,
+ *     that site's id. An origin holds on to the parcels that it passes on, and must not be able to
+ *     replay one to another site, whose table of that number might answer the origin.
  * @param level how many negations and aggregates lie above the call
  * @param traced see {@link org.peerlog.plan.Target#traced}
  * @param awaits whether the caller would like to hear that a binding is complete
