@@ -90,7 +90,7 @@ public sealed interface Message {
       implements Message {
     /** Roughly, and but for the rows, which never wait. */
     public long memoryBytes() {
-      long entries = consumed.length + produced.size() + waiting.length + peers.size();
+      long entries = (long) consumed.length + produced.size() + waiting.length + peers.size();
       long total = ENTRY_BYTES * (1 + entries) + batch.length;
       for (Parcel parcel : parcels) {
         total += parcel.memoryBytes();

@@ -14,6 +14,15 @@ class SealKeysTest {
   private final SealKeys addressee = new SealKeys();
 
   @Test
+  void aKeyThatIsIssuedTwiceRepeatsNoNonce() {
+    Frame key = addressee.issue();
+    sender.accept(key);
+    byte[] first = sender.seal(1, SECRET);
+    sender.accept(key);
+    assertThat(sender.seal(1, SECRET)).isNotEqualTo(first);
+  }
+
+  @Test
   void nothingIsSealedWithoutAKey() {
     assertThat(sender.seal(1, SECRET)).isNull();
   }
