@@ -147,7 +147,7 @@ checked. These are all three runs, on a 32-core machine that was busy with other
 | rebuild the primary | | 11 s | 14 s | |
 | backup; restore | | 11 s; 5 s | 12 s; 6 s | |
 
-The goal for loading was met only in the run that had its cores mostly to itself. The CPU time hardly moved, at about 5 µs a fact at each copy.
+[Later runs](storage-layout.md#loading-again-rewrite-each-fact-once) loaded 300,000 a second. In these, the goal was met only in the run that had its cores mostly to itself. The CPU time hardly moved, at about 5 µs a fact at each copy.
 Stack samples put nearly all of the replication thread's time in the store's `append`, so the protocol is not the limit; the
 next step would be to build one batch while RocksDB writes the last. The first run's later steps are left out, because the jar was rebuilt
 under it. Lookups are single-step queries, not whole audits, and 2,000 of them don't fill the caches.

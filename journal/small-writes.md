@@ -55,6 +55,9 @@ to 4 cores of a busy machine. Microseconds of CPU for a write, at both nodes, by
 
 The HTTP column also has three small things: no web-socket handler, no lookup of SHA-256 for each token, and no JSON tree for the reply.
 
+By hand we killed both nodes of 40 peers four times under such writes, twice wiping one disk too. A kill loses RocksDB's buffer,
+so recent writes were in the commit log alone. All 17,693 that had been acknowledged were at both copies.
+
 **That is a third less, and we wanted several times less.** The commit log is worth little without the delay. We stopped at 25 ms because every such write pays
 about two thirds of the delay in latency; we did not measure that apart from the noise. What is left is for each write and can't be shared: an HTTP request
 through Vert.x, and five or so RocksDB inserts at each copy, all from cold caches. Next we would keep the newest entries in memory, in front of

@@ -111,6 +111,18 @@ With `-Dfacts=10000000 -DmemoryMiB=682`, again side by side:
 
 07c4784 samples a row or two less often, starts the sort after the bytes that all events share, and touches sorted events ahead of their use.
 
+End to end, `tools/measure-large-peer` loads 50 million facts, replicated. Both nodes and the loader shared four cores; these are all the runs.
+
+| | 0d514df | 749f82e | 749f82e and the manifest's seal |
+|---|---|---|---|
+| the machine's load average, on 32 cores | 81 | 37 | 41 |
+| facts a second | 288,000 | 307,000 | 301,000 |
+| CPU seconds, primary and replica | 304, 280 | 276, 234 | 272, 251 |
+| bytes a fact | 36 | 36 | 36 |
+
+So with cores of their own, both versions meet the goal of 200,000, and here the gain is only a tenth, which is within this machine's noise.
+These names are in order, so buckets are full and a merge has few keys to move. With scrambled names, 16 million facts through HTTP went from 6.9 to 5.3 µs each.
+
 **Wrong guess.** Larger entries should have halved the skip list's work. They cost more in all, probably because their events no longer fit in the processor's cache. That also
 counts against writing sorted files directly, which needs entries larger still. It would spare the third that goes to the skip list, the log and
 reading the skip list back, and is still the next thing to try, with events packed in one array.
