@@ -55,3 +55,4 @@ HTTP 9% and replication 7%, both mostly for writes; the collector 4%. An audit a
 
 Next we would unfold small local relations into their callers' plans, which removes two of a peer's four tables; evaluate a batch a step at a time
 instead of a binding at a time; and give each node one write-ahead log.
+[What a row costs the evaluator](evaluator-cost.md) tells how the first two went.

@@ -38,7 +38,6 @@ final class Interpreter {
       if (step instanceof Step.Emit emit) {
         subgoal.accept(emit.answer(), frame);
       } else if (step instanceof Step.Lookup lookup) {
-
         Page page =
             subgoal.table.visit.read(subgoal.table.plan, lookup.index(), lookup.key().in(frame));
         join(branch, lookup.match(), lookup.negated(), page, 0, frame, subgoal);
@@ -86,7 +85,6 @@ final class Interpreter {
           }
         }
       } else if (page.rest() != null) {
-
         page = requireNonNull(subgoal.table.visit.after(page));
         row = 0;
       }

@@ -21,7 +21,9 @@ import org.peerlog.value.Value;
  * The bindings that one peer has been asked about, for one goal at one level.
  *
  * <p>Invariant: a binding is evaluated at most once, or where the goal forwards, at most once for
- * each return address. This is what stops a subquery from circling a supply loop forever.
+ * each return address. This is what stops a subquery from circling a supply loop forever. Forwarded
+ * bindings are remembered by the {@link Agenda}, and a self-contained goal's may be worked out
+ * again by the {@link Spot}.
  */
 final class SubgoalTable {
   private static final int TABLE_BYTES = 256;

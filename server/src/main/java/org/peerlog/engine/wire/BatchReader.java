@@ -9,7 +9,6 @@ import org.peerlog.value.Value;
 
 /** Unpacks what {@link BatchWriter} packed. */
 public final class BatchReader {
-
   /** A first answer and its sequel's, each as wide as a binding pattern can be. */
   private static final int WIDEST_ANSWER = 2 * (Byte.MAX_VALUE + 1);
 
