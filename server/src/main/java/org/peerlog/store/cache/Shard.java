@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A ring of slabs that entries are appended to, and a set-associative table of pointers into them.
- * When the ring is full the oldest slab goes, whole. When most of it is dead, what is alive is
+ * When the ring is full the oldest slab goes, whole. When an eighth is dead, what is alive is
  * copied to new slabs, so the memory held follows the live entries and not the rate of writes.
  *
  * <p>Invariant: bytes in a slab are written once, before a pointer to them is published, and a slab
@@ -43,8 +43,8 @@ final class Shard {
   /** By number, modulo its length, which is a power of two. A slab starts with its own number. */
   private final AtomicReferenceArray<byte @Nullable []> ring;
 
-  /** As the ring: the bytes of each slab that a pointer leads to. */
-  private final int[] liveBytes;
+  /** As the ring: the bytes of each slab that no pointer leads to any more. */
+  private final int[] deadBytes;
 
   private final int slabBytes;
   private final int mostSlabs;
@@ -64,7 +64,7 @@ final class Shard {
     slabBytes = Math.clamp(slabBudget / 8, 1024, LARGEST_SLAB);
     mostSlabs = Math.clamp(slabBudget / slabBytes, 2, 1 << (NUMBER_BITS - 3));
     ring = new AtomicReferenceArray<>(2 * Integer.highestOneBit(mostSlabs));
-    liveBytes = new int[ring.length()];
+    deadBytes = new int[ring.length()];
     mostPointers = budgetBytes / 8 / Long.BYTES;
   }
 
@@ -100,7 +100,7 @@ final class Shard {
       return;
     }
     remove(hash);
-    if (used + length > newest.length && isMostlyDead()) {
+    if (used + length > newest.length && isWorthCompacting()) {
       compact();
     }
     if (2L * pointers > table.length() && 2L * table.length() <= mostPointers) {
@@ -127,7 +127,6 @@ final class Shard {
     long tag = hashOrPointer >>> TAG_SHIFT << TAG_SHIFT;
     long pointer = tag | (long) newestNumber << OFFSET_BITS | used;
     used += length;
-    liveBytes[place(newestNumber)] += length;
     return pointer;
   }
 
@@ -148,13 +147,14 @@ final class Shard {
     slabs--;
     int oldest = place(newestNumber - slabs);
     ring.set(oldest, null);
-    liveBytes[oldest] = 0;
+    deadBytes[oldest] = 0;
   }
 
-  private boolean isMostlyDead() {
-    // In a full ring, copying would push out the slabs that it copies from; and there is no need.
-    long live = Arrays.stream(liveBytes).asLongStream().sum();
-    return 2 * live < heldBytes() && heldBytes() + live + slabBytes < (long) mostSlabs * slabBytes;
+  /** In a full ring, copying would push out the slabs that it copies from; and there is no need. */
+  private boolean isWorthCompacting() {
+    long held = heldBytes();
+    long dead = Arrays.stream(deadBytes).asLongStream().sum();
+    return 8 * dead > held && 2 * held - dead + slabBytes < (long) mostSlabs * slabBytes;
   }
 
   private void compact() {
@@ -220,7 +220,7 @@ final class Shard {
 
   private void died(long pointer) {
     if (slab(pointer) instanceof byte[] slab) {
-      liveBytes[place(number(pointer))] -= (int) INTS.get(slab, offset(pointer) + LENGTH_AT);
+      deadBytes[place(number(pointer))] += (int) INTS.get(slab, offset(pointer) + LENGTH_AT);
     }
   }
 
