@@ -10,9 +10,11 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.cache.Cached;
 import org.peerlog.store.cache.FactCache;
+import org.peerlog.store.cache.Hashes;
 import org.peerlog.store.rocks.database.Keys;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.StoredIndex;
+import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Value;
 
@@ -34,10 +36,11 @@ public final class ScanCache {
   /** A page that is still right is saved again once it has to be checked against so many writes. */
   private static final int MOST_CHECKED = 32;
 
-  /** Later versions of a busy key's page take the places of earlier ones, so memory stays flat. */
-  private static final int DATED_PAGES = 256;
+  /** The pages that are kept by version share this many places, so that memory stays flat. */
+  private static final int DATED_PLACES = 512;
 
   private final FactCache.Region pages;
+  private final FactCache.Region datedPages;
 
   /** By id, for the indexes that have been scanned. */
   private final Map<Integer, RecentWrites> recentWrites = new ConcurrentHashMap<>();
@@ -46,6 +49,7 @@ public final class ScanCache {
 
   ScanCache(FactCache shared) {
     this.pages = shared.newRegion();
+    this.datedPages = shared.newRegion();
   }
 
   /**
@@ -86,19 +90,17 @@ public final class ScanCache {
    */
   private ScannedPage replayOnce(
       Source source, StoredIndex index, byte[] prefix, byte[] from, byte[] key) {
-    byte[] dated =
-        new ByteWriter(key.length + 8)
-            .putRaw(key, 0, key.length)
-            .putVarint(source.version() % DATED_PAGES)
-            .toArray();
-    if (pages.find(dated) instanceof Cached hit) {
-      ScannedPage kept = ScannedPage.decode(hit, index);
-      if (kept.version() == source.version()) {
-        return kept;
-      }
+    byte[] name = new ByteWriter(64).putBytes(key).putVarint(source.version()).toArray();
+    long hash = Hashes.of(0, key, key.length) + source.version();
+    byte[] place = new ByteWriter(16).putVarint(Math.floorMod(hash, DATED_PLACES)).toArray();
+    if (datedPages.find(place) instanceof Cached hit
+        && new ByteReader(hit.array(), hit.offset(), hit.array().length).isAt(name)) {
+      return ScannedPage.decode(new Cached(hit.array(), hit.offset() + name.length), index);
     }
     ScannedPage page = source.replay(index, prefix, from);
-    pages.put(dated, page.encode(), pages.ticket());
+    byte[] encoded = page.encode();
+    var named = new ByteWriter(name.length + encoded.length).putRaw(name, 0, name.length);
+    datedPages.put(place, named.putRaw(encoded, 0, encoded.length).toArray(), datedPages.ticket());
     return page;
   }
 
