@@ -17,14 +17,14 @@ So a burst and a lasting overload, which look alike for their first seconds, nee
 
 These were weighed by argument. Only the last was built.
 
-## The control
+## The first control
 
-Each origin keeps a congestion `Window`, as TCP does. It shrinks when a query reports more queueing than an eighth of its time (at
+This was the design until b17d0f4. Each origin keeps a congestion `Window`, as TCP does. It shrinks when a query reports more queueing than an eighth of its time (at
 most a second), and can go below one query by pausing between them. In front of it is a `Lobby`. A query that finds no room waits there
 unstarted, so it can still be refused honestly, for up to 55% of its time. Once a wait of a second or more has been in vain, the
 load is taken to be lasting, and newcomers wait only 100 ms. Auditors take turns.
 
-## What went wrong
+### What went wrong
 
 All of these are single runs of `tools/bench run --deadline 10` with 400 peers, 20 million facts and 12 nodes on 16 cores of a busy machine.
 [docs/performance.md](../docs/performance.md) and [docs/scale.md](../docs/scale.md) have the figures that count.
@@ -44,8 +44,101 @@ Once warm, af1e0e8 had none late of 2,566 admitted at 700 a second, and 1 of 2,4
 though none that was admitted was late. No policy fits 170 CPU-seconds into 4 s there. Longer patience admits more of a burst, and leaves a
 large query that starts last less time, so 55% is a compromise and not a measured optimum.
 
+## The second control
+
+At full size the first control admitted half of a burst, and a fifth of what it admitted at 10× overload was late. We wrote a model to find
+out why: `Consortium`, in the tests, puts a real `Lobby` at each node, with Zipf origins and suppliers, audits of log-normal size (median
+1,000 rows, p99 50,000) and loops of 30 to 60 hops. Either 400 nodes have a machine each, or 12 share 12 cores. It knows nothing of
+packets, batching or compiling. The constants were tuned on seed 1; the table is seed 2.
+
+```sh
+mvn -q -Dquick -pl server -am test-compile
+java -cp server/target/classes:server/target/test-classes org.peerlog.node.query.AdmissionStudy 2
+```
+
+Each cell is *first control, seeing a quarter of the queueing* / *first control, seeing all* / **now**, at 2cfc4a4. Deadlines are 10 s, and
+overloads last 20 s. *Withdrawn* queries were refused after they had begun. The first control ran through an adapter, which is not kept.
+
+| nodes, capacity a second, ms a hop | of 2,000 at once, on time | 3×: late | withdrawn | 10×: late | withdrawn | goodput at 3× and 10× |
+|---|---|---|---|---|---|---|
+| 400, 150, 3 | 1,257 / 1,107 / **1,373** | 213 / 2 / **0** | 9 | 992 / 129 / **2** | 16 | 114, 137 |
+| 400, 250, 3 | 1,619 / 1,504 / **2,000** | 222 / 0 / **0** | 4 | 458 / 2 / **0** | 9 | 220, 213 |
+| 400, 250, 20 | 1,571 / 1,345 / **1,974** | 368 / 1 / **0** | 35 | 698 / 9 / **0** | 29 | 216, 183 |
+| 400, 800, 3 | all | 86 / 0 / **0** | 0 | 105 / 0 / **0** | 0 | 790, 787 |
+| 12, 150, 0.5 | 1,034 / 938 / **1,420** | 19 / 0 / **0** | 0 | 11 / 0 / **0** | 1 | 142, 156 |
+| 12, 250, 0.5 | 1,559 / 1,454 / **2,000** | 16 / 0 / **0** | 0 | 4 / 0 / **0** | 0 | 250, 234 |
+| 12, 800, 0.5 | all | 11 / 0 / **0** | 0 | 1 / 0 / **0** | 0 | 776, 816 |
+
+**Most of the lateness was blindness, not the control.** With the whole signal, the first control is late only in the first row, and with
+a quarter of it, it fails about as the real machines did. The quarter is a guess that fits, not a measurement. Bursts were the control's
+own fault. The price of the new one is up to a quarter of the capacity at 400 origins, where the first lost up to 14% with the same signal.
+
+### What changed
+
+- **The signal covers the whole way.** Each frame ends in two bytes of its sender's clock, and `Transit` takes the least recent difference
+  for offset and distance, as LEDBAT does. The rest is queueing, wherever it was. A site's wait between its slices counts too.
+- **The window steers for a delay,** a twentieth of the deadline, by ratio and not by steps. It starts at two for each worker, and can
+  triple in a round. A small window tolerates more delay than a large one, which evens out the origins at one bottleneck.
+- **A burst may wait for seven eighths of its time.** An `Overload` is told from it by arrivals that still outpace starts when the queue is a
+  quarter of a deadline old. Then newcomers go first and wait 100 ms at most, and the old queue is refused at half its time.
+- **`Probation`.** A query's size can't be known before it runs, but nothing obliges the origin to say 200 before it has finished. In a crowd
+  its rows are held, and if queues have taken a third of its time when the deadline is near, it gets 429. A query that runs alone or
+  mostly without queueing is confirmed after 100 to 400 ms, so a runaway on a quiet node still ends with `deadline` or `limit`.
+
+Probation would make any control look punctual, by renaming its failures. So we judge the control by late **and** withdrawn queries, and
+`peerlog_query_withdrawn_total` counts the latter. By that stricter measure the model misses 99.9% in its first three rows.
+
+### Options that lost
+
+In the model, on seed 1, each against the design as it then stood. They were switches in a working copy, and have no commits. Figures are
+queries withdrawn at 3× and 10×, with 400 nodes at 250 a second.
+
+| option | with | without | |
+|---|---|---|---|
+| A target of a tenth of the deadline | 24, 50 | 5, 16 | |
+| A first window of four for each worker | 5, 16 | 9, 2 | The least window was halved too. At 150 a second, 6 were late with four, and none with two |
+| Cut the window on a running query's reports | 3, 13 | 8, 11 | Not to be told from noise. Reports now feed only probation |
+| Refuse by predicted finish: less time left than twice the recent queueing | 3, 2 | 3, 2 | No gain. At four times, 12 nodes served 1,707 of a burst that fitted |
+| Keep the old queue to the end in an overload | 8, 11 | 3, 2 | |
+| Raise the target after a long wait in the lobby | 12, 8 | 3, 2 | |
+| Raise it fourfold while a burst drains | 18, 9 | 7, 4 | On real nodes, 800 at once ended in 6.6 and 7.4 s, against 7.2 and 7.5 |
+
+Not built: learning from other origins' passing messages, since a hub that my queries never meet would throttle me; and elapsed time for
+each hop, which mistakes a far route for load.
+
+### On real nodes
+
+Four nodes and the driver on four cores of a busy machine, 100 peers and 2 million facts, warm; `tools/bench run` and `burst` with
+`--deadline 10 --writes 100`, once each, just before 2cfc4a4. At 70 a second p99 was 1 s.
+
+| | complete | refused | of those, withdrawn | incomplete | on time at the client | goodput |
+|---|---|---|---|---|---|---|
+| 300 a second | 2,019 | 3,838 | 1 | 0 | 99.95% | 95 |
+| 1,000 a second | 2,553 | 17,563 | 1 | 0 | 99.84%; the driver itself was 0.9 s late at p99 | 120 |
+| 800 at once, four times | all, in 5.7 to 7.5 s | 0 | 0 | 0 | all | 107 to 140 |
+
+Side by side on two cores each, with three nodes and the driver, the first control and b17d0f4 gave a mixed result:
+
+| complete, refused, incomplete | first | second |
+|---|---|---|
+| 100 a second, on JVMs just started | 198, 1,320, 11, and 14 failed; 75% on time | 176, 1,365, 2; 98.9% on time |
+| then 60 a second | 2,001, 0, 166 | 1,510, 657, 0 |
+| 500 at once, after an overload in which both drivers broke down | 500, 0, 0 | 444, 56, 0 |
+
+So **on starved cores the second control is punctual at the cost of a fifth of the goodput.** The refusals in the burst probably came from
+the last fault below, but that pair was not run again.
+
+### Wrong guesses
+
+- That the wait for a first slice was all of a worker's queueing. The first real run had 156 of 1,708 admitted queries late, and seemingly
+  unqueued: they were waiting for their second slice. Counting that, and confirming nobody while the origin is congested, left none.
+- That 3 s of queue means overload whatever the deadline. Cold nodes refused audits that had 27 s to spare.
+- That a verdict should weigh as one of the queries still running. A burst's largest query ends last and alone, and took a window from 15 to 0.4.
+
 ## Known limits
 
-- Feedback comes with verdicts, so it lags by a query's length. The window bounds what can be admitted meanwhile.
-- A query's size is not known when it is admitted. One of a million rows can miss a deadline under overload that it would have met alone.
-- Time in a socket's buffer, or lost to a starved I/O thread, is not seen as queueing.
+- A refusal may come as late as half a second before the deadline, and a withdrawn query has been disclosed to the peers that it reached.
+- While its origin is congested, a query's rows do not stream, and one that is too big in itself gets 429 and not `deadline`.
+- A query that was confirmed just before a surge can still be late. So can one whose origin sees fewer than eight queries at once.
+- Time before the request is read, as in the kernel's queue of connections, is not seen.
+- A link whose queue never empties for a minute has that queue taken for distance.

@@ -50,5 +50,52 @@ Pairs 7 to 11 are at 29f8a37, with 35 s cold and 3 s between, and the host withh
 - **Twice a node's share of the cores** under `cluster up`, since load is uneven. The evidence is weak: pair 9 changes the collector too.
 - **Huge pages**, where the kernel gives them on request. They were not tried alone here; see [the fact cache](fact-cache.md).
 
-Prefetching showed nothing that we could tell from noise. We did not try an ahead-of-time cache. The first minute is still the worst:
+Prefetching showed nothing that we could tell from noise. The first minute is still the worst:
 a cluster that is restarted under load refuses audits until it is compiled. [docs/performance.md](../docs/performance.md) has the warm figures.
+
+## Starting cold
+
+Two clusters ran side by side, each with two nodes and its driver on two cores of a busy machine: 60 peers and a million facts,
+restarted, then `tools/bench run --warm-up 0 --rate 20 --writes 50 --seconds 30 --stream 1 --timeline 10`, with `-Xmx2g -Xms2g`. Again
+**only a pair can be compared**: the defaults alone range from 45 to 56 CPU-seconds. The first four pairs are at b17d0f4, the rest just
+before 74eb9c5.
+
+| setting, against the defaults | CPU-s to start | CPU-s in all | of that, C2 | p50 in the first 10 s, ms |
+|---|---|---|---|---|
+| C1 four times sooner (`Tier3InvocationThreshold=50` and its kin) | 14.6, 11.3 | 48, 46 | 8.2, 7.3 | 951, 1,218 |
+| `CompileThresholdScaling=0.3` | 21.1, 14.9 | 66, 56 | 17.0, 9.6 | 9,745, 5,858 |
+| C1 alone | 8.3, 14.5 | 46, 55 | 0, 9.0 | 2,254, 9,987 |
+| C2 four times later (`Tier4…`) | 9.9, 13.7 | 46, 52 | 3.9, 8.5 | 1,631, 5,727 |
+| C2 three times later, 50 s | 11.4, 10.6 | 59, 55 | 5.8, 8.2 | 958, 529 |
+| the same, sides swapped | 14.8, 18.8 | 68, 73 | 6.6, 10.8 | 3,729, 1,747 |
+| **a trained cache** | 7.7, 10.2 | 35, 45 | 7.0, 7.3 | 262, 1,501 |
+| the same, sides swapped | 14.3, 15.3 | 48, 52 | 9.3, 8.6 | 2,190, 3,539 |
+| a cache and C2 three times later, against a cache | 12.6, 12.0 | 44, 53 | 8.5, 11.0 | 421, 6,219 |
+
+**No threshold was changed.** A later C2 won two pairs and lost two: what the compiler saves, slower code spends. It deserves a quieter
+machine. C1 alone is best for the first seconds, but its workers used a quarter to two fifths more CPU even in these short runs.
+
+**The cache** (JEP 483 and 515) holds loaded classes and profiles of methods, but no compiled code, so it takes off a tenth or a fifth and
+not the minute. `peerlog train` makes it from a `Rehearsal`. One from a real node of the measured cluster did no better: 49 against 62.
+
+| 40 nodes on 4 cores, `cluster up` of an empty cluster | s | CPU-s | memory (PSS), GiB |
+|---|---|---|---|
+| no cache | 69 | 261 | 5.0 |
+| cache | 48 | 180 | 5.3 |
+| cache, and C1 alone | 47 | 173 | 5.1 |
+| training first, and then with the cache | 87 | 201, without the training | 5.3 |
+
+The run without a cache had `-XX:AOTMode=auto`, which also cost it Java's own archive of modules. We had guessed that a shared cache would
+save memory; it did not. 400 processes were not tried.
+
+- **It is not made by the first build,** which its 28 s would double. `cluster up` trains from ten nodes a core. There the first start is
+  still slower for it, and warming up and later starts have to repay the rest.
+- **Its name has a checksum** of our jars and of Java's release, so that a stale one is never offered. It is renamed into place under a lock.
+- Java also checks the jars' times, so a plain `cp` silently loses the cache. It also needs compressed pointers, and so a heap under 32 GiB.
+
+**Where a start goes.** Of the main thread's 2.2 s, loading classes took 0.8, TLS and the mesh 0.4, picocli 0.3, and logging with the rest of
+`Node`'s set-up 0.3. Opening 60 stores took 0.4 s on other threads. The two compilers together used more than all of that. Nothing was
+large enough to be worth replacing.
+
+**Not built: a rehearsal inside each idle node.** It alone would leave compiled code behind. But it needs a second consortium, with ports and
+files, in a production process, and a new node is seldom idle: it is being loaded, or catching up.

@@ -28,7 +28,7 @@ record MachineShare(int cores, long memoryBytes) {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
   }
 
-  /** Whether so many nodes start sooner if the launcher is trained first. See journal/jvm.md. */
+  /** Whether so many nodes repay training the launcher first. See journal/jvm.md. */
   boolean isCrowdedBy(int nodes) {
     return nodes >= Math.max(CROWD, CROWD_PER_CORE * cores);
   }
