@@ -97,5 +97,7 @@ lists everything. That cost 0.3% more attempts, on a network that reorders on pu
 - **Seed 3348 named a healthy peer,** on the first run with suspicion. The faults were older: with several nodes dead, sites always reported them before the origin's own
   ledger stalled, so it never probed, and tried one link after another for 45 attempts. It then gave a list that was a minute old. Now it probes whatever another has lost, and strikes off
   a peer that has answered since (348e896).
+- **A one-way cut took 3.3 s** in the long fault test, which passed. The end that still heard the other saw no silence, and waited for the link to
+  be closed. A node now tells its suspect, which then trusts nothing but a pong.
 - We expected detection and the surge of retries to be the cost. Halving the first did nothing for the crowd.
 - Caching scans did not help a key that is itself being written, and the second row above was slower than the first.

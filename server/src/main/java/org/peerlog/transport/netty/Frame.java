@@ -18,6 +18,7 @@ record Frame(Kind kind, byte[] payload) {
   static final Frame ACCEPT = new Frame(Kind.ACCEPT, new byte[0]);
   static final Frame PING = new Frame(Kind.PING, new byte[0]);
   static final Frame PONG = new Frame(Kind.PONG, new byte[0]);
+  static final Frame UNHEARD = new Frame(Kind.UNHEARD, new byte[0]);
   static final Frame READING = new Frame(Kind.READING, new byte[0]);
 
   /** The numbers of the first two never change, so that any two versions can refuse each other. */
@@ -41,7 +42,9 @@ record Frame(Kind kind, byte[] payload) {
     READING(8),
     DATA(9),
     /** See {@link SealKeys}. */
-    SEAL_KEY(10);
+    SEAL_KEY(10),
+    /** The sender hears nothing from us, though we may hear it well. */
+    UNHEARD(11);
 
     final int code;
 

@@ -300,6 +300,10 @@ final class Link implements Connection.Owner, IoThread.Watched {
     }
   }
 
+  boolean isSuspected() {
+    return suspected;
+  }
+
   void clear() {
     if (suspected) {
       suspected = false;

@@ -33,6 +33,7 @@ final class Liveness {
   private long heardAt;
   private long unansweredBytes;
   private long unansweredSince;
+  private boolean isUnheard;
   private long lastRoundTrip;
 
   /** The lesser of the last two, so that one stall does not pass for distance. */
@@ -76,13 +77,20 @@ final class Liveness {
   void ponged(long now) {
     if (state == State.PINGED) {
       state = State.RESTING;
+      isUnheard = false;
       roundTrip = Math.min(lastRoundTrip, now - stateSince);
       lastRoundTrip = now - stateSince;
     }
   }
 
+  /** The other end suspects us. The cut may be one-way, so until a pong its bytes allay nothing. */
+  void unheard() {
+    isUnheard = true;
+  }
+
   boolean isSuspect(long now) {
-    return state == State.PINGED && silence(now) >= suspicion + 2 * roundTrip;
+    return state == State.PINGED
+        && (isUnheard ? now - stateSince : silence(now)) >= suspicion + 2 * roundTrip;
   }
 
   Step step(long now) {
@@ -90,7 +98,9 @@ final class Liveness {
       case RESTING -> Step.REST;
       case ASKED -> {
         // While bytes keep coming there is no hurry, so a busy link is seldom pinged.
-        if (now - heardAt < suspicion / 2 && now - stateSince < BUSY_PING_GAP * suspicion) {
+        if (!isUnheard
+            && now - heardAt < suspicion / 2
+            && now - stateSince < BUSY_PING_GAP * suspicion) {
           yield Step.WAIT;
         }
         state = State.PINGED;

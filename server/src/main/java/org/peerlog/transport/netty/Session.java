@@ -82,8 +82,9 @@ final class Session implements Connection.Owner, IoThread.Watched {
     if (probed.get()) {
       liveness.ask(now);
     }
-    if (liveness.isSuspect(now)) {
+    if (liveness.isSuspect(now) && !link.isSuspected()) {
       link.suspect();
+      send(Frame.UNHEARD);
     }
     return switch (liveness.step(now)) {
       case REST -> false;
@@ -121,6 +122,10 @@ final class Session implements Connection.Owner, IoThread.Watched {
         link.clear();
       }
       case READING -> {}
+      case UNHEARD -> {
+        liveness.unheard();
+        link.probe();
+      }
       case SERIAL -> gossip.receivedSerial(frame);
       case DIRECTORY -> gossip.receivedDirectory(frame);
       case HELLO, REFUSAL, OFFER, ACCEPT ->

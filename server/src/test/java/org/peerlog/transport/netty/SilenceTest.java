@@ -79,6 +79,19 @@ class SilenceTest {
   }
 
   @Test
+  void aOneWayCutIsSuspectedAlsoByTheEndThatStillHears() throws Exception {
+    connect(0);
+    relay.holdsOutbound = true;
+    near.links().probe(1);
+    TestMesh.await(
+        "suspicion at the far end",
+        () -> {
+          near.send(1, (byte) 2);
+          return far.suspects.contains(0);
+        });
+  }
+
+  @Test
   void aDialThatHangsIsSuspectedButLosesNothing() throws Exception {
     prepare(0);
     relay.holdsInbound = true;
