@@ -34,10 +34,11 @@ final class Liveness {
   private long unansweredBytes;
   private long unansweredSince;
   private boolean isUnheard;
-  private long lastRoundTrip;
 
-  /** The lesser of the last two, so that one stall does not pass for distance. */
+  /** The least so far, and no more than a suspicion, so that stalls do not pass for distance. */
   private long roundTrip;
+
+  private boolean hasPonged;
 
   Liveness(long suspicion, long patience, long now) {
     this.suspicion = suspicion;
@@ -78,8 +79,8 @@ final class Liveness {
     if (state == State.PINGED) {
       state = State.RESTING;
       isUnheard = false;
-      roundTrip = Math.min(lastRoundTrip, now - stateSince);
-      lastRoundTrip = now - stateSince;
+      roundTrip = Math.min(hasPonged ? roundTrip : suspicion, now - stateSince);
+      hasPonged = true;
     }
   }
 

@@ -32,15 +32,23 @@ class LivenessTest {
   }
 
   @Test
-  void distanceIsAllowedForButOneStallIsNot() {
+  void distanceIsAllowedFor() {
     ping(1000);
-    liveness.ponged(1300);
+    liveness.ponged(1200);
     ping(2000);
-    assertThat(liveness.isSuspect(2250)).isTrue();
-    liveness.ponged(2300);
-    ping(3000);
-    assertThat(liveness.isSuspect(3849)).isFalse();
-    assertThat(liveness.isSuspect(3850)).isTrue();
+    assertThat(liveness.isSuspect(2649)).isFalse();
+    assertThat(liveness.isSuspect(2650)).isTrue();
+  }
+
+  @Test
+  void stallsInARowDoNotPassForDistance() {
+    ping(1000);
+    liveness.ponged(1000);
+    for (long now = 2000; now < 5000; now += 1000) {
+      ping(now);
+      assertThat(liveness.isSuspect(now + SUSPICION)).isTrue();
+      liveness.ponged(now + 900);
+    }
   }
 
   @Test
