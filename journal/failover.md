@@ -59,6 +59,7 @@ random link stalled for 1 to 2.9 s, so about one link in seven was stalled at an
 | patience 1 s (0d514df) | 1,807 | 2, naming healthy peers | 4.1 s | 10 s | 57 | 1.4 s |
 | patience 3 s (0d514df) | 2,283 | 0 | 2.9 s | 6.1 s | 4 | 3.6 s |
 | **suspicion** (9bedbab), three runs | 2,172 to 2,198 | 0 | 2.3 to 2.9 s | 6.9 to 8.6 s | 4 | 0.61 to 0.66 s |
+| with the two mends [below](#what-went-wrong), one run | 2,555 | 0 | 1.9 s | 7.9 s | 4 | 0.61 s |
 
 So among stalls it is about as good as waiting, with a longer tail: 8% of the queries started over, none more than five times. The price of
 the longer patience is that a write to a peer with a paused copy waits 3 s for its 503.
@@ -97,7 +98,8 @@ lists everything. That cost 0.3% more attempts, on a network that reorders on pu
 - **Seed 3348 named a healthy peer,** on the first run with suspicion. The faults were older: with several nodes dead, sites always reported them before the origin's own
   ledger stalled, so it never probed, and tried one link after another for 45 attempts. It then gave a list that was a minute old. Now it probes whatever another has lost, and strikes off
   a peer that has answered since (348e896).
-- **A one-way cut took 3.3 s** in the long fault test, which passed. The end that still heard the other saw no silence, and waited for the link to
-  be closed. A node now tells its suspect, which then trusts nothing but a pong.
+- **A one-way cut took 3.3 s** in the long fault test, which passed. We guessed that the end which still heard the other saw no silence, and had a node
+  tell its suspect so. That closes a real gap, but the cut still took 3.3 s. It was the third in a row on one link, and the round trip was the lesser of
+  the last two, so stalls had passed for distance. With the least of all, it takes 0.8 s.
 - We expected detection and the surge of retries to be the cost. Halving the first did nothing for the crowd.
 - Caching scans did not help a key that is itself being written, and the second row above was slower than the first.
