@@ -1,5 +1,8 @@
 # The fact cache
 
+Busy indexes are now read from [packs](packs.md), which replaced the warming described here. This cache serves the rest: keys that have
+been written since, indexes that are seldom read, and [scans](#scans).
+
 ## The problem
 
 A read from RocksDB costs 6 µs or more [whatever the layout](storage-layout.md), and an audit makes about three for each row of its answer.
@@ -42,7 +45,7 @@ At first an entry had only the newest facts, since we thought that a query is se
 audits reach, and the slower a node gets, the older its queries are. Going to the disk for them took 9% of a node's CPU, two fifths of
 all its reading. Since 3753284 each row carries the versions for which it holds, and that path is gone from the profile.
 
-## Where it stands
+## Where it stood before packs
 
 At 3753284, in µs of CPU for each lookup, with `-XX:+UseTransparentHugePages -XX:+UseSerialGC`; making the key is included:
 
@@ -56,3 +59,39 @@ At 3753284, in µs of CPU for each lookup, with `-XX:+UseTransparentHugePages -X
 entry, and on this virtual machine those are most of its cost. In the cluster above, reading was still 22% of a node's CPU, or 18% with huge
 pages (one run each), nearly all of it in those two reads. What is left is to overlap them: let the engine name a batch of keys before it
 reads the first.
+
+## Scans
+
+A whole relation was replayed from RocksDB for every read, removed facts and all. Late in the timed fault test, one small relation that is
+rewritten all the time took 44% of the nodes' CPU that way. Invalidating a cached copy would not do: there is a write every few milliseconds,
+and the queries under way are spread over many versions.
+
+Since afe7281 a page of a scan is kept as it was at one version, and never invalidated. Each scanned index lists the last 256 keys written. A
+reader at any other version, earlier or later, looks up the keys written in between and reuses the rest. The same serves a key with many facts.
+**Wrong guess:** that this was enough. One key with few facts and a long history can't be patched from itself, and still took half of the
+workers' time; fbc960a keeps its page for each version that is read. It is still replayed once for each write.
+
+`SmallWritesTest` caught both bugs that we planted: trusting the list further back than it goes, and patching a key that straddles two pages.
+2,000 random programs on one cluster then passed, in 23 minutes on four cores that a soak and builds were also using. Half way, one node used a
+fifth of a core, and a fifth of that was such replays.
+
+## Memory under writes
+
+In a soak the heap grew by 6 MiB a minute for each node. There were two causes. A bucket that is written is cached anew, and the old entry stayed
+until its slab came round. And an entry kept its key's whole history, so even the live ones grew.
+
+Dropping the oldest slab when most bytes are dead was rejected on paper: the oldest entries are the steady ones, so it would evict those first.
+Since 27663fd a shard that is more than half dead copies its live entries to new slabs, and since b0e1e64 an entry keeps only 256 versions of history.
+
+That was **not enough.** We ran `--peers 100 --facts 5e6 --nodes 3` with `run --rate 15 --writes 1000`, four times that soak's writes for each node,
+and took `jcmd PID GC.class_histogram` of each node every 30 or 60 s. Then two things were changed together, so we can't say which mattered more:
+a shard is compacted when an eighth is dead (1aa321f), and the pages kept by version share 512 places in a copy, where each key had had 256 (3a126c2).
+
+| live heap of the three nodes, MiB | first minute | seventh | twelfth |
+|---|---|---|---|
+| before those two | 87, 87, 83 | 96, 92, 91 | 103, 100, 103 |
+| after | 90, 89, 86 | 90, 89, 85 | not run |
+
+Single readings were up to 30 MiB higher, presumably with a large audit under way. No answer was wrong; both runs refused some in their first two minutes.
+**Resident memory was still rising** after seven minutes, from 720 to 880 MiB a node, and in the longer run by about 12 MiB a minute at its end. We take that
+to be RocksDB's write buffers and block cache filling their shares of `store.memory`, but have not shown it. The 30-minute soak has not been repeated.
