@@ -145,6 +145,21 @@ class FailoverTest {
     assertThat(peers.node(4).footprint().sites()).isZero();
   }
 
+  @Test
+  void aParcelThatCannotBeOpenedEndsTheAttemptAndFetchesANewKey() {
+    String one = ".export p. p(1).";
+    var fan = new Peers("", one, one, one).withSeals();
+    fan.tamper(
+        message -> {
+          if (message instanceof Message.Bundle bundle && bundle.attempt() == 0) {
+            bundle.parcels().getFirst().sealed()[0]++;
+          }
+          return message;
+        });
+    assertComplete(fan.asOwner("at(b). at(c). at(d). q(X) :- at(S), p@S(X). ?- q(X)."), 2);
+    assertThat(fan.hasProbed(2, 0)).isTrue();
+  }
+
   private Peers.Answer askWhileHolding(Integer... nodes) {
     peers.hold((_, to) -> List.of(nodes).contains(to));
     var answer = peers.start("?- p@b(X).", false, false);
