@@ -8,7 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What {@link MessageFuzzer} has found, and a sweep that outlives changes to the encoding. */
+/**
+ * What {@link MessageFuzzer} has found, and a sweep that outlives changes to the encoding. After such
+ * a change, undo each fix to see that its edits still reach it.
+ */
 class DamagedFramesTest {
   private static final byte OVERWRITE = 6;
 
@@ -16,9 +19,10 @@ class DamagedFramesTest {
   @CsvSource({
     "no damage, ''",
     "one return address both traced and untraced, 460196462b",
-    "a return address that leads back to no table, d812000000ff3d55ffff01",
-    "a return address that leads back to a table of another width, 4612000003f6887b1001250000",
-    "a proof of a goal with a column that nobody wants, 1301e25d01",
+    "a return address that leads back to no table, 04063e01030406420101",
+    "a return address that leads back to a table of another width, 0406430102",
+    "a return address that leads back to a binding never sent, 4612000003f6887b1001250000",
+    "a proof of a goal with a column that nobody wants, 1006450101",
   })
   void aDamagedQueryHarmsNothingElse(String finding, String edits) {
     MessageFuzzer.fuzzerTestOneInput(HexFormat.of().parseHex(edits));
