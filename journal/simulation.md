@@ -101,3 +101,33 @@ Admission (which `LobbyTest` has), a directory that changes in mid-query, and wh
 `tools/simulate 200000 111500` failed on five seeds with the code of a41db27, the first being 243725. No answer was wrong. Once reports were held
 to share a packet, a node's word of trouble could reach the origin before the report that named that node. The origin then ended the query without
 telling it, and a stub with no tables stayed there until the deadline. 9357fcf tells it, and the same 111,500 seeds then passed.
+
+## After parcels and suspicion
+
+Someone who wrote neither compared every fault test and simulation with 0d514df. The judge, the nemesis and the fault test of real processes
+were unchanged. The simulated network had become more lenient in four ways, all undone in 2b7336e:
+
+- A parcel that could not be opened marked both its ends as faulty, which excused a verdict that blamed them.
+- A parcel that lay at the origin did not count as in flight.
+- No seed kept to direct batches by the setting that small consortia use.
+- The new draws came from the old dice, so each seed named another network than before.
+
+A suspicion that lasts 740 ms still excuses blame in a hurried query, as a lost link does; that is the design. Seeds 1 to 6,499 then passed, with
+75,453 parcels, 289 of them under a stale key. These bugs were planted at 77fd00a, and run on seeds 0 to 479. A run stops at five failures.
+
+| planted | seeds that fail | as |
+|---|---|---|
+| One parcel in 16 arrives empty | 5 | rows missing, false rows |
+| A parcel that can't be opened is taken as empty | 1 | rows missing |
+| A parcel that can't be opened is skipped | 2 | unjust blame |
+| A parcel is left out of the ledger | 5 | messages in flight, unjust blame |
+| A bundle keeps only its last parcel | 5 | unjust blame |
+| A bundle for a congested link is dropped | 3 | unjust blame |
+| A bundle never carries the terms | 5 | unjust blame |
+| A report that rests on another version is accepted | 1 | false rows |
+| A stale key leads to no probe | **0** | |
+
+The last only costs time, since the next attempt goes round that link; `FailoverTest` now checks the probe itself.
+
+Three of the fuzzer's four saved findings had stopped reaching the bugs that they were saved for, since they are byte offsets and the encoding had
+moved. Two were found again with the fixes undone. The third, a traced and an untraced address with one key, now meets two separate sets.

@@ -78,3 +78,18 @@ So sorting starts above 16 nodes (`query.sort-above`).
 - **A wrong guess:** that a barrier would cost the tail dearly, since each round waits for the slowest of a hundred JVMs. The slowest
   are the hubs, and the query had to wait for those anyway.
 - We had read "batches grow by themselves under load" as a property of the design. It holds for a dozen nodes, and not for a mesh.
+
+## What a hostile member could do
+
+A review found three holes. Each has a test in `HostileMemberTest` that failed before its fix.
+
+- **A seal did not stop a replay.** Tables were numbered from 0 at every site, and a seal's context is made of ids that the origin chooses. So an origin
+  could keep a sealed answer, and deliver it to another query's table of the same number, one that answers the origin. Putting the attempt in the
+  context would not do, since an origin can also end a site and have it born again. A return address now holds its site's random id (3b238db), for
+  9 bytes in a batch of replies and 7 in an address.
+- **The origin relayed without bound.** A member could make it build a frame too large to send, overflow its link to a third node, or hold any
+  number of reports that were out of turn. Bundles are now cut at 1 MiB and wait for a congested link, and all of it counts as the query's memory (b3a052a).
+- **A made-up node stayed down for ever.** The origin probes a node that a site complains of, and what is down goes into every query's terms. One
+  complaint of node 65536 made them all malformed, until a restart (c5e1632).
+
+An origin can still hold a parcel back and release a negation early. It could release early before; [SECURITY.md](../SECURITY.md) now says so.

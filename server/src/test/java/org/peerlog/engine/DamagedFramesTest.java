@@ -9,8 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * What {@link MessageFuzzer} has found, and a sweep that outlives changes to the encoding. After such
- * a change, undo each fix to see that its edits still reach it.
+ * What {@link MessageFuzzer} has found, and a sweep that outlives changes to the encoding. After
+ * such a change, undo each fix to see that its edits still reach it.
  */
 class DamagedFramesTest {
   private static final byte OVERWRITE = 6;
