@@ -16,12 +16,14 @@ import org.peerlog.transport.Links;
 final class Convoy {
   private final Int2ObjectMap<List<byte[]>> frames = new Int2ObjectArrayMap<>();
 
+  private final List<Mailbox> members = new ArrayList<>();
+
   private Convoy() {}
 
   /** Skips any mailbox that is having a turn already, since that one will take another. */
   static void run(List<Mailbox> mailboxes, Links links) {
     var convoy = new Convoy();
-    List<Mailbox> members = new ArrayList<>(mailboxes.size());
+    List<Mailbox> members = convoy.members;
     for (Mailbox mailbox : mailboxes) {
       if (mailbox.join()) {
         members.add(mailbox);
@@ -41,6 +43,10 @@ final class Convoy {
         member.endTurn();
       }
     }
+  }
+
+  boolean isShared() {
+    return members.size() > 1;
   }
 
   void send(int node, byte[] frame) {

@@ -236,6 +236,9 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     if (replicator == null) {
       return false;
     }
+    if (company != null && company.isShared()) {
+      node.meters().sharedTurns.increment();
+    }
     convoy = company;
     try {
       boolean more = replicator.flush();

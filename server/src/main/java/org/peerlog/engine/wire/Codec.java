@@ -40,6 +40,14 @@ public final class Codec {
     return new ByteReader(frame).getLong();
   }
 
+  /** For a frame that is known to be well formed. */
+  public static boolean isBundle(byte[] frame) {
+    var in = new ByteReader(frame);
+    in.getLong();
+    in.getVarint();
+    return in.getByte() == BUNDLE;
+  }
+
   public byte[] encode(Message message) {
     out.clear();
     out.putLong(message.query()).putVarint(message.attempt());

@@ -38,6 +38,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private final Intake intake;
   private final Transit transit = new Transit();
   private final Counter malformed;
+  private final Counter bundles;
 
   private final Admissions admissions;
 
@@ -77,6 +78,10 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             this::hasMemory,
             metrics);
     malformed = Counter.builder("peerlog.query.frames.malformed").register(metrics);
+    bundles =
+        Counter.builder("peerlog.query.bundles")
+            .description("Frames of sealed batches that an origin has sorted for this node")
+            .register(metrics);
     Gauge.builder("peerlog.query.running", () -> total(Engine.Footprint::inquiries))
         .description("Queries asked at this node")
         .register(metrics);
@@ -105,6 +110,9 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
               intake.leave(node, frame);
               try {
                 engine.receive(node, frame, Worker.clockMillis() - arrival.dueAt());
+                if (Codec.isBundle(frame)) {
+                  bundles.increment();
+                }
               } catch (MalformedException e) {
                 malformed.increment();
                 log.debug("Dropped a frame from node {}: {}", node, e.getMessage());
