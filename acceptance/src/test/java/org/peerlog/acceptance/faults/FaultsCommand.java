@@ -17,6 +17,8 @@ import org.peerlog.acceptance.faults.load.Load;
 import org.peerlog.acceptance.faults.load.Pace;
 import org.peerlog.acceptance.faults.load.Patience;
 import org.peerlog.acceptance.faults.load.StalledException;
+import org.peerlog.acceptance.faults.model.Ring;
+import org.peerlog.acceptance.faults.model.Web;
 import org.peerlog.acceptance.faults.nemesis.Nemesis;
 import org.peerlog.acceptance.faults.nemesis.Nemesis.Disk;
 import org.peerlog.client.Cluster;
@@ -54,11 +56,13 @@ public final class FaultsCommand {
   int random(
       @Option(names = "--seed", required = true) long seed,
       @Option(names = "--faults", defaultValue = "20") int faults,
+      @Option(names = "--wide", description = "Ten nodes that sort, and a stream of writes.")
+          boolean isWide,
       @Parameters(paramLabel = "SCRATCH", description = "A new folder for the cluster.")
           Path scratch)
       throws IOException, InterruptedException {
     Trial.Result result =
-        Trial.brisk(seed)
+        (isWide ? Trial.wide(seed) : Trial.brisk(seed))
             .run(
                 Files.createDirectory(scratch),
                 (nemesis, _) -> nemesis.atRandom(new Random(seed), faults));
@@ -90,13 +94,22 @@ public final class FaultsCommand {
       @Option(names = "--askers", defaultValue = "2", description = "For each node.") int askers,
       @Option(names = "--writers", defaultValue = "4", description = "For each node.") int writers,
       @Option(names = "--deadline", defaultValue = "10", description = "In seconds.") int deadline,
+      @Option(names = "--wide", description = "A graph that fans out.") boolean isWide,
+      @Option(
+              names = "--stream",
+              defaultValue = "0",
+              description = "More writes a second, which await no reply.")
+          int stream,
       @Option(names = "--seed", defaultValue = "1") long seed)
       throws IOException, InterruptedException {
     try (Cluster cluster = Cluster.read(folder)) {
       var history = new History();
       var pace = new Pace(askers, writers, Duration.ofMillis(10), Duration.ofSeconds(deadline));
-      var load = new Load(cluster, history, pace, seed);
+      var load = new Load(cluster, isWide ? Web::new : Ring::new, history, pace, seed);
       load.start();
+      if (stream > 0) {
+        load.stream(stream);
+      }
       System.out.println("the load has started");
       narrate(history, Duration.ofSeconds(seconds));
       load.stop();

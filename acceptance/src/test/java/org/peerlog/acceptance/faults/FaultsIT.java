@@ -75,7 +75,7 @@ class FaultsIT {
     assertKept(result, scratch);
   }
 
-  private static void assertKept(Trial.Result result, Path scratch) {
+  static void assertKept(Trial.Result result, Path scratch) {
     System.out.println(result);
     assertThat(result.findings().broken())
         .as("broken, with logs in %s%n%s", scratch, result)

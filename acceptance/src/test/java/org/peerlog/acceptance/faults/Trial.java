@@ -7,6 +7,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
 import org.peerlog.acceptance.faults.check.Checker;
+import org.peerlog.acceptance.faults.check.Coverage;
 import org.peerlog.acceptance.faults.check.Findings;
 import org.peerlog.acceptance.faults.check.Summary;
 import org.peerlog.acceptance.faults.check.Timings;
@@ -14,6 +15,8 @@ import org.peerlog.acceptance.faults.history.History;
 import org.peerlog.acceptance.faults.load.Load;
 import org.peerlog.acceptance.faults.load.Pace;
 import org.peerlog.acceptance.faults.load.StalledException;
+import org.peerlog.acceptance.faults.model.Ring;
+import org.peerlog.acceptance.faults.model.Web;
 import org.peerlog.acceptance.faults.nemesis.Nemesis;
 import org.peerlog.acceptance.faults.nemesis.Network;
 import org.peerlog.acceptance.harness.Launcher;
@@ -25,10 +28,18 @@ import org.peerlog.acceptance.harness.LocalCluster;
  *
  * @param relayed whether links pass through a {@link Network}, without which there are no cuts
  * @param leastHold how long a fault lasts at the least
+ * @param isWide whether it stands for a large consortium: see {@link #wide}
  */
 record Trial(
-    int nodes, Pace pace, Duration leastHold, boolean relayed, String javaOptions, long seed) {
+    int nodes,
+    Pace pace,
+    Duration leastHold,
+    boolean relayed,
+    String javaOptions,
+    long seed,
+    boolean isWide) {
   private static final int PEERS = 32;
+  private static final int STREAMED_WRITES_PER_SECOND = 400;
   private static final Duration DEADLINE = Duration.ofSeconds(60);
   private static final Duration HOLD = Duration.ofMillis(1500);
 
@@ -39,26 +50,35 @@ record Trial(
   record Result(History history, Findings findings) {
     @Override
     public String toString() {
-      return new Timings(history) + Summary.of(history) + findings;
+      return "" + new Timings(history) + new Coverage(history) + Summary.of(history) + findings;
     }
   }
 
   /** Light enough for two cores. */
   static Trial gentle(long seed) {
     var pace = new Pace(2, 1, Duration.ofMillis(50), DEADLINE);
-    return new Trial(4, pace, HOLD, true, Launcher.QUICK_START, seed);
+    return new Trial(4, pace, HOLD, true, Launcher.QUICK_START, seed, false);
   }
 
   static Trial brisk(long seed) {
     var pace = new Pace(4, 2, Duration.ofMillis(10), DEADLINE);
-    return new Trial(5, pace, HOLD, true, Launcher.QUICK_START, seed);
+    return new Trial(5, pace, HOLD, true, Launcher.QUICK_START, seed, false);
+  }
+
+  /**
+   * A graph that fans out, on enough nodes that origins sort its batches, beside a stream of writes
+   * that share their syncs. The smaller trials meet neither.
+   */
+  static Trial wide(long seed) {
+    var pace = new Pace(2, 1, Duration.ofMillis(50), DEADLINE);
+    return new Trial(10, pace, HOLD, true, Launcher.QUICK_START, seed, true);
   }
 
   /** For timing: direct links, the JVM as it ships, and three cores for each node. */
   static Trial timed(long seed) {
     var pace = new Pace(4, 2, Duration.ofMillis(10), Duration.ofSeconds(30));
     return new Trial(
-        8, pace, Duration.ofSeconds(4), false, "-Xmx2g -XX:ActiveProcessorCount=3", seed);
+        8, pace, Duration.ofSeconds(4), false, "-Xmx2g -XX:ActiveProcessorCount=3", seed, false);
   }
 
   Result run(Path scratch, Script script) throws IOException, InterruptedException {
@@ -69,10 +89,15 @@ record Trial(
       configure(cluster, network);
       cluster.up();
       var history = new History();
-      var load = new Load(cluster.description(), history, pace, seed);
+      var load =
+          new Load(cluster.description(), isWide ? Web::new : Ring::new, history, pace, seed);
       try {
         try {
           load.start();
+          if (isWide) {
+            load.stream(STREAMED_WRITES_PER_SECOND);
+            load.meter();
+          }
           script.follow(new Nemesis(cluster, network, load, history, leastHold), load);
         } finally {
           load.stop();
@@ -91,8 +116,11 @@ record Trial(
   private void configure(LocalCluster cluster, Network network) throws IOException {
     for (int node = 0; node < nodes; node++) {
       cluster.node(node).useJavaOptions(javaOptions);
+      Path settings = cluster.node(node).folder().resolve("node.conf");
+      if (isWide) {
+        Files.writeString(settings, "\nquery.sort-above = 0\n", StandardOpenOption.APPEND);
+      }
       if (node % 2 == 1) {
-        Path settings = cluster.node(node).folder().resolve("node.conf");
         Files.writeString(settings, "\nstore.log = 1KiB\n", StandardOpenOption.APPEND);
       }
     }

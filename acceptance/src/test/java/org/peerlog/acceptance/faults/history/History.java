@@ -46,6 +46,25 @@ public final class History {
    */
   public record Absence(String peer, boolean readable, Span span) {}
 
+  /** What nodes count in their metrics, to show that a run has put it to work. */
+  public enum Mechanism {
+    BUNDLES("peerlog_query_bundles_total"),
+    SHARED_TURNS("peerlog_replication_shared_turns_total"),
+    SUSPICIONS("peerlog_links_suspicions_total"),
+    WITHDRAWN("peerlog_query_withdrawn_total"),
+    CHECKPOINTS("peerlog_replication_checkpoints_total");
+
+    public final String metric;
+
+    Mechanism(String metric) {
+      this.metric = metric;
+    }
+  }
+
+  /** One node's count rose by so much between two readings. */
+  public record Use(Mechanism mechanism, long times, Span span) {}
+
+  public final Queue<Use> uses = new ConcurrentLinkedQueue<>();
   public final Map<String, Start> starts = new ConcurrentHashMap<>();
   public final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   public final Queue<Read> reads = new ConcurrentLinkedQueue<>();

@@ -13,20 +13,22 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.peerlog.acceptance.faults.history.History;
 import org.peerlog.acceptance.faults.history.Read;
+import org.peerlog.acceptance.faults.model.Graph;
 import org.peerlog.acceptance.faults.model.Question;
-import org.peerlog.acceptance.faults.model.Ring;
 import org.peerlog.client.Cluster;
 
 /** Clients that ask, write and watch at every node of a cluster, wherever it runs. */
 public final class Load {
-  private static final List<Question.Kind> KINDS = List.of(Question.Kind.values());
   private static final Duration AFTER_A_REFUSAL = Duration.ofMillis(100);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
+  private static final Duration BETWEEN_READINGS = Duration.ofMillis(500);
 
   private record Asker(Cluster.Node node, AtomicLong verdicts) {}
 
@@ -34,7 +36,7 @@ public final class Load {
   private final History history;
   private final Pace pace;
   private final Random random;
-  private final Ring ring;
+  private final Graph graph;
   private final Recorder recorder;
   private final Map<String, Owner> owners = new LinkedHashMap<>();
   private final List<Asker> askers = new ArrayList<>();
@@ -45,14 +47,15 @@ public final class Load {
 
   private volatile boolean stopping;
 
-  public Load(Cluster cluster, History history, Pace pace, long seed) {
+  public Load(
+      Cluster cluster, Function<List<String>, Graph> shape, History history, Pace pace, long seed) {
     this.cluster = cluster;
     this.history = history;
     this.pace = pace;
     random = new Random(seed);
-    ring = new Ring(cluster.peers().stream().map(Cluster.Peer::name).toList());
+    graph = shape.apply(cluster.peers().stream().map(Cluster.Peer::name).toList());
     recorder = new Recorder(cluster, history);
-    ring.peers().forEach(peer -> owners.put(peer, new Owner(peer, ring, recorder)));
+    graph.peers().forEach(peer -> owners.put(peer, new Owner(peer, graph, recorder)));
   }
 
   /** Sets up the data, and starts the clients. */
@@ -60,7 +63,7 @@ public final class Load {
     awaitServing();
     long seed = random.nextLong();
     Patience.forAll(
-        ring.peers(), peer -> owner(peer).setUp(history, new Random(seed ^ peer.hashCode())));
+        graph.peers(), peer -> owner(peer).setUp(history, new Random(seed ^ peer.hashCode())));
     for (Cluster.Node node : cluster.nodes()) {
       List<String> primaries =
           peersOn(node).stream().filter(peer -> cluster.peer(peer).primary().equals(node)).toList();
@@ -112,7 +115,7 @@ public final class Load {
   /** Until every peer has acknowledged a new write. */
   public void awaitWrites() {
     Patience.forAll(
-        ring.peers(),
+        graph.peers(),
         peer -> Patience.until(peer + " takes a write", () -> owner(peer).write(random)));
   }
 
@@ -132,7 +135,7 @@ public final class Load {
         nodes,
         node ->
             Patience.forAll(
-                KINDS,
+                graph.kinds(),
                 kind ->
                     Patience.until(
                         node.name() + " admits a query",
@@ -145,16 +148,22 @@ public final class Load {
 
   /** Adds askers that take no rest, and leave when the time is up. */
   public void crowd(List<Cluster.Node> nodes, int size, Duration time) {
+    crowd(nodes, size, time, List.of(pace.deadline()));
+  }
+
+  /** The askers share out these deadlines. */
+  public void crowd(List<Cluster.Node> nodes, int size, Duration time, List<Duration> deadlines) {
     Duration end = history.now().plus(time);
     for (int i = 0; i < size; i++) {
       Cluster.Node node = nodes.get(i % nodes.size());
+      Duration deadline = deadlines.get(i / nodes.size() % deadlines.size());
       var dice = new Random(random.nextLong());
       threads.add(
           Thread.startVirtualThread(
               () -> {
                 while (history.now().compareTo(end) < 0) {
-                  Question question = question(any(KINDS, dice), node, dice);
-                  if (!recorder.ask(question, node, Map.of(), pace.deadline()).hasVerdict()) {
+                  Question question = question(any(graph.kinds(), dice), node, dice);
+                  if (!recorder.ask(question, node, Map.of(), deadline).hasVerdict()) {
                     Patience.pause(AFTER_A_REFUSAL);
                   }
                 }
@@ -162,8 +171,37 @@ public final class Load {
     }
   }
 
+  /** Adds writes that come at random moments, whether or not the last have been answered. */
+  public void stream(int perSecond) {
+    var dice = new Random(random.nextLong());
+    Runnable arrivals =
+        () -> {
+          try (var writers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Duration due = history.now(); !stopping; ) {
+              due = due.plusNanos((long) (dice.nextExponential() * 1e9 / perSecond));
+              Patience.pause(due.minus(history.now()));
+              var own = new Random(dice.nextLong());
+              writers.execute(() -> reporting(() -> owner(any(graph.peers(), own)).write(own)));
+            }
+          }
+        };
+    threads.add(Thread.startVirtualThread(arrivals));
+  }
+
+  /** Adds a reader of each node's metrics. */
+  public void meter() {
+    for (Cluster.Node node : cluster.nodes()) {
+      var meter = new Meter(node, history);
+      repeat(
+          _ -> {
+            meter.read();
+            Patience.pause(BETWEEN_READINGS);
+          });
+    }
+  }
+
   private void ask(Asker asker, RandomGenerator dice) {
-    Question question = question(any(KINDS, dice), asker.node, dice);
+    Question question = question(any(graph.kinds(), dice), asker.node, dice);
     Read earlier = dice.nextInt(5) == 0 ? repeatable.get(question.origin()) : null;
     Read read =
         earlier != null && isAcknowledged(earlier.versions())
@@ -198,7 +236,7 @@ public final class Load {
   }
 
   private Question question(Question.Kind kind, Cluster.Node node, RandomGenerator dice) {
-    return new Question(kind, any(peersOn(node), dice), any(ring.peers(), dice));
+    return new Question(kind, any(peersOn(node), dice), any(graph.peers(), dice));
   }
 
   private List<String> peersOn(Cluster.Node node) {
@@ -216,14 +254,20 @@ public final class Load {
     var dice = new Random(random.nextLong());
     threads.add(
         Thread.startVirtualThread(
-            () -> {
-              try {
-                while (!stopping) {
-                  step.accept(dice);
-                }
-              } catch (RuntimeException e) {
-                history.stalls.add("a client stopped: " + e);
-              }
-            }));
+            () ->
+                reporting(
+                    () -> {
+                      while (!stopping) {
+                        step.accept(dice);
+                      }
+                    })));
+  }
+
+  private void reporting(Runnable client) {
+    try {
+      client.run();
+    } catch (RuntimeException e) {
+      history.stalls.add("a client stopped: " + e);
+    }
   }
 }

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import org.peerlog.acceptance.faults.history.History;
 import org.peerlog.acceptance.faults.history.Write;
 import org.peerlog.acceptance.faults.model.Change;
+import org.peerlog.acceptance.faults.model.Graph;
 import org.peerlog.acceptance.faults.model.Link;
 import org.peerlog.acceptance.faults.model.PeerState;
 import org.peerlog.acceptance.faults.model.Ring;
@@ -20,21 +21,21 @@ import org.peerlog.client.PeerClient;
 /** Writes to one peer, from any number of threads. */
 final class Owner {
   private final String peer;
-  private final Ring ring;
+  private final Graph graph;
   private final Recorder recorder;
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong acknowledged = new AtomicLong();
   private final Set<Link> stamps = ConcurrentHashMap.newKeySet();
 
-  Owner(String peer, Ring ring, Recorder recorder) {
+  Owner(String peer, Graph graph, Recorder recorder) {
     this.peer = peer;
-    this.ring = ring;
+    this.graph = graph;
     this.recorder = recorder;
   }
 
   /** Replaces whatever an earlier run left. */
   void setUp(History history, RandomGenerator random) throws IOException {
-    PeerState state = ring.initial(peer, "w0", random);
+    PeerState state = graph.initial(peer, "w0", random);
     PeerClient client = recorder.primary(peer);
     client.installRules(state.rules().text());
     var changes =
@@ -58,7 +59,7 @@ final class Owner {
     int kind = random.nextInt(10);
     Set<Link> oldStamps = Set.copyOf(stamps);
     Change change =
-        kind == 0 ? ring.rules(peer, id, random) : ring.facts(peer, id, oldStamps, random);
+        kind == 0 ? graph.rules(peer, id, random) : graph.facts(peer, id, oldStamps, random);
     OptionalLong ifVersion = kind >= 7 ? OptionalLong.of(acknowledged()) : OptionalLong.empty();
     if (!(recorder.write(peer, change, ifVersion) instanceof Write.Acknowledged(long version))) {
       return false;

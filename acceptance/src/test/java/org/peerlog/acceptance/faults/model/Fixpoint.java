@@ -34,6 +34,8 @@ public final class Fixpoint {
     switch (question.kind()) {
       case SOURCES -> own.sources.forEach(source -> rows.add(source.row()));
       case AUDIT -> own.sources.forEach(this::addStatus);
+      case APPROVALS ->
+          own.sources.stream().map(Source::maker).distinct().forEach(this::addApprovals);
       case COUNT -> {
         if (own.unknown.isEmpty()) {
           rows.add(String.valueOf(own.sources.size()));
@@ -85,6 +87,12 @@ public final class Fixpoint {
         boolean approved = certifier.approved().contains(source.part);
         rows.add(source.row() + (approved ? " certified" : " uncertified"));
       }
+    }
+  }
+
+  private void addApprovals(String maker) {
+    if (need(maker) instanceof PeerState state) {
+      state.approved().forEach(part -> rows.add(maker + " " + part));
     }
   }
 

@@ -9,7 +9,9 @@ public record Question(Kind kind, String origin, String other) {
     /** Most of the loop, less a few side links. */
     NOT_NEARBY,
     /** A few side links, less the whole loop: a row is true only if all of the loop was read. */
-    NOT_IN_LOOP
+    NOT_IN_LOOP,
+    /** Scans a whole relation at each maker. */
+    APPROVALS
   }
 
   public String text() {
@@ -19,6 +21,7 @@ public record Question(Kind kind, String origin, String other) {
       case COUNT -> "?- N = count { X, M : source(core, X, M) }.";
       case NOT_NEARBY -> "?- source(core, X, M), not source@\"%s\"(a, X, M).".formatted(other);
       case NOT_IN_LOOP -> "?- source(a, X, M), not source@\"%s\"(core, X, M).".formatted(other);
+      case APPROVALS -> "?- source(core, _, M), approved@M(X).";
     };
   }
 }

@@ -1,6 +1,7 @@
 package org.peerlog.acceptance.faults.model;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,20 +11,28 @@ import java.util.random.RandomGenerator;
  * The supply graph. Each peer's core is made of the next one's, so a question about it goes round
  * them all. Side links, which come and go, make shorter chains and loops.
  */
-public record Ring(List<String> peers) {
+public record Ring(List<String> peers) implements Graph {
   public static final List<String> PARTS = List.of(Link.CORE, "a", "b");
 
+  @Override
+  public List<Question.Kind> kinds() {
+    return List.copyOf(EnumSet.range(Question.Kind.SOURCES, Question.Kind.NOT_IN_LOOP));
+  }
+
+  @Override
   public PeerState initial(String peer, String id, RandomGenerator random) {
     var links = new HashSet<>(Set.of(new Link(Link.CORE, Link.CORE, after(peer, 1))));
     sideLinks(peer).stream().filter(_ -> random.nextBoolean()).forEach(links::add);
     return new PeerState(rules(peer, id, random), links, Set.of(Link.CORE));
   }
 
+  @Override
   public Change.Rules rules(String peer, String id, RandomGenerator random) {
     return new Change.Rules(id, after(peer, 1), random.nextBoolean(), random.nextInt(8) == 0);
   }
 
   /** Sets or clears one side link and one approval, and replaces earlier writes' stamps. */
+  @Override
   public Change.Facts facts(String peer, String id, Set<Link> oldStamps, RandomGenerator random) {
     var unlink = new HashSet<>(oldStamps);
     var link = new HashSet<>(Set.of(stamp(peer, id)));
@@ -52,7 +61,7 @@ public record Ring(List<String> peers) {
     return links;
   }
 
-  private String after(String peer, int steps) {
+  String after(String peer, int steps) {
     return peers.get(Math.floorMod(peers.indexOf(peer) + steps, peers.size()));
   }
 }

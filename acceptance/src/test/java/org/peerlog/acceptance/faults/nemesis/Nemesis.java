@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.peerlog.acceptance.faults.history.History;
 import org.peerlog.acceptance.faults.history.Span;
 import org.peerlog.acceptance.faults.load.Load;
@@ -191,6 +192,14 @@ public final class Nemesis {
             process.resume();
           }
         });
+  }
+
+  /** Kills all nodes before any starts again, so that every peer rests on what its disks hold. */
+  public void killAll() throws IOException, InterruptedException {
+    fault(
+        "kill all",
+        names(IntStream.range(0, cluster.nodes().size()).toArray()),
+        () -> cluster.nodes().parallelStream().forEach(LocalNode::kill));
   }
 
   public void atRandom(RandomGenerator random, int faults)
