@@ -1,5 +1,7 @@
 package org.peerlog.replication;
 
+import static org.peerlog.value.Invariants.check;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -106,12 +108,21 @@ final class SimulatedNode implements Host {
     }
   }
 
-  /** Every other flush is staged first, as it is in a convoy. */
+  /**
+   * Every other flush is staged first, as it is in a convoy. Half of those survive a crash in
+   * between.
+   */
   void flush() {
     if (flushes++ % 2 == 0) {
       event(Replicator::stage);
     }
     event(Replicator::flush);
+    if (store.hasStaged()) {
+      check(status.state() == State.STOPPED, "entries were staged, and not appended");
+      if (flushes % 4 == 1) {
+        store.keepStaged();
+      }
+    }
   }
 
   Reading open(Pin pin) {

@@ -127,17 +127,31 @@ final class SimulatedStore implements Store {
     return true;
   }
 
+  boolean hasStaged() {
+    return !staged.isEmpty();
+  }
+
+  /** Another store's sync has made the staged entries durable, just before a crash. */
+  void keepStaged() {
+    image = with(staged);
+    staged = List.of();
+  }
+
   @Override
   public void append(List<Entry> entries) {
     check(staged.isEmpty() || staged.equals(entries), "other entries were staged");
     staged = List.of();
+    prepared = Math.max(0, prepared - entries.size());
+    sync(with(entries));
+  }
+
+  private Image with(List<Entry> entries) {
     var all = new ArrayList<>(image.entries);
     for (Entry entry : entries) {
       check(entry.version() == all.size() + 1, "version %d is out of order", entry.version());
       all.add(entry);
     }
-    prepared = Math.max(0, prepared - entries.size());
-    sync(new Image(all, Math.max(image.firstLogged, all.size() + 1 - logEntries), image.metadata));
+    return new Image(all, Math.max(image.firstLogged, all.size() + 1 - logEntries), image.metadata);
   }
 
   @Override

@@ -111,7 +111,7 @@ record Judge(
           // If the copy that was asked stops serving, the client is sent to the other at once.
           peer.equals(audit.question.origin())
               ? audit.node.copies.hasEverStopped(peer)
-              : overdue && (hurried ? looksDown(peer) : nemesis.isDoomed(peer));
+              : overdue && (hurried ? looksDown(peer, audit.askedAt) : nemesis.isDoomed(peer));
       case DEADLINE -> overdue && hurried;
       case UNKNOWN_PEER -> false;
       case UNKNOWN_RELATION ->
@@ -134,10 +134,12 @@ record Judge(
     };
   }
 
-  private boolean looksDown(Peer peer) {
+  private boolean looksDown(Peer peer, long since) {
     return Stream.of(peer.primary(), peer.replica())
         .map(network.nodes::get)
-        .allMatch(node -> node.suspect || node.copies.hasEverStopped(peer));
+        .allMatch(
+            node ->
+                node.suspect || node.wasLongSilentSince(since) || node.copies.hasEverStopped(peer));
   }
 
   private Dependencies dependencies(Audit audit) {

@@ -25,10 +25,13 @@ final class SimulatedNode implements Host, Links, Seals {
   final int id;
   final Copies copies;
 
-  /**
-   * A link to or from it has been lost, or long silent, at some time, so it may be taken for down.
-   */
+  /** A link to or from it has been lost at some time, so it may be taken for down. */
   boolean suspect;
+
+  /** How many nodes have found it silent for long and still do, and when one last ceased to. */
+  private int longSilences;
+
+  private long silentUntil = Long.MIN_VALUE;
 
   private final Scheduler scheduler;
   private final Network network;
@@ -74,6 +77,19 @@ final class SimulatedNode implements Host, Links, Seals {
             _ -> {},
             tuning.limits());
     engine = new Engine(surroundings, this);
+  }
+
+  void longSilenceBegins() {
+    longSilences++;
+  }
+
+  void longSilenceEnds() {
+    longSilences--;
+    silentUntil = scheduler.now();
+  }
+
+  boolean wasLongSilentSince(long time) {
+    return longSilences > 0 || silentUntil >= time;
   }
 
   void ask(Audit audit) {

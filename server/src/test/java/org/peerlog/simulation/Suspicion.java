@@ -8,7 +8,7 @@ import org.peerlog.simulation.workload.Dice;
 
 /** What one node is told of another that is slow to answer a probe, rightly or not. */
 final class Suspicion {
-  /** A suspicion that is over sooner excuses no verdict. */
+  /** A suspicion that is over sooner excuses no verdict, nor does one from before the query. */
   private static final long LASTING = 740 * MILLISECOND;
 
   private final SimulatedNode from;
@@ -17,6 +17,7 @@ final class Suspicion {
   private final BooleanSupplier answers;
   private final Dice dice;
   private boolean isHeld;
+  private boolean hasLasted;
   private int ended;
 
   Suspicion(
@@ -43,12 +44,21 @@ final class Suspicion {
             isHeld = true;
             from.suspected(to.id);
             unlessEnded(dice.magnitude(MILLISECOND, 3 * SECOND), this::review);
-            unlessEnded(LASTING, () -> to.suspect = true);
+            unlessEnded(LASTING, this::last);
           }
         });
   }
 
+  private void last() {
+    hasLasted = true;
+    to.longSilenceBegins();
+  }
+
   void forget() {
+    if (hasLasted) {
+      to.longSilenceEnds();
+    }
+    hasLasted = false;
     isHeld = false;
     ended++;
   }

@@ -76,7 +76,7 @@ class BadDiskIT {
     Files.delete(trigger);
     expectRefusal(ledger, Ledger.SMALL); // A sync that works now says nothing of the one before.
     assertThat(ledger.check(copy(1 - bad))).isTrue();
-    ledger.check(copy(bad));
+    assertThat(ledger.check(copy(bad))).as("a stopped copy answers").isFalse();
 
     cluster.node(1 - bad).wipe(); // So all that was acknowledged must be on the disk that failed.
     node.kill();
@@ -103,7 +103,7 @@ class BadDiskIT {
         .isInstanceOfSatisfying(
             RefusedException.class, refusal -> assertThat(refusal.status()).isEqualTo(503));
     awaitStopped(0, "File too large");
-    ledger.check(copy(0));
+    assertThat(ledger.check(copy(0))).as("a stopped copy answers").isFalse();
     ledger.check(copy(1));
 
     cluster.nodes().forEach(LocalNode::kill);

@@ -31,6 +31,7 @@ class LobbyTest {
     final List<Ticket> tickets = new ArrayList<>();
     int refusals;
     int confirmations;
+    boolean isCancelled;
     long decidedAt;
     long queued;
     long endsAt;
@@ -69,13 +70,18 @@ class LobbyTest {
     boolean wasAdmitted() {
       return !tickets.isEmpty();
     }
+
+    /** Admitted, and not refused later. */
+    boolean wasServed() {
+      return wasAdmitted() && refusals == 0;
+    }
   }
 
   @Test
   void lightLoadIsNeverRefusedOrKeptWaiting() {
     offer(10, 30_000);
     assertThat(clients)
-        .allMatch(client -> client.wasAdmitted() && client.decidedAt == client.askedAt);
+        .allMatch(client -> client.wasServed() && client.decidedAt == client.askedAt);
   }
 
   @Test
@@ -84,8 +90,7 @@ class LobbyTest {
       ask(i, DEADLINE, 0);
     }
     pass(DEADLINE);
-    assertThat(clients)
-        .allMatch(client -> client.wasAdmitted() && client.endsAt <= client.deadline);
+    assertThat(clients).allMatch(client -> client.wasServed() && client.endsAt <= client.deadline);
   }
 
   @Test
@@ -136,7 +141,7 @@ class LobbyTest {
     clients.clear();
     offer(25, 20_000);
     pass(DEADLINE);
-    assertThat(clients).allMatch(Client::wasAdmitted);
+    assertThat(clients).allMatch(Client::wasServed);
   }
 
   @Test
@@ -146,7 +151,7 @@ class LobbyTest {
     }
     Client modest = ask("modest", DEADLINE, 0);
     pass(DEADLINE / 10);
-    assertThat(modest.wasAdmitted()).isTrue();
+    assertThat(modest.wasServed()).isTrue();
     assertThat(lobby.waiting()).as("the queue is bounded").isLessThan(19_000);
   }
 
@@ -156,7 +161,7 @@ class LobbyTest {
       ask("patient", 60 * DEADLINE, 50 * DEADLINE);
     }
     pass(1000);
-    assertThat(ask("quick", DEADLINE, 0).wasAdmitted()).isTrue();
+    assertThat(ask("quick", DEADLINE, 0).wasServed()).isTrue();
   }
 
   @Test
@@ -169,7 +174,7 @@ class LobbyTest {
     pass(DEADLINE);
     assertThat(clients)
         .filteredOn(client -> client.askedAt > 3 * DEADLINE)
-        .allMatch(Client::wasAdmitted);
+        .allMatch(Client::wasServed);
   }
 
   @Test
@@ -179,7 +184,9 @@ class LobbyTest {
       ask(random.nextInt(30), random.nextLong(100, DEADLINE), random.nextLong(200));
       if (random.nextInt(20) == 0 && !running.isEmpty()) {
         // It is cancelled, and its verdict comes all the same.
-        lobby.leave(running.get(random.nextInt(running.size())).tickets.getFirst());
+        Client client = running.get(random.nextInt(running.size()));
+        client.isCancelled = true;
+        lobby.leave(client.tickets.getFirst());
       }
       pass(random.nextInt(100) == 0 ? 500 : random.nextInt(3));
     }
@@ -191,6 +198,18 @@ class LobbyTest {
                     && client.tickets.size() + client.refusals >= 1
                     && client.confirmations + client.refusals <= 1
                     && client.decidedAt <= client.deadline);
+    assertThat(clients)
+        .as("a query is refused after it has begun only if it would be late, or nearly")
+        .filteredOn(client -> client.wasAdmitted() && !client.wasServed())
+        .allMatch(
+            client ->
+                client.endsAt
+                    >= client.deadline - Math.max(25, (client.deadline - client.askedAt) / 20));
+    assertThat(clients)
+        .as("none is still undecided at its deadline")
+        .filteredOn(
+            client -> client.wasServed() && !client.isCancelled && client.endsAt > client.deadline)
+        .allMatch(client -> client.confirmations == 1);
     assertThat(lobby.waiting()).isZero();
   }
 

@@ -222,6 +222,7 @@ class CrashTest {
 
     // A start makes a table of the logs, and begins a new manifest.
     var restarted = (RocksStore) start(sound).open(sound.resolve("a"));
+    assertThat(versionOf(restarted)).as("with no damage").isEqualTo(30);
     grow(restarted, 35);
     restarted.database().sync();
     damageEachFile(crash(sound), places);

@@ -134,8 +134,12 @@ class DeliveryTest {
       }
       for (Running node : nodes) {
         TestMesh.await("three links", () -> node.count("up") == 3);
+        TestMesh.await("each link's key", () -> node.count("writes") >= 3);
+      }
+      for (Running node : nodes) {
         assertThat(node.events).isEmpty();
-        assertThat(node.count("writes")).as("only each link's key").isLessThanOrEqualTo(3);
+        assertThat(node.count("writes")).as("only each link's key").isEqualTo(3);
+        assertThat(node.count("pings")).isZero();
       }
     }
   }
