@@ -2,6 +2,7 @@ package org.peerlog.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.access.TwoCopies.eventually;
 import static org.peerlog.http.TestApi.COMPLETE;
 import static org.peerlog.http.TestApi.QUERY;
@@ -9,17 +10,21 @@ import static org.peerlog.http.TestApi.ROOMY;
 import static org.peerlog.http.TestApi.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.Limits;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.value.Invariants;
@@ -99,6 +104,25 @@ class AnswerStreamTest {
       Iterator<JsonNode> lines = answer.get();
       assertThat(lines.next().toString()).contains("\"busy\"", "retry_after_ms");
       assertThat(lines.hasNext()).isFalse();
+    }
+  }
+
+  @Test
+  void aCopyThatStopsServingInMidQueryGivesNoVerdictSoThatTheOtherIsAsked() throws Exception {
+    var gone = new Missing("acme", Missing.Reason.UNREACHABLE, "it has stopped serving");
+    var verdict = new Verdict(List.of(gone), Map.of(), COMPLETE.stats(), Map.of());
+    try (var api = new TestApi(folder, ROOMY)) {
+      var begun = api.query(QUERY);
+      TestApi.Asked asked = api.asked();
+      Iterator<JsonNode> lines = begun.get();
+      assertThat(lines.next().has("columns")).isTrue();
+      asked.listener().verdict(verdict);
+      assertThatThrownBy(lines::next).hasRootCauseInstanceOf(IOException.class);
+
+      api.isOnProbation = true;
+      var held = api.query(QUERY);
+      api.asked().listener().verdict(verdict);
+      assertThat(held.get().next().at("/error/code").asText()).isEqualTo("unavailable");
     }
   }
 

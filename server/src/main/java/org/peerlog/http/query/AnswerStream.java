@@ -149,9 +149,33 @@ final class AnswerStream implements Queries.Client {
   public synchronized void verdict(Verdict reached) {
     if (!isOver) {
       isOver = true;
-      isConfirmed = true;
-      verdict = reached;
-      onLoop(this::send);
+      if (hasLostItsCopy(reached)) {
+        onLoop(this::sendToOtherCopy);
+      } else {
+        isConfirmed = true;
+        verdict = reached;
+        onLoop(this::send);
+      }
+    }
+  }
+
+  /** The engine reads the peer that was asked from this copy alone. */
+  private boolean hasLostItsCopy(Verdict reached) {
+    String asked = call.peer().name().toString();
+    return reached.missing().stream()
+        .anyMatch(each -> each.reason() == Missing.Reason.UNREACHABLE && each.peer().equals(asked));
+  }
+
+  /** 503, or no verdict. A verdict would be final, though the other copy may be serving. */
+  private void sendToOtherCopy() {
+    if (!isEnded) {
+      finish();
+      call.exchange().refuse(Refusal.unavailable("this copy has stopped serving; ask the other"));
+      LOG.info(
+          "query {} at {} by {}: the copy stopped serving",
+          id(),
+          call.peer().name(),
+          call.caller().name());
     }
   }
 
