@@ -213,6 +213,8 @@ public abstract sealed class Replicator permits Primary, Replica {
   final void serve(long version) {
     serving = true;
     readable = version;
+    // Or a partner that has only missed the last few writes would stop serving, for a checkpoint.
+    store.keepLogAfter(version);
   }
 
   final long readable() {

@@ -68,6 +68,12 @@ public interface Store extends AutoCloseable {
    */
   List<Entry> readLog(long fromVersion, int maxBytes);
 
+  /**
+   * Until the state is reopened or replaced, appends trim no entry after this version, even beyond
+   * the budget.
+   */
+  void keepLogAfter(long version);
+
   /** Drops the entries up to and including a version from the log. Their effects stay. */
   void trimLog(long throughVersion);
 

@@ -61,6 +61,7 @@ final class SimulatedStore implements Store {
   private final Runnable hazard;
   private Image image;
   private List<Entry> staged = List.of();
+  private long logKeptAfter = Long.MAX_VALUE;
   private int prepared;
   private int openFiles;
 
@@ -249,6 +250,16 @@ final class SimulatedStore implements Store {
   }
 
   // The protocol uses nothing below.
+
+  /** Only noted, so that the protocol is also tried with a serving copy that needs a checkpoint. */
+  @Override
+  public void keepLogAfter(long version) {
+    logKeptAfter = version;
+  }
+
+  long logKeptAfter() {
+    return logKeptAfter;
+  }
 
   @Override
   public void trimLog(long throughVersion) {

@@ -29,6 +29,15 @@ class WriteTest {
   }
 
   @Test
+  void thePrimarysLogKeepsWhatTheReplicaHasNotConfirmed() {
+    pair.save("a");
+    var _ = pair.send("b");
+    assertThat(pair.primary.store().logKeptAfter()).isEqualTo(1);
+    pair.settle();
+    assertThat(pair.primary.store().logKeptAfter()).isEqualTo(2);
+  }
+
+  @Test
   void anUnconfirmedVersionIsReadOnlyByAQueryThatTheReplicaServedItTo() {
     var _ = pair.strand("a");
     assertThat(pair.primary.open(new Pin.Served(1))).isInstanceOf(Reading.Ready.class);

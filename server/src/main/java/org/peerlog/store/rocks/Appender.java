@@ -29,7 +29,9 @@ final class Appender {
     this.state = state;
     if (log != null) {
       List<Entry> lost = Lease.unapplied(log, folder, state.progress().lastVersion());
+      state.keepLogAfter(0); // Nobody knows yet which of them the partner has.
       state.append(lost, state.decode(lost), false);
+      state.keepLogAfter(Long.MAX_VALUE);
     }
     this.lease = log == null ? null : Lease.renew(log, folder);
   }

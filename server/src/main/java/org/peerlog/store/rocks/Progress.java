@@ -6,7 +6,8 @@ import org.peerlog.value.ByteWriter;
 /**
  * How far a store has got, saved atomically with every change to it.
  *
- * <p>The log is two halves. When the newer has used its share of the budget, the older is dropped.
+ * <p>The log is two halves. When the newer has used its share of the budget, the older is dropped,
+ * as soon as it may be.
  *
  * @param newerHalf the first version of the log's newer half
  */
@@ -30,9 +31,9 @@ record Progress(
         .toArray();
   }
 
-  Progress appended(int entries, long bytes, long logBudgetBytes) {
+  Progress appended(int entries, long bytes, long logBudgetBytes, long keptAfter) {
     long last = lastVersion + entries;
-    return newerHalfBytes + bytes <= logBudgetBytes / 2
+    return newerHalfBytes + bytes <= logBudgetBytes / 2 || newerHalf - 1 > keptAfter
         ? new Progress(last, oldestVersion, firstLogged, newerHalf, newerHalfBytes + bytes)
         : new Progress(
             last, oldestVersion, Math.max(firstLogged, newerHalf), lastVersion + 1, bytes);

@@ -171,6 +171,11 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public void keepLogAfter(long version) {
+    state.keepLogAfter(version);
+  }
+
+  @Override
   public void trimLog(long throughVersion) {
     inTurn(() -> state.trimLog(throughVersion));
   }

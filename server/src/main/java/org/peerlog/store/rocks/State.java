@@ -36,6 +36,7 @@ final class State {
   private final Log log;
   private final Catalog catalog;
   private volatile Progress progress;
+  private volatile long logKeptAfter = Long.MAX_VALUE;
 
   /** A copy of the progress's, which every read checks; this one is seldom written. */
   private volatile long oldestVersion;
@@ -153,7 +154,7 @@ final class State {
     for (Entry entry : entries) {
       bytes += ENTRY_OVERHEAD + entry.payload().length;
     }
-    Progress next = progress.appended(entries.size(), bytes, logBudgetBytes);
+    Progress next = progress.appended(entries.size(), bytes, logBudgetBytes, logKeptAfter);
     Database.Changes changes =
         batch -> {
           effects.writeTo(batch);
@@ -175,6 +176,10 @@ final class State {
     if (cache != null) {
       cache.close();
     }
+  }
+
+  void keepLogAfter(long version) {
+    logKeptAfter = version;
   }
 
   void trimLog(long throughVersion) {

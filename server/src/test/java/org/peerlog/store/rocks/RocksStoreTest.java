@@ -138,6 +138,20 @@ class RocksStoreTest {
   }
 
   @Test
+  void theLogOutgrowsItsBudgetOnlyWhileItIsToldToKeepEntries() {
+    store.keepLogAfter(3);
+    for (int i = 0; i < 40; i++) {
+      write(store, add("e", row(i, "x".repeat(5000))));
+    }
+    assertThat(store.readLog(4, 1 << 20)).hasSize(38);
+    for (int i = 0; i < 14; i++) {
+      store.keepLogAfter(store.lastVersion());
+      write(store, add("e", row(i, "y".repeat(5000))));
+    }
+    assertThat(store.readLog(store.firstLoggedVersion(), 1 << 20)).hasSizeBetween(6, 13);
+  }
+
+  @Test
   void discardingKeepsOnlyTheMetadata() {
     write(store, add("e", row(1, "a")));
     store.saveMetadata(new byte[] {1, 2});
