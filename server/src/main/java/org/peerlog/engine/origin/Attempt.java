@@ -246,16 +246,12 @@ final class Attempt {
     boolean canWait = ledger.isSettled() && nodes.size() > FEW_NODES;
     for (int node : nodes) {
       if (node == office.node() || !office.health().isLost(node)) {
-        count(canWait ? office.sendLater(node, finish) : office.send(node, finish));
+        tally.addFrame(canWait ? office.sendLater(node, finish) : office.send(node, finish));
       }
     }
   }
 
   private void send(int node, Message message) {
-    count(office.send(node, message));
-  }
-
-  private void count(int bytes) {
-    tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
+    tally.addFrame(office.send(node, message));
   }
 }

@@ -2,9 +2,6 @@ package org.peerlog.engine.origin;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +39,7 @@ public final class Inquiry {
   private final long deadline;
   private final Tally tally;
   private final Detours detours;
+  private final Blame blame;
   private final Hedging hedging = new Hedging();
 
   /** Null between attempts. */
@@ -66,6 +64,7 @@ public final class Inquiry {
     deadline = startedAt + question.timeLeft().toMillis();
     tally = new Tally(question.answerWidth());
     detours = new Detours(office.node(), question.origin().id(), office.health());
+    blame = new Blame(office, query, question.origin().id());
   }
 
   public void start() {
@@ -104,9 +103,9 @@ public final class Inquiry {
    */
   public void receive(int node, Message.Report report, int bytes) {
     Attempt current = requireNonNull(attempt);
-    tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
+    tally.addFrame(bytes);
     if (!lastMissing.isEmpty()) {
-      report.peers().forEach(work -> absolve(nameOf(work.peer())));
+      report.peers().forEach(work -> absolve(blame.nameOf(work.peer())));
     }
     if (!speaksForItself(node, report)) {
       detours.linkLost(office.node(), node, office.nowMillis());
@@ -138,25 +137,14 @@ public final class Inquiry {
       }
       case COPY_UNAVAILABLE -> {
         if (subject == question.origin().id()) {
-          end(
-              List.of(
-                  new Missing(
-                      nameOf(subject),
-                      Missing.Reason.UNREACHABLE,
-                      "this copy has stopped serving; ask the other")));
+          end(List.of(blame.originStopped()));
         } else {
           detours.copyUnavailable(subject, node, office.nowMillis());
           retry();
         }
       }
-      case TOO_BIG -> giveUp(tooBig(subject));
-      case INTERNAL_ERROR ->
-          giveUp(
-              new Missing(
-                  nameOf(subject),
-                  Missing.Reason.EVALUATION_ERROR,
-                  "an internal error; see that node's log for query "
-                      + HexFormat.of().toHexDigits(query)));
+      case TOO_BIG -> giveUp(blame.tooBig(subject));
+      case INTERNAL_ERROR -> giveUp(blame.internalError(subject));
     }
   }
 
@@ -183,7 +171,7 @@ public final class Inquiry {
   public void tick() {
     long now = office.nowMillis();
     if (now > deadline) { // The clock rounds down, so only now has it surely passed.
-      end(lastMissing.isEmpty() ? missingAtDeadline() : lastMissing);
+      end(lastMissing.isEmpty() ? blame.atDeadline(attempt) : lastMissing);
     } else if (attempt != null && isHeldUpBySuspect(attempt, now)) {
       hedge();
     } else if (attempt != null) {
@@ -201,7 +189,7 @@ public final class Inquiry {
    * Ends because its reports, or the rows that are kept so that none is sent twice, are too many.
    */
   public void shed() {
-    giveUp(tooBig(question.origin().id()));
+    giveUp(blame.tooBig(question.origin().id()));
   }
 
   /** Ends without a verdict, since nobody is listening. */
@@ -256,8 +244,7 @@ public final class Inquiry {
         && office.directory().peer(Value.of(missing.peer())) instanceof Peer peer) {
       for (int node : List.of(peer.primary(), peer.replica())) {
         if (!office.health().isDown(node, office.nowMillis())) {
-          int bytes = office.send(node, new Message.Poll(query, attempts, peer.id()));
-          tally.addTraffic(bytes > 0 ? 1 : 0, bytes);
+          tally.addFrame(office.send(node, new Message.Poll(query, attempts, peer.id())));
         }
       }
     }
@@ -316,31 +303,6 @@ public final class Inquiry {
     return Math.min(BACKOFF_MILLIS * attempts, MAX_BACKOFF_MILLIS);
   }
 
-  private List<Missing> missingAtDeadline() {
-    List<Missing> missing = new ArrayList<>(attempt == null ? List.of() : attempt.missing());
-    IntSet debtors = attempt == null ? IntSet.of() : attempt.debtors();
-    debtors.forEach(
-        id ->
-            missing.add(
-                office.directory().peer(id) instanceof Peer peer
-                        && office.health().isDown(peer, office.nowMillis())
-                    ? Missing.unreachable(peer)
-                    : late(id)));
-    return missing.isEmpty() ? List.of(late(question.origin().id())) : missing;
-  }
-
-  private Missing tooBig(int peer) {
-    return new Missing(
-        nameOf(peer),
-        Missing.Reason.LIMIT,
-        "the query needs more memory than one query may have there; bind more of its arguments");
-  }
-
-  private Missing late(int peer) {
-    return new Missing(
-        nameOf(peer), Missing.Reason.DEADLINE, "it had not finished when the deadline passed");
-  }
-
   /** Nobody is called unreachable before the deadline, since they may yet come back. */
   private void giveUp(Missing cause) {
     Stream<Missing> lasting =
@@ -352,7 +314,7 @@ public final class Inquiry {
   private void end(List<Missing> missing) {
     cancel();
     listener.verdict(
-        tally.verdict(missing, this::nameOf, attempts, office.nowMillis() - startedAt));
+        tally.verdict(missing, blame::nameOf, attempts, office.nowMillis() - startedAt));
   }
 
   private void abandonAttempt() {
@@ -360,11 +322,5 @@ public final class Inquiry {
       attempt.finish();
       attempt = null;
     }
-  }
-
-  private String nameOf(int peer) {
-    return office.directory().peer(peer) instanceof Peer known
-        ? known.name().toString()
-        : "#" + peer;
   }
 }

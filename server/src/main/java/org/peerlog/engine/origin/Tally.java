@@ -55,14 +55,18 @@ final class Tally {
       share.factsRead += work.factsRead();
       share.tuplesShipped += work.tuplesShipped();
     }
-    addTraffic(report.messages(), report.bytes());
+    messages += report.messages();
+    bytes += report.bytes();
     trail = trail.longest(report.trail());
     return true;
   }
 
-  void addTraffic(long moreMessages, long moreBytes) {
-    messages += moreMessages;
-    bytes += moreBytes;
+  /**
+   * A message to or from the origin. One that stayed on its node has no bytes, and is not counted.
+   */
+  void addFrame(int frameBytes) {
+    messages += frameBytes > 0 ? 1 : 0;
+    bytes += frameBytes;
   }
 
   /** Gives the listener those rows that it has not had. */
