@@ -145,7 +145,7 @@ final class Interpreter {
       Branch branch, Target target, boolean mayFinish, Value[] frame, Subgoal subgoal) {
     agenda.spend(1);
     SubgoalTable caller = subgoal.table;
-    Plan plan = mayFinish ? caller.site.switchboard.selfContained(caller, target, frame) : null;
+    Plan plan = mayFinish ? Exports.selfContained(caller, target, frame) : null;
     Page answers =
         plan == null
             ? null

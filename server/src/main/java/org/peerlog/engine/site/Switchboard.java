@@ -25,7 +25,7 @@ import org.peerlog.value.Value;
 
 /**
  * Carries calls to subgoal tables and replies to inboxes, on this node or by way of the outbox.
- * Every call between peers passes here, so this is where exports are checked.
+ * Every call between peers passes here, and is checked against the callee's {@link Exports}.
  */
 final class Switchboard {
   private final Site site;
@@ -76,17 +76,17 @@ final class Switchboard {
     Value name = arguments[arguments.length - 1];
     Peer to = named(name);
     if (to != null && to.id() == from.id()) {
-      if (ownPlan(caller, callee) instanceof Plan plan) {
+      if (Exports.ownPlan(caller, callee) instanceof Plan plan) {
         SubgoalTable table = caller.visit.table(plan, subquery.negated());
         if (caller.plan.source().isQueryText() && table.discloses(subquery.address())) {
           table.bindingsFromOthers++;
         }
         table.request(
-            admitted(subquery, caller.visit, plan, /* isEntry= */ !subquery.forwarded()),
+            Exports.admitted(subquery, caller.visit, plan, /* isEntry= */ !subquery.forwarded()),
             tag,
             arguments);
       } else {
-        refuse(level, caller.visit, callee.goal(), outsider(caller));
+        Exports.refuse(level, caller.visit, callee.goal(), Exports.outsider(caller));
       }
       return;
     }
@@ -166,81 +166,12 @@ final class Switchboard {
     reader.read(batch, new Delivery(node));
   }
 
-  /** The plan of a call, if it stays at its peer and may be finished on the spot. */
-  @Nullable Plan selfContained(SubgoalTable caller, Target target, Value[] frame) {
-    if (target.local() != null) {
-      return target.local().plan();
-    }
-    return target.arguments().last(frame).equals(caller.visit.name)
-            && ownPlan(caller, target.callee()) instanceof Plan plan
-            && plan.isSelfContained()
-        ? plan
-        : null;
-  }
-
   private @Nullable Peer named(Value name) {
     if (!name.equals(lastName)) {
       lastName = name;
       lastNamed = site.directory.peer(name);
     }
     return lastNamed;
-  }
-
-  /** The plan for a call that stays at its peer; null if it is refused. */
-  private @Nullable Plan ownPlan(SubgoalTable caller, Callee callee) {
-    if (callee instanceof Callee.Inline inline) {
-      return inline.plan();
-    }
-    return callee instanceof Callee.OfQuery
-        ? requireNonNull(site.queryText).planner().plan(callee.goal())
-        : plan(caller.visit, callee.goal(), outsider(caller));
-  }
-
-  /** A peer's own rules may call anything there, as may its owner. An auditor's text may not. */
-  private @Nullable Peer outsider(SubgoalTable caller) {
-    return caller.plan.source().isQueryText() && !requireNonNull(site.queryText).isOwners()
-        ? caller.visit.peer
-        : null;
-  }
-
-  /**
-   * Null if the call is refused.
-   *
-   * @param outsider the caller, unless it may read private relations
-   */
-  private static @Nullable Plan plan(Visit visit, Goal goal, @Nullable Peer outsider) {
-    Plan plan = visit.plan(goal);
-    return plan == null
-            || outsider == null
-            || visit.isPublic(plan)
-            || visit.refusal(goal.relation(), outsider) == null
-        ? plan
-        : null;
-  }
-
-  /** Says why there is no {@link #plan}. */
-  private void refuse(int level, Visit visit, Goal goal, @Nullable Peer outsider) {
-    site.outbox.fail(
-        level,
-        outsider != null && visit.refusal(goal.relation(), outsider) instanceof Missing refusal
-            ? refusal
-            : visit.missing(
-                Missing.Reason.UNKNOWN_RELATION,
-                "it has no relation %s with %d columns"
-                    .formatted(goal.relation(), goal.adornment().arity())));
-  }
-
-  /**
-   * A sequel shows answers to third peers, so it goes no further than a relation that not all may
-   * read, nor than one that may be a go-between for such a relation.
-   *
-   * @param isEntry false for a tail call inside one peer, whose answers are its caller's
-   */
-  private static Subquery admitted(Subquery subquery, Visit visit, Plan plan, boolean isEntry) {
-    return subquery.address().sequel() == null
-            || (!plan.joinsCalls() && (!isEntry || visit.isPublic(plan)))
-        ? subquery
-        : subquery.withoutSequel();
   }
 
   private boolean isOwn(Visit from, ReturnAddress address) {
@@ -298,12 +229,12 @@ final class Switchboard {
       if (visit == null) {
         return;
       }
-      if (plan(visit, goal, caller) instanceof Plan plan) {
+      if (Exports.plan(visit, goal, caller) instanceof Plan plan) {
         SubgoalTable table = visit.table(plan, subquery.negated());
         table.bindingsFromOthers++;
-        table.request(admitted(subquery, visit, plan, /* isEntry= */ true), tag, binding);
+        table.request(Exports.admitted(subquery, visit, plan, /* isEntry= */ true), tag, binding);
       } else {
-        refuse(level, visit, goal, caller);
+        Exports.refuse(level, visit, goal, caller);
       }
     }
 
