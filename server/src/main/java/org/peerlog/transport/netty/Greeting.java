@@ -21,8 +21,6 @@ import org.peerlog.value.MalformedException;
  * <p>Invariant: it ends once, by handing a proven connection to a link or by closing it.
  */
 final class Greeting implements Connection.Owner, IoThread.Watched {
-  /** In units of patience. A cold JVM on a busy core may owe hundreds of handshakes at once. */
-  static final int HANDSHAKE_PATIENCE = 3;
 
   /** In units of patience: the end even for one that keeps sending a byte now and then. */
   private static final int LIFETIME = 10;
@@ -115,8 +113,7 @@ final class Greeting implements Connection.Owner, IoThread.Watched {
     } else if (!connection.channel().isActive() && now - startedAt >= patience + patience / 8) {
       // A kernel answers however busy its process is, so this needs little more than a ping's time.
       connection.abort("its machine does not answer");
-    } else if (now - heardAt >= HANDSHAKE_PATIENCE * patience
-        || now - startedAt >= LIFETIME * patience) {
+    } else if (now - heardAt >= lobby.handshakeNanos() || now - startedAt >= LIFETIME * patience) {
       connection.abort("the handshake took too long");
     }
     return true;

@@ -1,11 +1,6 @@
 package org.peerlog.transport.netty;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.NodeFolder;
@@ -27,19 +22,10 @@ import org.slf4j.LoggerFactory;
  * moment loses nothing, and reports nothing.
  */
 final class Link implements Connection.Owner, IoThread.Watched {
-  private static final long SOONEST_REDIAL_NANOS = MILLISECONDS.toNanos(50);
-  private static final long LATEST_REDIAL_NANOS = MILLISECONDS.toNanos(500);
-
-  /** A refusal costs both ends a handshake, and takes a person to put right. */
-  private static final long REFUSED_REDIAL_NANOS = MILLISECONDS.toNanos(2000);
-
   /** How long frames wait for a dial before the listener is told, in units of suspicion. */
   private static final int DIAL_SUSPICION = 4;
 
-  private static final int MAX_CANDIDATES = 4;
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
-
-  private record Waiting(Candidate candidate, long since) {}
 
   private final LaneLinks lane;
   private final NodeFolder folder;
@@ -49,14 +35,13 @@ final class Link implements Connection.Owner, IoThread.Watched {
   private final Outbox outbox;
   private final SealKeys sealKeys = new SealKeys();
   private final AtomicBoolean probed = new AtomicBoolean();
-  private final SequencedMap<Connection, Waiting> candidates = new LinkedHashMap<>();
+  private final Candidates candidates = new Candidates();
+  private final Redial redial;
   private volatile @Nullable Session session;
   private volatile boolean down;
   private volatile boolean dialling;
   private @Nullable Offer accepted;
   private long losses;
-  private long redialDelay = SOONEST_REDIAL_NANOS;
-  private boolean redialPlanned;
   private boolean suspected;
   private @Nullable Long neededSince;
   private String lastRefusal = "";
@@ -67,6 +52,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
     this.node = node;
     this.flusher = flusher;
     this.thread = flusher.thread();
+    this.redial = new Redial(thread, this::dial);
     this.outbox = new Outbox(folder.get(Settings.LINKS_BACKLOG), () -> flusher.enlist(this));
   }
 
@@ -146,12 +132,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
 
   @Override
   public boolean tick(long now) {
-    long patience = lane.lobby().patienceNanos();
-    for (Waiting waiting : List.copyOf(candidates.values())) {
-      if (now - waiting.since() >= Greeting.HANDSHAKE_PATIENCE * patience) {
-        waiting.candidate().connection().abort("the handshake took too long");
-      }
-    }
+    candidates.abortOverdue(now, lane.lobby().handshakeNanos());
     // Whoever sends should not have to wait out a dial that hangs.
     if (neededSince != null
         && now - neededSince >= DIAL_SUSPICION * lane.lobby().suspicionNanos()) {
@@ -165,9 +146,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
   }
 
   private void dial() {
-    if (session != null
-        || dialling
-        || candidates.values().stream().anyMatch(waiting -> waiting.candidate().dialled())) {
+    if (session != null || dialling || candidates.anyDialled()) {
       return;
     }
     dialling = true;
@@ -188,10 +167,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
         return;
       }
     }
-    if (candidates.size() == MAX_CANDIDATES) {
-      candidates.pollFirstEntry().getKey().abort("too many connections at once");
-    }
-    candidates.put(connection, new Waiting(candidate, thread.now()));
+    candidates.add(candidate, thread.now());
     thread.watch(this);
     connection.whenClosed(thread, () -> closed(connection));
     if (!isChooser()) {
@@ -205,9 +181,9 @@ final class Link implements Connection.Owner, IoThread.Watched {
 
   @Override
   public void received(Connection from, Frame frame) {
-    Waiting waiting = candidates.get(from);
+    Candidate candidate = candidates.get(from);
     Frame.Kind expected = isChooser() ? Frame.Kind.OFFER : Frame.Kind.ACCEPT;
-    if (waiting == null || frame.kind() != expected) {
+    if (candidate == null || frame.kind() != expected) {
       throw new MalformedException("a frame of kind " + frame.kind() + " came out of turn");
     }
     if (isChooser()) {
@@ -219,7 +195,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
       accepted = offer;
       from.send(Frame.ACCEPT);
     }
-    establish(waiting.candidate());
+    establish(candidate);
   }
 
   private void establish(Candidate chosen) {
@@ -227,8 +203,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
     if (session != null) {
       lose("it made a new connection, so it has lost the old one");
     }
-    candidates.keySet().forEach(other -> other.abort("another connection was chosen"));
-    candidates.clear();
+    candidates.dropAll("another connection was chosen");
     var fresh = new Session(this, lane, chosen, outbox, probed);
     session = fresh;
     neededSince = null;
@@ -240,7 +215,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
     if (session == null) {
       return;
     }
-    redialDelay = SOONEST_REDIAL_NANOS;
+    redial.succeeded();
     lastRefusal = "";
     clear();
     if (down) {
@@ -271,7 +246,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
     Session current = session;
     if (current != null && current.connection().equals(connection)) {
       lose(connection.failure());
-    } else if (candidates.remove(connection) != null) {
+    } else if (candidates.remove(connection)) {
       attemptFailed(connection.failure(), connection.wasRefused());
     }
   }
@@ -284,7 +259,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
       lastRefusal = why;
       LOG.warn("No {} link to {}: {}", lane(), name(), why);
     }
-    redialDelay = refused ? REFUSED_REDIAL_NANOS : Math.min(2 * redialDelay, LATEST_REDIAL_NANOS);
+    redial.failed(refused);
     if (isNeeded()) {
       lose(why);
     } else {
@@ -319,8 +294,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
       losses++;
       current.end(why);
       // They carry offers from before this loss, which the chooser would take for duplicates.
-      candidates.keySet().forEach(stale -> stale.abort(why));
-      candidates.clear();
+      candidates.dropAll(why);
     }
     probed.set(false);
     outbox.clear();
@@ -337,14 +311,8 @@ final class Link implements Connection.Owner, IoThread.Watched {
 
   /** A node that is not in the directory is left alone until the directory changes. */
   private void planRedial() {
-    if (down && !redialPlanned && folder.get().node(node) != null) {
-      redialPlanned = true;
-      thread.after(
-          ThreadLocalRandom.current().nextLong(redialDelay / 2, redialDelay),
-          () -> {
-            redialPlanned = false;
-            dial();
-          });
+    if (down && folder.get().node(node) != null) {
+      redial.plan();
     }
   }
 

@@ -38,6 +38,9 @@ final class Lobby {
   /** From one key, which may be that of a removed member. */
   private static final int MAX_AWAITED_DIRECTORIES = 4;
 
+  /** In units of patience. A cold JVM on a busy core may owe hundreds of handshakes at once. */
+  private static final int HANDSHAKE_PATIENCE = 3;
+
   private static final long LOG_GAP_NANOS = Duration.ofSeconds(5).toNanos();
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
@@ -213,6 +216,11 @@ final class Lobby {
 
   long suspicionNanos() {
     return suspicionNanos;
+  }
+
+  /** How long a connection may be silent before it becomes a link. */
+  long handshakeNanos() {
+    return HANDSHAKE_PATIENCE * patienceNanos;
   }
 
   long patienceNanos() {
