@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.peerlog.http.exchange.Bodies;
@@ -16,13 +15,9 @@ import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Relation;
-import org.peerlog.language.error.Diagnostic;
-import org.peerlog.language.error.InvalidException;
-import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.entry.Preparer;
 import org.peerlog.value.Text;
-import org.peerlog.value.Type;
-import org.peerlog.value.Value;
 
 /** What an owner can learn of its rules and relations without changing them. */
 public final class RulesRoutes {
@@ -58,34 +53,8 @@ public final class RulesRoutes {
 
   private static ObjectNode check(String source, Snapshot latest) {
     Program proposed = Program.parse(source);
-    for (Relation relation : latest.program().relations()) {
-      Declaration old = relation.declaration();
-      Relation successor = proposed.relation(relation.name());
-      Declaration next = successor == null ? null : successor.declaration();
-      if (old != null
-          && (next == null || !types(old).equals(types(next)))
-          && hasFacts(latest, old)) {
-        throw new InvalidException(
-            new Diagnostic(
-                "relation_has_facts",
-                next == null ? null : next.span(),
-                "these rules drop or retype " + relation.name() + ", which still has facts",
-                "keep its declaration, or remove its facts first"));
-      }
-    }
+    Preparer.rehearse(proposed, latest);
     return describe(proposed, Map.of());
-  }
-
-  private static List<Type> types(Declaration declaration) {
-    return declaration.columns().stream().map(Declaration.Column::type).toList();
-  }
-
-  private static boolean hasFacts(Snapshot snapshot, Declaration declaration) {
-    Page page = snapshot.read(declaration.indexes().getFirst(), Value.NONE);
-    while (page.rows() == 0 && page.rest() != null) {
-      page = page.rest().get();
-    }
-    return page.rows() > 0;
   }
 
   private static ObjectNode describe(Program program, Map<String, Long> sizes) {

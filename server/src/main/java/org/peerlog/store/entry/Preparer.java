@@ -67,6 +67,15 @@ public final class Preparer {
     return new Entry(version + 1, epoch, payload);
   }
 
+  /**
+   * Checks rules as {@link #prepare} would, with no other write under way.
+   *
+   * @throws InvalidException if they would be refused
+   */
+  public static void rehearse(Program rules, Snapshot latest) {
+    new Preparer().checkRules(rules, latest.program(), latest);
+  }
+
   public void forgetThrough(long syncedVersion) {
     while (!pending.isEmpty() && pending.getFirst().version() <= syncedVersion) {
       pending.removeFirst();
