@@ -16,12 +16,12 @@ import org.peerlog.value.MalformedException;
  */
 public final class Adornment {
   /** Given by the caller, and differing from call to call. */
-  static final byte BOUND = -1;
+  public static final byte BOUND = -1;
 
   /** Given by the caller, and traceable to a constant: there will be few values. */
-  static final byte FIXED = -2;
+  public static final byte FIXED = -2;
 
-  static final byte IGNORED = -3;
+  public static final byte IGNORED = -3;
 
   private final byte[] columns;
   private final int given;
@@ -30,7 +30,7 @@ public final class Adornment {
   /**
    * @param columns each one of the constants above, or a place in the answer
    */
-  Adornment(byte[] columns) {
+  public Adornment(byte[] columns) {
     this.columns = columns;
     int givenCount = 0;
     int wantedCount = 0;
@@ -74,11 +74,11 @@ public final class Adornment {
     return wanted;
   }
 
-  byte column(int column) {
+  public byte column(int column) {
     return columns[column];
   }
 
-  boolean isGiven(int column) {
+  public boolean isGiven(int column) {
     return columns[column] == BOUND || columns[column] == FIXED;
   }
 

@@ -15,5 +15,5 @@ package org.peerlog.plan;
 public record Branch(
     Step step, Branch[] next, Branch[] refuted, int[] live, boolean once, int callSite) {
   /** Shared, so that a look at it costs no wait for memory. */
-  static final Branch[] NONE = {};
+  public static final Branch[] NONE = {};
 }

@@ -14,7 +14,7 @@ public final class LocalGoal {
   private final Function<Goal, @Nullable Plan> planner;
   private @Nullable Plan plan;
 
-  LocalGoal(Goal goal, Function<Goal, @Nullable Plan> planner) {
+  public LocalGoal(Goal goal, Function<Goal, @Nullable Plan> planner) {
     this.goal = goal;
     this.planner = planner;
   }

@@ -39,11 +39,11 @@ public record Match(Operands columns, int firstNew) {
     return values;
   }
 
-  Stream<Operand> operands() {
+  public Stream<Operand> operands() {
     return comparedColumns().mapToObj(columns::get);
   }
 
-  IntStream comparedColumns() {
+  public IntStream comparedColumns() {
     IntStream.Builder compared = IntStream.builder();
     int nextNew = firstNew;
     for (int i = 0; i < columns.size(); i++) {

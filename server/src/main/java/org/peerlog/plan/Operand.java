@@ -11,7 +11,7 @@ public sealed interface Operand {
 
   record Slot(int index) implements Operand {
     /** Slot 0 of every frame is the name of the rule's own peer. */
-    static final Slot SELF = new Slot(0);
+    public static final Slot SELF = new Slot(0);
 
     @Override
     public Value in(Value[] frame) {

@@ -15,7 +15,7 @@ public final class Operands extends AbstractList<Operand> {
   /**
    * @param operands without arithmetic
    */
-  Operands(List<? extends Operand> operands) {
+  public Operands(List<? extends Operand> operands) {
     List<Value> values = new ArrayList<>();
     sources = new int[operands.size()];
     for (int i = 0; i < sources.length; i++) {

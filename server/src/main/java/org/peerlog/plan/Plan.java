@@ -8,6 +8,9 @@ import org.peerlog.value.Value;
  * itself.
  */
 public final class Plan {
+  /** Stands for the name of a query's body. */
+  public static final String QUERY = "?-";
+
   private final Goal goal;
   private final Source source;
   private final boolean selfContained;
@@ -30,35 +33,43 @@ public final class Plan {
    *     of the same rule, which is no cycle, so it needs a name of its own.
    */
   public record Source(int relation, boolean isQueryText, boolean inBraces) {
-    Source(int relation, boolean isQueryText) {
+    public Source(int relation, boolean isQueryText) {
       this(relation, isQueryText, false);
     }
 
-    Source braces() {
+    public Source braces() {
       return new Source(relation, isQueryText, true);
     }
   }
 
-  Plan(
+  /**
+   * The steps of all its rules.
+   *
+   * @param forwards whether some rule ends in a {@link Step.Forward}
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared, and read for every binding.
+  public record Steps(Branch[] roots, int frameSize, int callSites, boolean forwards) {}
+
+  public Plan(
       Goal goal,
       Source source,
       boolean selfContained,
       boolean isPublic,
       boolean joinsCalls,
-      StepTree tree,
+      Steps steps,
       List<Lead> leads) {
     this.leads = leads.toArray(Lead[]::new);
     this.joinsCalls = joinsCalls;
     this.isPublic = isPublic;
-    this.goal = Common.of(goal);
+    this.goal = goal;
     this.source = source;
     this.selfContained = selfContained;
     this.bindingWidth = goal.adornment().given();
     this.answerWidth = goal.answerWidth();
-    this.forwards = tree.forwards();
-    this.frameSize = tree.frameSize();
-    this.callSites = tree.callSites();
-    this.roots = tree.roots();
+    this.forwards = steps.forwards();
+    this.frameSize = steps.frameSize();
+    this.callSites = steps.callSites();
+    this.roots = steps.roots();
   }
 
   public Goal goal() {
@@ -71,7 +82,7 @@ public final class Plan {
 
   /** Whether it is a query's body, which is evaluated once, and whose answers are the rows. */
   public boolean isQueryBody() {
-    return goal.relation().equals(Planner.QUERY) && !source.inBraces() && bindingWidth == 0;
+    return goal.relation().equals(QUERY) && !source.inBraces() && bindingWidth == 0;
   }
 
   /** Whether it needs no other peer and no recursion, and so can be finished on the spot. */

@@ -1,5 +1,6 @@
 /**
- * Rules and a binding pattern in, steps out. Each peer plans from its own rules alone. Depends on
- * {@code language}. Start at {@link org.peerlog.plan.Planner}.
+ * What the engine runs: a {@link org.peerlog.plan.Plan} for each {@code Goal}, which is a tree of
+ * {@code Step}s over a frame of variables. Plans are made in {@code plan.compiler}. Depends on
+ * {@code language}.
  */
 package org.peerlog.plan;

@@ -40,7 +40,7 @@ import org.peerlog.keelworks.Relation;
 import org.peerlog.keelworks.graph.Scale;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
-import org.peerlog.plan.Planner;
+import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Lookahead;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;

@@ -26,7 +26,7 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Index;
-import org.peerlog.plan.Planner;
+import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;

@@ -12,7 +12,7 @@ import org.peerlog.engine.Engine;
 import org.peerlog.engine.Host;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.language.Program;
-import org.peerlog.plan.Planner;
+import org.peerlog.plan.compiler.Planner;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.Seals;

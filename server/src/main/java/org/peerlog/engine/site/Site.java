@@ -25,7 +25,7 @@ import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.engine.wire.Trail;
 import org.peerlog.plan.Evidence;
-import org.peerlog.plan.Planner;
+import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Lookahead;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;

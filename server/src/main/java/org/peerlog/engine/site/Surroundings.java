@@ -7,7 +7,7 @@ import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.Limits;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.language.Program;
-import org.peerlog.plan.Planner;
+import org.peerlog.plan.compiler.Planner;
 
 /** What all of a worker's sites share. */
 public record Surroundings(

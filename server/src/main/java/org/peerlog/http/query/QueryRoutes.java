@@ -19,7 +19,7 @@ import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Limits;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.AnswerLines;
-import org.peerlog.plan.Explanation;
+import org.peerlog.plan.compiler.Explanation;
 import org.peerlog.value.Value;
 
 /** Streams a query's answer, proves a row of it, or explains it. */

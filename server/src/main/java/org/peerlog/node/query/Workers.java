@@ -20,7 +20,7 @@ import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.language.Program;
-import org.peerlog.plan.Planner;
+import org.peerlog.plan.compiler.Planner;
 import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;

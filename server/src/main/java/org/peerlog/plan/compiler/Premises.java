@@ -1,4 +1,4 @@
-package org.peerlog.plan;
+package org.peerlog.plan.compiler;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Operand;
+import org.peerlog.plan.Step;
 import org.peerlog.proof.Proof;
 
 /**

@@ -1,4 +1,4 @@
-package org.peerlog.plan;
+package org.peerlog.plan.compiler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

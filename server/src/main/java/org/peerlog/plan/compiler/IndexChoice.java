@@ -1,4 +1,4 @@
-package org.peerlog.plan;
+package org.peerlog.plan.compiler;
 
 import java.util.Set;
 import org.peerlog.language.ast.Declaration;

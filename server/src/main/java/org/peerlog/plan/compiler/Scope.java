@@ -1,4 +1,4 @@
-package org.peerlog.plan;
+package org.peerlog.plan.compiler;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +17,9 @@ import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.LocalGoal;
+import org.peerlog.plan.Plan;
 import org.peerlog.value.Value;
 
 /** The relations that some rules can see without leaving their peer. */

@@ -1,4 +1,4 @@
-package org.peerlog.plan;
+package org.peerlog.plan.compiler;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +15,14 @@ import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.Callee;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.Operand;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Step;
+import org.peerlog.plan.Target;
 import org.peerlog.value.Text;
 
 /**

@@ -1,4 +1,4 @@
-package org.peerlog.plan;
+package org.peerlog.plan.compiler;
 
 import java.util.Collections;
 import java.util.HashSet;
@@ -14,6 +14,7 @@ import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
+import org.peerlog.plan.Adornment;
 
 /**
  * Finds the given columns that a recursive goal is better off without. "Is X a source of K?" for

@@ -1,4 +1,4 @@
-package org.peerlog.plan;
+package org.peerlog.plan.compiler;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +11,9 @@ import java.util.Set;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
+import org.peerlog.plan.Match;
+import org.peerlog.plan.Operand;
+import org.peerlog.plan.Operands;
 import org.peerlog.value.Value;
 
 /**

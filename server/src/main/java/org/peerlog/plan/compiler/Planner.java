@@ -1,4 +1,4 @@
-package org.peerlog.plan;
+package org.peerlog.plan.compiler;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,14 +18,16 @@ import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.error.Span;
+import org.peerlog.plan.Adornment;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Step;
 
 /** The plans for one program, each made when first asked for. Safe for many threads. */
 public final class Planner {
   /** The place of what the planner makes up. */
   static final Span NOWHERE = new Span(0, 0);
-
-  /** Stands for the name of a query's body. */
-  static final String QUERY = "?-";
 
   /** Callers choose the adornments, so there could be very many. */
   private static final int MAX_PLANS = 10_000;
@@ -53,7 +55,8 @@ public final class Planner {
 
   /** The plan of the query's body, which takes an empty binding. */
   public Plan plan(Query query, Evidence evidence) {
-    var context = new RuleCompiler.Context(scope, QUERY, new Plan.Source(0, true), evidence, false);
+    var context =
+        new RuleCompiler.Context(scope, Plan.QUERY, new Plan.Source(0, true), evidence, false);
     return anonymous(context, List.of(), List.of(), List.copyOf(query.columns()), query.body());
   }
 
@@ -103,16 +106,16 @@ public final class Planner {
         rules.add(new RuleCompiler(context, rule.head().arguments(), adornment).body(rule.body()));
       }
     }
-    StepTree tree = StepTree.of(rules, adornment.given());
+    Plan.Steps tree = StepTree.of(rules, adornment.given());
     return new Plan(
-        goal,
+        Common.of(goal),
         context.source(),
         scope.isSelfContained(relation),
         relation.export() instanceof Export.Public,
         rules.stream().filter(steps -> steps.getLast().step() instanceof Step.Forward).count()
             < calls(relation),
         tree,
-        Lead.of(tree.roots(), adornment.given()));
+        Leads.of(tree.roots(), adornment.given()));
   }
 
   private long calls(Relation relation) {
@@ -155,7 +158,7 @@ public final class Planner {
     var adornment = new Adornment(columns);
     var steps = new RuleCompiler(context, head, adornment).body(body);
     return new Plan(
-        new Goal(context.relation(), adornment, context.evidence()),
+        Common.of(new Goal(context.relation(), adornment, context.evidence())),
         context.source(),
         context.scope().isSelfContained(body),
         false,

@@ -1,6 +1,8 @@
-package org.peerlog.plan;
+package org.peerlog.plan.compiler;
 
 import com.github.benmanes.caffeine.cache.Interner;
+import org.peerlog.plan.Step;
+import org.peerlog.plan.Target;
 
 /**
  * Members write much the same rules, but seldom the same program. So equal parts of all plans are

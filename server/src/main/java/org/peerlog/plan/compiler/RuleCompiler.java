@@ -1,4 +1,4 @@
-package org.peerlog.plan;
+package org.peerlog.plan.compiler;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +17,16 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
+import org.peerlog.plan.Adornment;
+import org.peerlog.plan.Callee;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.LocalGoal;
+import org.peerlog.plan.Operand;
+import org.peerlog.plan.Operands;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Step;
+import org.peerlog.plan.Target;
 import org.peerlog.proof.Proof;
 import org.peerlog.value.Value;
 
@@ -82,7 +92,7 @@ final class RuleCompiler {
       }
     }
     premises.conclude(
-        context.relation().equals(Planner.QUERY) ? Proof.By.QUERY : Proof.By.RULE, conclusion);
+        context.relation().equals(Plan.QUERY) ? Proof.By.QUERY : Proof.By.RULE, conclusion);
     return emit();
   }
 

@@ -1,0 +1,91 @@
+package org.peerlog.plan.compiler;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.Match;
+import org.peerlog.plan.Operand;
+import org.peerlog.plan.Operands;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Step;
+
+/** The steps of a goal's rules, merged wherever rules begin alike. */
+final class StepTree {
+  private int callSites;
+
+  private StepTree() {}
+
+  /** A step in one rule: it fills the slots from {@code slotsBefore} up to {@code slotsAfter}. */
+  record Placed(Step step, int slotsBefore, int slotsAfter) {
+    /** If this is a negation, the call that goes on exactly when it does not. */
+    @Nullable Placed affirmation() {
+      if (!(step instanceof Step.Await await) || await.fold() != null) {
+        return null;
+      }
+      var noColumns = new Match(new Operands(List.of()), slotsBefore);
+      return new Placed(new Step.Call(await.target(), noColumns, 0, null), slotsBefore, slotsAfter);
+    }
+  }
+
+  static Plan.Steps of(List<List<Placed>> rules, int bindingWidth) {
+    var tree = new StepTree();
+    Branch[] roots = tree.merge(rules, 0, new BitSet());
+    List<Placed> all = rules.stream().flatMap(List::stream).toList();
+    return new Plan.Steps(
+        roots,
+        all.stream().mapToInt(Placed::slotsAfter).reduce(1 + bindingWidth, Math::max),
+        tree.callSites,
+        all.stream().anyMatch(placed -> placed.step() instanceof Step.Forward));
+  }
+
+  /** Also adds to {@code read} every slot that the merged steps read. */
+  private Branch[] merge(List<List<Placed>> rules, int depth, BitSet read) {
+    Map<Placed, List<List<Placed>>> alike = new LinkedHashMap<>();
+    for (List<Placed> rule : rules) {
+      if (depth < rule.size()) {
+        alike.computeIfAbsent(rule.get(depth), _ -> new ArrayList<>()).add(rule);
+      }
+    }
+    Map<Placed, List<List<Placed>>> affirming = new HashMap<>();
+    for (Placed placed : List.copyOf(alike.keySet())) {
+      if (placed.affirmation() instanceof Placed opposite && alike.containsKey(opposite)) {
+        affirming.put(placed, alike.remove(opposite));
+      }
+    }
+    List<Branch> branches = new ArrayList<>();
+    alike.forEach(
+        (placed, sharing) -> {
+          Step step = placed.step();
+          boolean calls =
+              step instanceof Step.Call
+                  || step instanceof Step.Await
+                  || step instanceof Step.Forward;
+          int callSite = calls ? callSites++ : -1;
+          var later = new BitSet();
+          Branch[] next = merge(sharing, depth + 1, later);
+          Branch[] refuted = merge(affirming.getOrDefault(placed, List.of()), depth + 1, later);
+          BitSet live = later.get(0, placed.slotsBefore());
+          if (step instanceof Step.Call call) {
+            // An answer is matched against the frame after it has been parked.
+            call.match()
+                .operands()
+                .flatMapToInt(Operand::slots)
+                .filter(slot -> slot < placed.slotsBefore())
+                .forEach(live::set);
+          }
+          boolean once = later.get(placed.slotsBefore(), placed.slotsAfter()).isEmpty();
+          branches.add(new Branch(step, next, refuted, live.stream().toArray(), once, callSite));
+          read.or(live);
+          step.operands()
+              .flatMapToInt(Operand::slots)
+              .filter(slot -> slot < placed.slotsBefore())
+              .forEach(read::set);
+        });
+    return branches.toArray(Branch.NONE);
+  }
+}
