@@ -1,6 +1,7 @@
 package org.peerlog.engine.site;
 
 import java.util.ArrayDeque;
+import org.peerlog.engine.table.LevelCounts;
 import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.table.Sieve;
 import org.peerlog.store.Lookahead;

@@ -3,6 +3,7 @@ package org.peerlog.engine.site;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import org.peerlog.engine.table.LevelCounts;
 
 /**
  * The calls that a site's negations and aggregates are waiting on. A release covers only those that

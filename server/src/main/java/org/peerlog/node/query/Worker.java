@@ -12,6 +12,7 @@ import org.peerlog.engine.Engine;
 import org.peerlog.engine.Host;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.node.admission.Admissions;
 import org.peerlog.transport.Links;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Worker implements Host {
   private static final Logger log = LoggerFactory.getLogger(Worker.class);
 
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Lobby.TICK_MILLIS);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Admissions.TICK_MILLIS);
 
   /** While there is more to do, frames gather for this long and share their writes. */
   private static final long FLUSH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);

@@ -20,6 +20,7 @@ import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.language.Program;
+import org.peerlog.node.admission.Admissions;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
@@ -74,7 +75,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     admissions =
         new Admissions(
             FIRST_QUERIES_PER_THREAD * settings.threads(),
-            this::workerOf,
+            (query, event) -> workerOf(query).submit(event),
+            Worker::clockMillis,
             this::hasMemory,
             metrics);
     malformed = Counter.builder("peerlog.query.frames.malformed").register(metrics);

@@ -1,5 +1,5 @@
 /**
- * The threads that run the engine, and the gate in front of them. Start at {@link
- * org.peerlog.node.query.Workers}, and for admission at {@code Lobby}.
+ * The threads that run the engine, and how frames reach them. Start at {@link
+ * org.peerlog.node.query.Workers}.
  */
 package org.peerlog.node.query;

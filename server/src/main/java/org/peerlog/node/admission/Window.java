@@ -1,4 +1,4 @@
-package org.peerlog.node.query;
+package org.peerlog.node.admission;
 
 /**
  * How many queries this origin may have running: a congestion window. Its signal is the time that a

@@ -1,4 +1,4 @@
-package org.peerlog.node.query;
+package org.peerlog.node.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

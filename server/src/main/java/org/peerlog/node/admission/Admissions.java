@@ -1,4 +1,4 @@
-package org.peerlog.node.query;
+package org.peerlog.node.admission;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,9 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.Engine;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
@@ -24,9 +26,19 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.value.Value;
 
 /** Puts the {@link Lobby} between clients and workers, under a lock and on the real clock. */
-final class Admissions implements Queries {
+public final class Admissions implements Queries {
+  /** How often to call {@link #tick}. */
+  public static final long TICK_MILLIS = Lobby.TICK_MILLIS;
+
+  /** Where admitted queries run. */
+  public interface Engines {
+    /** Runs the event later, on the thread of that query's engine. */
+    void submit(long query, Consumer<Engine> event);
+  }
+
   private final Lobby lobby;
-  private final LongFunction<Worker> workerOf;
+  private final Engines engines;
+  private final LongSupplier clockMillis;
   private final BooleanSupplier hasMemory;
   private final Counter refused;
   private final Counter withdrawn;
@@ -38,13 +50,15 @@ final class Admissions implements Queries {
   /** Decisions are announced outside the lock. */
   private List<Runnable> decided = new ArrayList<>();
 
-  Admissions(
+  public Admissions(
       int initialWindow,
-      LongFunction<Worker> workerOf,
+      Engines engines,
+      LongSupplier clockMillis,
       BooleanSupplier hasMemory,
       MeterRegistry metrics) {
-    this.lobby = new Lobby(initialWindow, Worker.clockMillis());
-    this.workerOf = workerOf;
+    this.lobby = new Lobby(initialWindow, clockMillis.getAsLong());
+    this.engines = engines;
+    this.clockMillis = clockMillis;
     this.hasMemory = hasMemory;
     refused =
         Counter.builder("peerlog.query.refused")
@@ -83,14 +97,14 @@ final class Admissions implements Queries {
   /**
    * @param passing how many queries have tables on this node
    */
-  void tick(long passing) {
+  public void tick(long passing) {
     update(now -> lobby.tick(passing, now));
   }
 
   private void update(LongConsumer event) {
     List<Runnable> announcements;
     synchronized (this) {
-      long now = Worker.clockMillis();
+      long now = clockMillis.getAsLong();
       event.accept(now);
       if (lobby.waiting() > 0 && hasMemory.getAsBoolean()) {
         lobby.admit(now);
@@ -104,7 +118,7 @@ final class Admissions implements Queries {
   /** One query, from its arrival to its end. */
   private final class Run implements Ticket.Decision, Admitted, AnswerListener {
     private final long query = ids.nextLong();
-    private final long arrivedAt = Worker.clockMillis();
+    private final long arrivedAt = clockMillis.getAsLong();
     private final Question question;
     private final CompletableFuture<Admission> admission;
     private volatile @Nullable Ticket ticket;
@@ -148,14 +162,13 @@ final class Admissions implements Queries {
     @Override
     public void start(Client given) {
       client = given;
-      workerOf
-          .apply(query)
-          .submit(
-              engine ->
-                  engine.ask(
-                      query,
-                      question.after(Duration.ofMillis(Worker.clockMillis() - arrivedAt)),
-                      this));
+      engines.submit(
+          query,
+          engine ->
+              engine.ask(
+                  query,
+                  question.after(Duration.ofMillis(clockMillis.getAsLong() - arrivedAt)),
+                  this));
       var _ =
           isConfirmed.thenAccept(
               isIn -> {
@@ -170,7 +183,7 @@ final class Admissions implements Queries {
 
     @Override
     public void cancel() {
-      workerOf.apply(query).submit(engine -> engine.cancel(query));
+      engines.submit(query, engine -> engine.cancel(query));
       leave();
     }
 
@@ -181,7 +194,7 @@ final class Admissions implements Queries {
 
     @Override
     public void progress(long queuedMillis) {
-      requireNonNull(ticket).progress(queuedMillis, Worker.clockMillis());
+      requireNonNull(ticket).progress(queuedMillis, clockMillis.getAsLong());
     }
 
     @Override

@@ -1,4 +1,4 @@
-package org.peerlog.engine.site;
+package org.peerlog.engine.table;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ public final class LevelCounts {
     return level;
   }
 
-  int[] occupied() {
+  public int[] occupied() {
     var levels = new IntArrayList();
     for (int level = 0; level < counts.length; level++) {
       if (counts[level] != 0) {

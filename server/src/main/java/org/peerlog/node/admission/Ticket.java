@@ -1,4 +1,4 @@
-package org.peerlog.node.query;
+package org.peerlog.node.admission;
 
 /** One query's way through the {@link Lobby}. Guarded as that is, but for {@link #progress}. */
 final class Ticket {

@@ -1,12 +1,12 @@
-package org.peerlog.node.query;
+package org.peerlog.node.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.peerlog.node.query.AdmissionStudy.Outcome;
-import org.peerlog.node.query.Consortium.Fate;
-import org.peerlog.node.query.Consortium.Shape;
+import org.peerlog.node.admission.AdmissionStudy.Outcome;
+import org.peerlog.node.admission.Consortium.Fate;
+import org.peerlog.node.admission.Consortium.Shape;
 
 /** Admission with many origins, in virtual time. */
 class ConsortiumTest {

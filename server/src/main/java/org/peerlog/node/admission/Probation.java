@@ -1,4 +1,4 @@
-package org.peerlog.node.query;
+package org.peerlog.node.admission;
 
 /**
  * When a running query is sure of its place. Neither its size nor the queues on its way are known

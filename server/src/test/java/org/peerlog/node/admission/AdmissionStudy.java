@@ -1,10 +1,10 @@
-package org.peerlog.node.query;
+package org.peerlog.node.admission;
 
 import java.util.Arrays;
 import java.util.List;
-import org.peerlog.node.query.Consortium.Audit;
-import org.peerlog.node.query.Consortium.Fate;
-import org.peerlog.node.query.Consortium.Shape;
+import org.peerlog.node.admission.Consortium.Audit;
+import org.peerlog.node.admission.Consortium.Fate;
+import org.peerlog.node.admission.Consortium.Shape;
 
 /** Bursts and overloads of a {@link Consortium}. It prints the tables in journal/admission.md. */
 final class AdmissionStudy {

@@ -1,4 +1,4 @@
-package org.peerlog.node.query;
+package org.peerlog.node.admission;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
