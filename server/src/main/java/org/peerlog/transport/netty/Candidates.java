@@ -1,10 +1,11 @@
 package org.peerlog.transport.netty;
 
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.transport.netty.handshake.Candidate;
+import org.peerlog.transport.netty.socket.Connection;
 
 /** One link's proven connections, until the two ends agree on one of them. On the link's thread. */
 final class Candidates {

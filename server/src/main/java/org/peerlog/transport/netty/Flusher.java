@@ -2,6 +2,7 @@ package org.peerlog.transport.netty;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.peerlog.transport.netty.socket.IoThread;
 
 /** The links of one thread that have work. However many there are, a flush costs one task. */
 final class Flusher {

@@ -11,6 +11,7 @@ import org.peerlog.config.Settings;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.Seals;
+import org.peerlog.transport.netty.handshake.Handshaker;
 import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,7 @@ final class LaneLinks implements Links, Seals {
   private static final Logger LOG = LoggerFactory.getLogger(LaneLinks.class);
 
   private final Lane lane;
-  private final Lobby lobby;
+  private final Handshaker handshaker;
   private final int self;
   private final List<Flusher> flushers;
   private final Map<Integer, Link> links = new ConcurrentHashMap<>();
@@ -33,15 +34,15 @@ final class LaneLinks implements Links, Seals {
   private volatile @Nullable Listener listener;
   private volatile boolean closed;
 
-  LaneLinks(Lane lane, Lobby lobby, List<Flusher> flushers, LinkMetrics metrics) {
+  LaneLinks(Lane lane, Handshaker handshaker, List<Flusher> flushers, LinkMetrics metrics) {
     this.lane = lane;
-    this.lobby = lobby;
-    this.self = lobby.folder().id();
+    this.handshaker = handshaker;
+    this.self = handshaker.folder().id();
     this.flushers = flushers;
     this.metrics = metrics.register(lane, links.values());
     // A node has hundreds of query links but few others, and those carry bulk.
     long usual = lane == Lane.QUERY ? 1 << 20 : 8 << 20;
-    this.congestionBytes = Math.min(usual, lobby.folder().get(Settings.LINKS_BACKLOG) / 2);
+    this.congestionBytes = Math.min(usual, handshaker.folder().get(Settings.LINKS_BACKLOG) / 2);
   }
 
   @Override
@@ -103,7 +104,7 @@ final class LaneLinks implements Links, Seals {
 
   /** Reports a made-up number as lost, without keeping anything for it. */
   private @Nullable Link plausibleLink(int node) {
-    int beyond = lobby.folder().signedDirectory().register().nextNode() + UNHEARD_OF_NODES;
+    int beyond = handshaker.folder().signedDirectory().register().nextNode() + UNHEARD_OF_NODES;
     if (node >= 0 && node < beyond) {
       return link(node);
     }
@@ -164,8 +165,8 @@ final class LaneLinks implements Links, Seals {
     return lane;
   }
 
-  Lobby lobby() {
-    return lobby;
+  Handshaker handshaker() {
+    return handshaker;
   }
 
   LinkMetrics.OfLane metrics() {

@@ -1,6 +1,5 @@
 package org.peerlog.transport.netty;
 
-
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.NodeFolder;
@@ -8,6 +7,12 @@ import org.peerlog.config.Settings;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
+import org.peerlog.transport.netty.handshake.Candidate;
+import org.peerlog.transport.netty.handshake.Credence;
+import org.peerlog.transport.netty.handshake.Dialler;
+import org.peerlog.transport.netty.socket.Connection;
+import org.peerlog.transport.netty.socket.Frame;
+import org.peerlog.transport.netty.socket.IoThread;
 import org.peerlog.trust.TrustException;
 import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;
@@ -21,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * written only to the connection that both ends agreed on. So dialling each other at the same
  * moment loses nothing, and reports nothing.
  */
-final class Link implements Connection.Owner, IoThread.Watched {
+final class Link implements Dialler, Connection.Owner, IoThread.Watched {
   /** How long frames wait for a dial before the listener is told, in units of suspicion. */
   private static final int DIAL_SUSPICION = 4;
 
@@ -32,7 +37,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
   private final int node;
   private final Flusher flusher;
   private final IoThread thread;
-  private final Outbox outbox;
+  private final SendQueue sendQueue;
   private final SealKeys sealKeys = new SealKeys();
   private final AtomicBoolean probed = new AtomicBoolean();
   private final Candidates candidates = new Candidates();
@@ -48,17 +53,17 @@ final class Link implements Connection.Owner, IoThread.Watched {
 
   Link(LaneLinks lane, int node, Flusher flusher) {
     this.lane = lane;
-    this.folder = lane.lobby().folder();
+    this.folder = lane.handshaker().folder();
     this.node = node;
     this.flusher = flusher;
     this.thread = flusher.thread();
     this.redial = new Redial(thread, this::dial);
-    this.outbox = new Outbox(folder.get(Settings.LINKS_BACKLOG), () -> flusher.enlist(this));
+    this.sendQueue = new SendQueue(folder.get(Settings.LINKS_BACKLOG), () -> flusher.enlist(this));
   }
 
   /** From any thread. */
   void send(byte[] payload) {
-    outbox.add(new Frame(Frame.Kind.DATA, payload));
+    sendQueue.add(new Frame(Frame.Kind.DATA, payload));
     if (isCongested()) {
       flusher.flush();
     }
@@ -73,7 +78,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
 
   /** From any thread. */
   void wake() {
-    outbox.enlist();
+    sendQueue.enlist();
     flusher.flush();
   }
 
@@ -88,7 +93,8 @@ final class Link implements Connection.Owner, IoThread.Watched {
   }
 
   /** From any thread. */
-  void dialFailed(String why, boolean refused) {
+  @Override
+  public void dialFailed(String why, boolean refused) {
     thread.execute(
         () -> {
           dialling = false;
@@ -96,7 +102,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
         });
   }
 
-  /** From the lobby's thread. */
+  /** From the handshaker's thread. */
   void take(Candidate candidate) {
     candidate.connection().moveTo(thread, () -> consider(candidate));
   }
@@ -108,9 +114,9 @@ final class Link implements Connection.Owner, IoThread.Watched {
 
   /** Does what senders have asked for since the last time. */
   void attend() {
-    outbox.attend();
+    sendQueue.attend();
     Session current = session;
-    if (outbox.hasOverflowed()) {
+    if (sendQueue.hasOverflowed()) {
       lose("more waits to be sent than links.backlog allows");
     } else if (current != null) {
       try {
@@ -132,10 +138,10 @@ final class Link implements Connection.Owner, IoThread.Watched {
 
   @Override
   public boolean tick(long now) {
-    candidates.abortOverdue(now, lane.lobby().handshakeNanos());
+    candidates.abortOverdue(now, lane.handshaker().handshakeNanos());
     // Whoever sends should not have to wait out a dial that hangs.
     if (neededSince != null
-        && now - neededSince >= DIAL_SUSPICION * lane.lobby().suspicionNanos()) {
+        && now - neededSince >= DIAL_SUSPICION * lane.handshaker().suspicionNanos()) {
       if (down) {
         lose("it still does not answer");
       } else {
@@ -152,7 +158,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
     dialling = true;
     NodeAddress address = folder.get().node(node);
     if (address != null) {
-      lane.lobby().dial(this, address);
+      lane.handshaker().dial(this, address);
     } else {
       dialFailed("it is not in the directory", /* refused= */ true);
     }
@@ -204,7 +210,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
       lose("it made a new connection, so it has lost the old one");
     }
     candidates.dropAll("another connection was chosen");
-    var fresh = new Session(this, lane, chosen, outbox, probed);
+    var fresh = new Session(this, lane, chosen, sendQueue, probed);
     session = fresh;
     neededSince = null;
     fresh.begin();
@@ -297,7 +303,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
       candidates.dropAll(why);
     }
     probed.set(false);
-    outbox.clear();
+    sendQueue.clear();
     suspected = false;
     neededSince = null;
     if (!down && !lane.isClosed()) {
@@ -317,7 +323,7 @@ final class Link implements Connection.Owner, IoThread.Watched {
   }
 
   private boolean isNeeded() {
-    return outbox.heldBytes() > 0 || probed.get();
+    return sendQueue.heldBytes() > 0 || probed.get();
   }
 
   private boolean isChooser() {
@@ -329,11 +335,13 @@ final class Link implements Connection.Owner, IoThread.Watched {
     return known != null ? known.name() : "node " + node;
   }
 
-  int node() {
+  @Override
+  public int node() {
     return node;
   }
 
-  Lane lane() {
+  @Override
+  public Lane lane() {
     return lane.lane();
   }
 
@@ -358,10 +366,10 @@ final class Link implements Connection.Owner, IoThread.Watched {
   }
 
   boolean isCongested() {
-    return outbox.heldBytes() > lane.congestionBytes() || outbox.hasOverflowed();
+    return sendQueue.heldBytes() > lane.congestionBytes() || sendQueue.hasOverflowed();
   }
 
   long backlogBytes() {
-    return outbox.heldBytes();
+    return sendQueue.heldBytes();
   }
 }

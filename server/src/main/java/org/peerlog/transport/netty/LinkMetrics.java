@@ -8,9 +8,10 @@ import java.util.Locale;
 import java.util.function.ToLongFunction;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.transport.Lane;
+import org.peerlog.transport.netty.handshake.Handshaker;
 
 /** What operators see of the links. Nothing is labelled by node: 400 nodes would each have 400. */
-record LinkMetrics(MeterRegistry registry, Counter handshakes, Counter refusals) {
+record LinkMetrics(MeterRegistry registry, Handshaker.Meters handshakes) {
   record OfLane(
       Counter framesSent,
       Counter framesReceived,
@@ -33,8 +34,9 @@ record LinkMetrics(MeterRegistry registry, Counter handshakes, Counter refusals)
         .register(registry);
     return new LinkMetrics(
         registry,
-        counter("handshakes", "Connections whose other end was proven").register(registry),
-        counter("refusals", "Connections that were turned away").register(registry));
+        new Handshaker.Meters(
+            counter("handshakes", "Connections whose other end was proven").register(registry),
+            counter("refusals", "Connections that were turned away").register(registry)));
   }
 
   OfLane register(Lane lane, Collection<Link> links) {

@@ -18,6 +18,11 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
+import org.peerlog.transport.netty.handshake.Candidate;
+import org.peerlog.transport.netty.handshake.Gossip;
+import org.peerlog.transport.netty.handshake.Handshaker;
+import org.peerlog.transport.netty.socket.IoThread;
+import org.peerlog.transport.netty.socket.Stack;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +43,7 @@ public final class Mesh implements AutoCloseable {
           Thread.ofPlatform().name("peerlog-directory").daemon().factory());
   private final List<Flusher> flushers;
   private final Map<Lane, LaneLinks> lanes = new EnumMap<>(Lane.class);
-  private final Lobby lobby;
+  private final Handshaker handshaker;
 
   public Mesh(NodeFolder folder, MeterRegistry registry) {
     this(folder, registry, Stack.choose(folder.get(Settings.LINKS_NATIVE)));
@@ -52,9 +57,11 @@ public final class Mesh implements AutoCloseable {
             .mapToObj(i -> new Flusher(new IoThread("peerlog-links-" + i, stack.handlers())))
             .toList();
     LinkMetrics metrics = LinkMetrics.register(registry, folder);
-    lobby = new Lobby(folder, stack, new Gossip(folder, housekeeper), metrics, this::admit);
+    handshaker =
+        new Handshaker(
+            folder, stack, new Gossip(folder, housekeeper), metrics.handshakes(), this::admit);
     for (Lane lane : Lane.values()) {
-      lanes.put(lane, new LaneLinks(lane, lobby, flushers, metrics));
+      lanes.put(lane, new LaneLinks(lane, handshaker, flushers, metrics));
     }
   }
 
@@ -73,10 +80,10 @@ public final class Mesh implements AutoCloseable {
    */
   @SuppressWarnings("FutureReturnValueIgnored") // They run until the housekeeper is shut down.
   public void start() {
-    lobby.open();
+    handshaker.open();
     LOG.info("Links on {} port {}, with {}", folder.listenHost(), folder.linkPort(), stack);
-    var predialler = new Predialler(folder, lane(Lane.QUERY), lobby.thread());
-    folder.onCredentialsChange(lobby::renewCredentials);
+    var predialler = new Predialler(folder, lane(Lane.QUERY), handshaker.thread());
+    folder.onCredentialsChange(handshaker::renewCredentials);
     folder.onDirectoryChange(
         _ -> {
           reviewLinks();
@@ -97,7 +104,7 @@ public final class Mesh implements AutoCloseable {
   public void close() {
     lanes.values().forEach(LaneLinks::close);
     flushers.forEach(Flusher::flush);
-    lobby.thread().stop();
+    handshaker.thread().stop();
     flushers.forEach(flusher -> flusher.thread().stop());
     // Waits, so that no directory is saved or announced once this has returned.
     housekeeper.close();

@@ -1,5 +1,6 @@
 package org.peerlog.transport.netty;
 
+import org.peerlog.transport.netty.socket.Frame;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 

@@ -6,9 +6,10 @@ import java.util.Collections;
 import java.util.List;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.transport.netty.socket.IoThread;
 
 /**
- * Dials every other node, a few at a time and in random order, on the lobby's thread. Rounds
+ * Dials every other node, a few at a time and in random order, on the handshaker's thread. Rounds
  * repeat, ever more seldom, until none is left out: when many nodes start at once, both ends' dials
  * may fail, and no query should be the one to try again.
  */

@@ -3,6 +3,7 @@ package org.peerlog.transport.netty;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.concurrent.ThreadLocalRandom;
+import org.peerlog.transport.netty.socket.IoThread;
 
 /** When a link that is down dials again: ever less often, with jitter. On the link's thread. */
 final class Redial {

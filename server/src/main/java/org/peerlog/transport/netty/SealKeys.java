@@ -12,6 +12,7 @@ import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.transport.netty.socket.Frame;
 import org.peerlog.value.MalformedException;
 
 /**

@@ -4,6 +4,12 @@ import io.netty.buffer.ByteBuf;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
+import org.peerlog.transport.netty.handshake.Candidate;
+import org.peerlog.transport.netty.handshake.Credence;
+import org.peerlog.transport.netty.handshake.Gossip;
+import org.peerlog.transport.netty.socket.Connection;
+import org.peerlog.transport.netty.socket.Frame;
+import org.peerlog.transport.netty.socket.IoThread;
 import org.peerlog.value.MalformedException;
 
 /** A link while it has a connection: writing, reading and pinging. On the link's thread. */
@@ -18,24 +24,26 @@ final class Session implements Connection.Owner, IoThread.Watched {
   private final LaneLinks lane;
   private final Candidate chosen;
   private final Connection connection;
-  private final Outbox outbox;
+  private final SendQueue sendQueue;
   private final AtomicBoolean probed;
   private final IoThread thread;
   private final Liveness liveness;
   private final Gossip.Exchange gossip;
   private boolean over;
 
-  Session(Link link, LaneLinks lane, Candidate chosen, Outbox outbox, AtomicBoolean probed) {
+  Session(Link link, LaneLinks lane, Candidate chosen, SendQueue sendQueue, AtomicBoolean probed) {
     this.link = link;
     this.lane = lane;
     this.chosen = chosen;
     this.connection = chosen.connection();
-    this.outbox = outbox;
+    this.sendQueue = sendQueue;
     this.probed = probed;
     this.thread = link.thread();
     this.liveness =
-        new Liveness(lane.lobby().suspicionNanos(), lane.lobby().patienceNanos(), thread.now());
-    this.gossip = lane.lobby().gossip().new Exchange(thread, this::send, chosen.sharedSerial());
+        new Liveness(
+            lane.handshaker().suspicionNanos(), lane.handshaker().patienceNanos(), thread.now());
+    this.gossip =
+        lane.handshaker().gossip().new Exchange(thread, this::send, chosen.sharedSerial());
   }
 
   void begin() {
@@ -140,18 +148,18 @@ final class Session implements Connection.Owner, IoThread.Watched {
 
   private void send(Frame frame) {
     if (!over) {
-      outbox.add(frame);
+      sendQueue.add(frame);
       link.wake();
     }
   }
 
-  /** Only as much as the socket takes: the rest stays in the outbox, where it is counted. */
+  /** Only as much as the socket takes: the rest stays in the send queue, where it is counted. */
   private void write() {
     for (int turn = 0; turn < WRITES_IN_A_TURN; turn++) {
-      if (over || outbox.heldBytes() == 0 || !connection.channel().isWritable()) {
+      if (over || sendQueue.heldBytes() == 0 || !connection.channel().isWritable()) {
         return;
       }
-      ByteBuf bytes = outbox.take(connection.channel().alloc(), WRITE_BYTES);
+      ByteBuf bytes = sendQueue.take(connection.channel().alloc(), WRITE_BYTES);
       if (bytes != null) {
         lane.metrics().writes().increment();
         lane.metrics().bytesSent().increment(bytes.readableBytes());

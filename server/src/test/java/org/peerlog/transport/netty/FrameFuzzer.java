@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.peerlog.transport.Links;
+import org.peerlog.transport.netty.handshake.Hello;
+import org.peerlog.transport.netty.socket.Frame;
+import org.peerlog.transport.netty.socket.FrameDecoder;
 import org.peerlog.trust.Authority;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.TrustException;
@@ -64,7 +67,7 @@ public final class FrameFuzzer {
   }
 
   private static byte[] encode(List<Frame> frames, int pieceBytes) {
-    var outbox = new Outbox(Long.MAX_VALUE, () -> {});
+    var outbox = new SendQueue(Long.MAX_VALUE, () -> {});
     frames.forEach(outbox::add);
     ByteBuf all = Unpooled.buffer();
     for (ByteBuf piece; (piece = outbox.take(ByteBufAllocator.DEFAULT, pieceBytes)) != null; ) {

@@ -19,6 +19,8 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.transport.Lane;
+import org.peerlog.transport.netty.handshake.Hello;
+import org.peerlog.transport.netty.socket.Frame;
 
 /**
  * Speaks the wire protocol by hand, with any certificate or none, to a node that is the chooser.

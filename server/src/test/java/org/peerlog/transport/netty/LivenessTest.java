@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.peerlog.transport.netty.Liveness.Step;
+import org.peerlog.transport.netty.socket.WakingClock;
 
 /** The detector's timing, on a made-up clock whose unit is a millisecond. */
 class LivenessTest {

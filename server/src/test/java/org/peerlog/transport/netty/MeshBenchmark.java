@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
+import org.peerlog.transport.netty.socket.Stack;
 
 /**
  * The CPU that a frame costs, at both ends together, kernel included. One worker thread sends and

@@ -27,6 +27,9 @@ import org.peerlog.transport.Links;
 import org.peerlog.transport.netty.Intruder.Identity;
 import org.peerlog.transport.netty.TestMesh.Lost;
 import org.peerlog.transport.netty.TestMesh.Running;
+import org.peerlog.transport.netty.handshake.Handshaker;
+import org.peerlog.transport.netty.handshake.Hello;
+import org.peerlog.transport.netty.socket.Frame;
 import org.peerlog.trust.Authority;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
@@ -166,7 +169,7 @@ class RefusalTest {
     Running victim = cluster.start(0);
     var flood = new ArrayList<Socket>();
     try {
-      for (int i = 0; i < Lobby.MAX_VISITORS + 50; i++) {
+      for (int i = 0; i < Handshaker.MAX_VISITORS + 50; i++) {
         flood.add(new Socket(InetAddress.getLoopbackAddress(), victim.folder.linkPort()));
       }
       TestMesh.await("the oldest to be dropped", () -> victim.count("refusals") >= 50);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.peerlog.transport.netty.socket.Frame;
 
 class SealKeysTest {
   private static final byte[] SECRET = "bolt B-220 from rivet-co".getBytes(ISO_8859_1);

@@ -1,4 +1,4 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.socket;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -10,7 +10,7 @@ import org.peerlog.value.MalformedException;
  *
  * <p>Invariant: memory follows the bytes that came, not the length that was claimed.
  */
-final class FrameDecoder {
+public final class FrameDecoder {
   private static final int FIRST_ALLOCATION_BYTES = 64 << 10;
   private static final byte[] NOTHING = new byte[0];
   private static final Frame.@Nullable Kind[] KINDS = new Frame.Kind[16];
@@ -27,12 +27,12 @@ final class FrameDecoder {
   private byte[] payload = NOTHING;
   private int filled;
 
-  void allow(int bytes) {
+  public void allow(int bytes) {
     limitBytes = bytes;
   }
 
   /** The next whole frame, or null once the input is used up. */
-  @Nullable Frame next(ByteBuf input) {
+  public @Nullable Frame next(ByteBuf input) {
     for (; headerBytes < Frame.HEADER_BYTES; headerBytes++) {
       if (!input.isReadable()) {
         return null;

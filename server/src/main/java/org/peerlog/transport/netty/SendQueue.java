@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.transport.netty.socket.Frame;
 
 /**
  * The frames that wait for one link. Any thread adds; the link's thread takes.
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: past its limit it drops everything and takes nothing more until it is cleared, so
  * no frame overtakes a dropped one before the link has been reported lost.
  */
-final class Outbox {
+final class SendQueue {
   /** What the heap spends on a frame beside its payload, so that empty frames are bounded too. */
   private static final int OVERHEAD_BYTES = 48;
 
@@ -28,7 +29,7 @@ final class Outbox {
   /**
    * @param enlist asks for the link's thread; not called again until {@link #attend}
    */
-  Outbox(long limitBytes, Runnable enlist) {
+  SendQueue(long limitBytes, Runnable enlist) {
     this.limitBytes = limitBytes;
     this.enlist = enlist;
   }

@@ -1,4 +1,4 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.socket;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -17,13 +17,13 @@ import java.util.concurrent.RejectedExecutionException;
 /** An event loop that ticks only while somebody is waiting for something: at rest, it sleeps. */
 // Netty logs a task that fails, so nobody needs the futures of tasks.
 @SuppressWarnings("FutureReturnValueIgnored")
-final class IoThread implements Executor {
+public final class IoThread implements Executor {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
   /** Netty's default lets tasks keep sockets, and so pings, waiting for a whole second. */
   private static final long TASK_QUANTUM_MILLIS = 2;
 
-  interface Watched {
+  public interface Watched {
     /** Returns whether it wants another tick. */
     boolean tick(long now);
   }
@@ -33,7 +33,7 @@ final class IoThread implements Executor {
   private final Set<Watched> watched = new LinkedHashSet<>();
   private boolean ticking;
 
-  IoThread(String name, IoHandlerFactory handlers) {
+  public IoThread(String name, IoHandlerFactory handlers) {
     loop =
         new SingleThreadIoEventLoop(
             null,
@@ -44,7 +44,7 @@ final class IoThread implements Executor {
             TASK_QUANTUM_MILLIS);
   }
 
-  EventLoop loop() {
+  public EventLoop loop() {
     return loop;
   }
 
@@ -59,19 +59,19 @@ final class IoThread implements Executor {
   }
 
   /** Only on this thread. Sockets get their turn first, even with no delay. */
-  void after(long nanos, Runnable task) {
+  public void after(long nanos, Runnable task) {
     if (!loop.isShuttingDown()) {
       loop.schedule(task, nanos, NANOSECONDS);
     }
   }
 
   /** Only on this thread. */
-  long now() {
+  public long now() {
     return clock.now();
   }
 
   /** Only on this thread. */
-  void watch(Watched waiter) {
+  public void watch(Watched waiter) {
     watched.add(waiter);
     if (!ticking) {
       ticking = true;
@@ -81,7 +81,7 @@ final class IoThread implements Executor {
   }
 
   /** Closes its channels too. */
-  void stop() {
+  public void stop() {
     loop.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly(3000);
   }
 

@@ -1,4 +1,4 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.handshake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +8,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.transport.netty.socket.Connection;
+import org.peerlog.transport.netty.socket.Frame;
+import org.peerlog.transport.netty.socket.IoThread;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.TrustException;
 import org.peerlog.value.ByteReader;
@@ -19,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Spreads a new directory. A node announces its serial; one that is behind answers with its own,
  * and gets the directory. So each node is sent the text about once, not once by every other.
  */
-final class Gossip {
+public final class Gossip {
   /** Asking at a random moment spreads the asking over those who have it by then. */
   private static final long ASK_WITHIN_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -28,7 +31,7 @@ final class Gossip {
   private final NodeFolder folder;
   private final Executor housekeeper;
 
-  Gossip(NodeFolder folder, Executor housekeeper) {
+  public Gossip(NodeFolder folder, Executor housekeeper) {
     this.folder = folder;
     this.housekeeper = housekeeper;
   }
@@ -45,7 +48,7 @@ final class Gossip {
   }
 
   /** One connection's part, on its link's thread. Its state bounds what a member can make us do. */
-  final class Exchange {
+  public final class Exchange {
     private final IoThread thread;
     private final Consumer<Frame> send;
     private long announced;
@@ -54,13 +57,13 @@ final class Gossip {
     private boolean asking;
     private boolean adopting;
 
-    Exchange(IoThread thread, Consumer<Frame> send, long sharedSerial) {
+    public Exchange(IoThread thread, Consumer<Frame> send, long sharedSerial) {
       this.thread = thread;
       this.send = send;
       this.announced = sharedSerial;
     }
 
-    void announce() {
+    public void announce() {
       long serial = folder.get().serial();
       if (serial > announced) {
         announced = serial;
@@ -68,7 +71,7 @@ final class Gossip {
       }
     }
 
-    void receivedSerial(Frame frame) {
+    public void receivedSerial(Frame frame) {
       long theirs = new ByteReader(frame.payload()).getLong();
       SignedDirectory own = folder.signedDirectory();
       if (theirs < own.serial() && sent < own.serial()) {
@@ -80,7 +83,7 @@ final class Gossip {
       }
     }
 
-    void receivedDirectory(Frame frame) {
+    public void receivedDirectory(Frame frame) {
       if (frame.payload().length > Frame.MAX_DIRECTORY_BYTES) {
         throw new MalformedException("the directory is too large");
       }

@@ -1,4 +1,4 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.socket;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -9,8 +9,8 @@ import org.peerlog.config.ConfigException;
 import org.peerlog.trust.Credentials;
 
 /** TLS 1.3, in which both ends show a certificate from the consortium's authority. */
-record Tls(SslContext client, SslContext server) {
-  static Tls of(Credentials own, SslProvider provider) {
+public record Tls(SslContext client, SslContext server) {
+  public static Tls of(Credentials own, SslProvider provider) {
     // The host name is not checked, because the directory names the very key.
     var client =
         SslContextBuilder.forClient()

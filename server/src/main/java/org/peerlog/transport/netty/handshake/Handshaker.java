@@ -1,5 +1,6 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.handshake;
 
+import io.micrometer.core.instrument.Counter;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -23,6 +24,11 @@ import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.transport.netty.socket.Connection;
+import org.peerlog.transport.netty.socket.IoThread;
+import org.peerlog.transport.netty.socket.KeepAlive;
+import org.peerlog.transport.netty.socket.Stack;
+import org.peerlog.transport.netty.socket.Tls;
 import org.peerlog.trust.TrustException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,9 +37,9 @@ import org.slf4j.LoggerFactory;
  * Dials, accepts and greets, on a thread of its own: however many handshakes are owed, and whatever
  * strangers send, the threads of established links are free to answer pings.
  */
-final class Lobby {
+public final class Handshaker {
   /** Enough for every node of a large consortium to dial at once. */
-  static final int MAX_VISITORS = 1024;
+  public static final int MAX_VISITORS = 1024;
 
   /** From one key, which may be that of a removed member. */
   private static final int MAX_AWAITED_DIRECTORIES = 4;
@@ -44,13 +50,16 @@ final class Lobby {
   private static final long LOG_GAP_NANOS = Duration.ofSeconds(5).toNanos();
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
-  private static final Logger LOG = LoggerFactory.getLogger(Lobby.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Handshaker.class);
+
+  /** Counts of the connections that were proven, and of those that were turned away. */
+  public record Meters(Counter handshakes, Counter refusals) {}
 
   private final NodeFolder folder;
   private final Stack stack;
   private final IoThread thread;
   private final Gossip gossip;
-  private final LinkMetrics metrics;
+  private final Meters metrics;
   private final Consumer<Candidate> admitted;
   private final long patienceNanos;
   private final long suspicionNanos;
@@ -59,15 +68,11 @@ final class Lobby {
   private volatile Tls tls;
   private long quietUntil = System.nanoTime();
 
-  Lobby(
-      NodeFolder folder,
-      Stack stack,
-      Gossip gossip,
-      LinkMetrics metrics,
-      Consumer<Candidate> admitted) {
+  public Handshaker(
+      NodeFolder folder, Stack stack, Gossip gossip, Meters metrics, Consumer<Candidate> admitted) {
     this.folder = folder;
     this.stack = stack;
-    this.thread = new IoThread("peerlog-lobby", stack.handlers());
+    this.thread = new IoThread("peerlog-handshakes", stack.handlers());
     this.gossip = gossip;
     this.metrics = metrics;
     this.admitted = admitted;
@@ -76,7 +81,7 @@ final class Lobby {
     this.tls = Tls.of(folder.credentials(), stack.tls());
   }
 
-  void open() {
+  public void open() {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(thread.loop())
@@ -99,30 +104,30 @@ final class Lobby {
   }
 
   /** Connections that exist keep the certificate that they were made with. */
-  void renewCredentials() {
+  public void renewCredentials() {
     tls = Tls.of(folder.credentials(), stack.tls());
   }
 
-  /** From any thread. The link later hears either of a candidate or that the dial failed. */
-  void dial(Link link, NodeAddress to) {
+  /** From any thread. The dialler later hears either of a candidate or that the dial failed. */
+  public void dial(Dialler dialler, NodeAddress to) {
     // Looking up a name blocks, and one slow name must not hold up the others.
     Thread.startVirtualThread(
         () -> {
           var address = new InetSocketAddress(to.host(), to.linkPort());
           if (address.isUnresolved()) {
-            link.dialFailed("its host name " + to.host() + " is unknown", /* refused= */ false);
+            dialler.dialFailed("its host name " + to.host() + " is unknown", /* refused= */ false);
           } else {
-            thread.execute(() -> connect(link, address));
+            thread.execute(() -> connect(dialler, address));
           }
         });
   }
 
-  private void connect(Link link, InetSocketAddress address) {
+  private void connect(Dialler dialler, InetSocketAddress address) {
     ChannelFuture registered =
         new Bootstrap()
             .group(thread.loop())
             .channelFactory(stack.clients())
-            .handler(greeter(link))
+            .handler(greeter(dialler))
             .register();
     if (registered.isSuccess() && registered.channel().isOpen()) {
       Channel channel = registered.channel();
@@ -135,11 +140,11 @@ final class Lobby {
                 }
               });
     } else {
-      link.dialFailed("no socket can be opened; is the limit on files too low?", false);
+      dialler.dialFailed("no socket can be opened; is the limit on files too low?", false);
     }
   }
 
-  private ChannelInitializer<Channel> greeter(@Nullable Link dialler) {
+  private ChannelInitializer<Channel> greeter(@Nullable Dialler dialler) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -151,7 +156,7 @@ final class Lobby {
         SslHandler handler =
             (dialler == null ? tls.server() : tls.client()).newHandler(channel.alloc());
         handler.setHandshakeTimeoutMillis(0);
-        var greeting = new Greeting(Lobby.this, channel, handler, dialler);
+        var greeting = new Greeting(Handshaker.this, channel, handler, dialler);
         greeting.begin();
         if (dialler == null) {
           makeRoom();
@@ -202,28 +207,28 @@ final class Lobby {
     awaitedDirectories.remove(greeting);
   }
 
-  NodeFolder folder() {
+  public NodeFolder folder() {
     return folder;
   }
 
-  IoThread thread() {
+  public IoThread thread() {
     return thread;
   }
 
-  Gossip gossip() {
+  public Gossip gossip() {
     return gossip;
   }
 
-  long suspicionNanos() {
+  public long suspicionNanos() {
     return suspicionNanos;
   }
 
   /** How long a connection may be silent before it becomes a link. */
-  long handshakeNanos() {
+  public long handshakeNanos() {
     return HANDSHAKE_PATIENCE * patienceNanos;
   }
 
-  long patienceNanos() {
+  public long patienceNanos() {
     return patienceNanos;
   }
 }

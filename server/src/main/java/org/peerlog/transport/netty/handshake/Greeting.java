@@ -1,4 +1,4 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.handshake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,14 +9,17 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.transport.Lane;
+import org.peerlog.transport.netty.socket.Connection;
+import org.peerlog.transport.netty.socket.Frame;
+import org.peerlog.transport.netty.socket.IoThread;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.TrustException;
 import org.peerlog.value.MalformedException;
 
 /**
- * A connection's first steps, on the lobby's thread: TLS, a hello each way, and the newer directory
- * if the two differ. That last step lets a new member introduce itself to nodes that have not heard
- * of it.
+ * A connection's first steps, on the handshaker's thread: TLS, a hello each way, and the newer
+ * directory if the two differ. That last step lets a new member introduce itself to nodes that have
+ * not heard of it.
  *
  * <p>Invariant: it ends once, by handing a proven connection to a link or by closing it.
  */
@@ -33,11 +36,11 @@ final class Greeting implements Connection.Owner, IoThread.Watched {
     OVER
   }
 
-  private final Lobby lobby;
+  private final Handshaker handshaker;
   private final NodeFolder folder;
   private final SslHandler tls;
   private final Connection connection;
-  private final @Nullable Link dialler;
+  private final @Nullable Dialler dialler;
   private final long startedAt;
   private long heardAt;
   private Stage stage = Stage.HELLO;
@@ -49,13 +52,13 @@ final class Greeting implements Connection.Owner, IoThread.Watched {
   /**
    * @param dialler null if the other end dialled
    */
-  Greeting(Lobby lobby, Channel channel, SslHandler tls, @Nullable Link dialler) {
-    this.lobby = lobby;
-    this.folder = lobby.folder();
+  Greeting(Handshaker handshaker, Channel channel, SslHandler tls, @Nullable Dialler dialler) {
+    this.handshaker = handshaker;
+    this.folder = handshaker.folder();
     this.tls = tls;
     this.dialler = dialler;
     this.lane = dialler == null ? Lane.QUERY : dialler.lane();
-    this.startedAt = lobby.thread().now();
+    this.startedAt = handshaker.thread().now();
     this.heardAt = startedAt;
     this.connection = new Connection(channel, tls, this);
   }
@@ -69,8 +72,8 @@ final class Greeting implements Connection.Owner, IoThread.Watched {
                 connection.send(new Hello(lane, ownSerial).frame());
               }
             });
-    connection.whenClosed(lobby.thread(), this::closed);
-    lobby.thread().watch(this);
+    connection.whenClosed(handshaker.thread(), this::closed);
+    handshaker.thread().watch(this);
   }
 
   Connection connection() {
@@ -84,7 +87,7 @@ final class Greeting implements Connection.Owner, IoThread.Watched {
 
   @Override
   public void heard(Connection from, int bytes) {
-    heardAt = lobby.thread().now();
+    heardAt = handshaker.thread().now();
   }
 
   @Override
@@ -107,13 +110,14 @@ final class Greeting implements Connection.Owner, IoThread.Watched {
     if (stage == Stage.OVER) {
       return false;
     }
-    long patience = lobby.patienceNanos();
+    long patience = handshaker.patienceNanos();
     if (refusal != null && now - heardAt >= patience) {
       connection.refuse(refusal);
     } else if (!connection.channel().isActive() && now - startedAt >= patience + patience / 8) {
       // A kernel answers however busy its process is, so this needs little more than a ping's time.
       connection.abort("its machine does not answer");
-    } else if (now - heardAt >= lobby.handshakeNanos() || now - startedAt >= LIFETIME * patience) {
+    } else if (now - heardAt >= handshaker.handshakeNanos()
+        || now - startedAt >= LIFETIME * patience) {
       connection.abort("the handshake took too long");
     }
     return true;
@@ -126,7 +130,7 @@ final class Greeting implements Connection.Owner, IoThread.Watched {
     }
     if (theirSerial > ownSerial) {
       stage = Stage.DIRECTORY;
-      lobby.awaitDirectory(this, certificate());
+      handshaker.awaitDirectory(this, certificate());
       connection.allowFrames(Frame.MAX_DIRECTORY_BYTES);
     } else {
       handOver();
@@ -136,10 +140,10 @@ final class Greeting implements Connection.Owner, IoThread.Watched {
   private void adopt(String directory) {
     stage = Stage.ADOPTING;
     connection.disown();
-    lobby
+    handshaker
         .gossip()
         .adopt(directory, theirSerial)
-        .whenCompleteAsync((_, error) -> adopted(error), lobby.thread())
+        .whenCompleteAsync((_, error) -> adopted(error), handshaker.thread())
         .exceptionally(_ -> null);
   }
 
@@ -169,7 +173,7 @@ final class Greeting implements Connection.Owner, IoThread.Watched {
     stage = Stage.OVER;
     connection.disown();
     long shared = Math.max(ownSerial, theirSerial);
-    lobby.admit(this, new Candidate(connection, credence, dialler != null, shared));
+    handshaker.admit(this, new Candidate(connection, credence, dialler != null, shared));
   }
 
   /** The other end hangs up when it has read why: closing first could discard the reason. */
@@ -187,7 +191,7 @@ final class Greeting implements Connection.Owner, IoThread.Watched {
     stage = Stage.OVER;
     String why = refusal == null ? connection.failure() : String.valueOf(refusal.getMessage());
     boolean refused = refusal != null || connection.wasRefused();
-    lobby.leave(this, why, refused && dialler == null);
+    handshaker.leave(this, why, refused && dialler == null);
     if (dialler != null) {
       dialler.dialFailed(why, refused);
     }

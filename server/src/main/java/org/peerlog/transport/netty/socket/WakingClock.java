@@ -1,4 +1,4 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.socket;
 
 import java.util.function.LongSupplier;
 
@@ -8,26 +8,26 @@ import java.util.function.LongSupplier;
  *
  * <p>Invariant: while a tick is due, the clock runs at most one longest gap past the last tick.
  */
-final class WakingClock {
+public final class WakingClock {
   private final LongSupplier realNanos;
   private final long longestGapNanos;
   private long asleepNanos;
   private long lastTick;
   private boolean tickDue;
 
-  WakingClock(LongSupplier realNanos, long longestGapNanos) {
+  public WakingClock(LongSupplier realNanos, long longestGapNanos) {
     this.realNanos = realNanos;
     this.longestGapNanos = longestGapNanos;
   }
 
-  long now() {
+  public long now() {
     long now = realNanos.getAsLong() - asleepNanos;
     long excess = tickDue ? Math.max(0, now - lastTick - longestGapNanos) : 0;
     asleepNanos += excess;
     return now - excess;
   }
 
-  void tick(boolean anotherIsDue) {
+  public void tick(boolean anotherIsDue) {
     lastTick = now();
     tickDue = anotherIsDue;
   }

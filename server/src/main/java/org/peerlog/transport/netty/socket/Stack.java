@@ -1,4 +1,4 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.socket;
 
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.IoHandlerFactory;
@@ -15,19 +15,19 @@ import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslProvider;
 
 /** Whose sockets and whose TLS. The figures behind the choice are in journal/transport.md. */
-record Stack(
+public record Stack(
     String sockets,
     IoHandlerFactory handlers,
     ChannelFactory<SocketChannel> clients,
     ChannelFactory<ServerChannel> servers,
     SslProvider tls) {
 
-  static Stack choose(boolean allowNative) {
+  public static Stack choose(boolean allowNative) {
     SslProvider tls = allowNative && OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
     return allowNative && Epoll.isAvailable() ? epoll(tls) : nio(tls);
   }
 
-  static Stack epoll(SslProvider tls) {
+  public static Stack epoll(SslProvider tls) {
     return new Stack(
         "epoll",
         EpollIoHandler.newFactory(),
@@ -36,7 +36,7 @@ record Stack(
         tls);
   }
 
-  static Stack nio(SslProvider tls) {
+  public static Stack nio(SslProvider tls) {
     return new Stack(
         "NIO", NioIoHandler.newFactory(), NioSocketChannel::new, NioServerSocketChannel::new, tls);
   }

@@ -1,4 +1,4 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.socket;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -14,15 +14,15 @@ import org.peerlog.value.MalformedException;
 
 /**
  * One TLS socket, as frames. It is confined to its owner's thread, and changes owner once: from its
- * {@link Greeting} to its {@link Link}.
+ * greeting to its link.
  */
 // A failed write or close ends in the channel's closing, which the owner hears of.
 @SuppressWarnings("FutureReturnValueIgnored")
-final class Connection {
+public final class Connection {
   /** No more than an offer and a refusal can honestly come between two owners. */
   private static final int MAX_HELD_FRAMES = 4;
 
-  interface Owner {
+  public interface Owner {
     /** Bytes came, though perhaps not yet a whole TLS record. */
     void heard(Connection from, int bytes);
 
@@ -41,32 +41,32 @@ final class Connection {
   private @Nullable String failure;
   private boolean refused;
 
-  Connection(Channel channel, SslHandler tls, Owner owner) {
+  public Connection(Channel channel, SslHandler tls, Owner owner) {
     this.channel = channel;
     this.owner = owner;
     channel.pipeline().addLast(new RawBytes(), tls, new PlainBytes());
   }
 
-  Channel channel() {
+  public Channel channel() {
     return channel;
   }
 
-  void allowFrames(int bytes) {
+  public void allowFrames(int bytes) {
     decoder.allow(bytes);
   }
 
-  /** Sends at once. Only for use before, or instead of, the link's outbox. */
-  void send(Frame frame) {
+  /** Sends at once. Only for use before, or instead of, the link's send queue. */
+  public void send(Frame frame) {
     ByteBuf bytes = channel.alloc().directBuffer(Frame.HEADER_BYTES + frame.payload().length);
     write(bytes.writeInt(frame.header()).writeBytes(frame.payload()));
   }
 
-  void write(ByteBuf bytes) {
+  public void write(ByteBuf bytes) {
     channel.writeAndFlush(bytes, channel.voidPromise());
   }
 
   /** Keeps frames back until {@link #adopt}. */
-  void disown() {
+  public void disown() {
     owner = null;
     decoder.allow(Frame.MAX_CONTROL_BYTES);
   }
@@ -74,14 +74,14 @@ final class Connection {
   /**
    * Moves to another thread, and then runs {@code arrival} there, even if the socket has closed.
    */
-  void moveTo(IoThread thread, Runnable arrival) {
+  public void moveTo(IoThread thread, Runnable arrival) {
     channel
         .deregister()
         .addListener(
             _ -> thread.loop().register(channel).addListener(_ -> thread.execute(arrival)));
   }
 
-  void adopt(Owner heir) {
+  public void adopt(Owner heir) {
     owner = heir;
     try {
       while (!held.isEmpty()) {
@@ -93,12 +93,12 @@ final class Connection {
   }
 
   /** Always later, and never from within a call that the owner made. */
-  void whenClosed(IoThread thread, Runnable task) {
+  public void whenClosed(IoThread thread, Runnable task) {
     channel.closeFuture().addListener(_ -> thread.execute(task));
   }
 
   /** Closes beneath TLS, which would otherwise wait to say goodbye to a node that may be dead. */
-  void abort(String why) {
+  public void abort(String why) {
     if (failure == null) {
       failure = why;
     }
@@ -108,17 +108,17 @@ final class Connection {
     }
   }
 
-  void refuse(RuntimeException why) {
+  public void refuse(RuntimeException why) {
     refused = true;
     abort(String.valueOf(why.getMessage()));
   }
 
-  String failure() {
+  public String failure() {
     return Objects.requireNonNullElse(failure, "the connection was closed");
   }
 
   /** Whether it ended by a decision, which dialling again at once would not change. */
-  boolean wasRefused() {
+  public boolean wasRefused() {
     return refused;
   }
 
@@ -182,7 +182,7 @@ final class Connection {
   }
 
   /** The innermost message, cut short: that of a bad TLS record holds all of its bytes. */
-  static String describe(Throwable error) {
+  public static String describe(Throwable error) {
     Throwable root = error;
     while (root.getCause() != null) {
       root = root.getCause();

@@ -1,4 +1,4 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.handshake;
 
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -13,14 +13,14 @@ import org.peerlog.trust.TrustException;
  *
  * @param serial of the directory that said so
  */
-record Credence(int node, Lane lane, X509Certificate certificate, long serial) {
+public record Credence(int node, Lane lane, X509Certificate certificate, long serial) {
   /**
    * Queries come from any member. Every other lane is only for nodes that share a peer with us.
    *
    * @param certificate whose issuer and holder TLS has checked
    * @throws TrustException if the current directory does not allow the connection
    */
-  static Credence check(NodeFolder folder, X509Certificate certificate, Lane lane) {
+  public static Credence check(NodeFolder folder, X509Certificate certificate, Lane lane) {
     SignedDirectory signed = folder.signedDirectory();
     NodeAddress other = signed.identify(certificate, Instant.now());
     if (other.id() == folder.id()) {

@@ -1,6 +1,7 @@
-package org.peerlog.transport.netty;
+package org.peerlog.transport.netty.handshake;
 
 import org.peerlog.transport.Lane;
+import org.peerlog.transport.netty.socket.Frame;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -15,12 +16,12 @@ public record Hello(Lane lane, long serial) {
   /** Covers all that nodes say to each other, on every lane. */
   public static final int WIRE_VERSION = 7;
 
-  Frame frame() {
+  public Frame frame() {
     var bytes = new ByteWriter(32).putVarint(WIRE_VERSION).putString(lane.name()).putLong(serial);
     return new Frame(Frame.Kind.HELLO, bytes.toArray());
   }
 
-  static Hello read(byte[] payload) {
+  public static Hello read(byte[] payload) {
     var bytes = new ByteReader(payload);
     int version = bytes.getInt();
     if (version != WIRE_VERSION) {
