@@ -8,8 +8,8 @@ import org.peerlog.transport.Links;
 
 /**
  * Several copies' turns, taken together on one thread. Their small writes share one sync, and what
- * they say to one node leaves as one {@link Bundle}, whose copies form a convoy there too. A sync,
- * a packet and a thread's waking each cost more than the write itself.
+ * they say to one node leaves as one {@link ConvoyFrame}, whose copies form a convoy there too. A
+ * sync, a packet and a thread's waking each cost more than the write itself.
  *
  * <p>Invariant: a copy with long work to do leaves the convoy, so that it holds up no other.
  */
@@ -34,7 +34,7 @@ final class Convoy {
         member.flush(convoy);
       }
       for (var each : convoy.frames.int2ObjectEntrySet()) {
-        Bundle.pack(each.getValue(), bundle -> links.send(each.getIntKey(), bundle));
+        ConvoyFrame.pack(each.getValue(), frame -> links.send(each.getIntKey(), frame));
       }
       links.flush();
     } finally {

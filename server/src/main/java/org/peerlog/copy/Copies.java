@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
-import org.peerlog.replication.Limits;
+import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.replication.Replicator;
 import org.peerlog.store.Lookahead;
 import org.peerlog.store.Pin;
@@ -61,7 +61,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
       Links links,
       MeterRegistry registry,
       Duration commitDelay) {
-    this(node, dataFolder, stores, links, registry, commitDelay, Limits.DEFAULTS);
+    this(node, dataFolder, stores, links, registry, commitDelay, ReplicationLimits.DEFAULTS);
   }
 
   Copies(
@@ -71,7 +71,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
       Links links,
       MeterRegistry registry,
       Duration commitDelay,
-      Limits limits) {
+      ReplicationLimits limits) {
     this.dataFolder = dataFolder;
     pool =
         new ThreadPoolExecutor(
@@ -101,8 +101,8 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     var _ =
         timer.scheduleWithFixedDelay(
             () -> hosted.values().forEach(HostedCopy::tick),
-            Limits.TICK_MILLIS,
-            Limits.TICK_MILLIS,
+            ReplicationLimits.TICK_MILLIS,
+            ReplicationLimits.TICK_MILLIS,
             TimeUnit.MILLISECONDS);
   }
 
@@ -144,8 +144,8 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   public void received(int node, byte[] frame) {
     List<Mailbox> addressees = new ArrayList<>();
     try {
-      boolean isBundle = Replicator.peerOf(frame) == Bundle.NO_PEER;
-      for (byte[] one : isBundle ? Bundle.unpack(frame) : List.of(frame)) {
+      boolean isConvoy = Replicator.peerOf(frame) == ConvoyFrame.NO_PEER;
+      for (byte[] one : isConvoy ? ConvoyFrame.unpack(frame) : List.of(frame)) {
         HostedCopy copy = hosted.get(Replicator.peerOf(one));
         if (copy == null || copy.partner() != node) {
           facilities.meters().framesRejected.increment();

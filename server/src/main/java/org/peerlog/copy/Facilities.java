@@ -2,7 +2,7 @@ package org.peerlog.copy;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
-import org.peerlog.replication.Limits;
+import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Stores;
 import org.peerlog.transport.Links;
 
@@ -15,4 +15,4 @@ record Facilities(
     Platform platform,
     ScheduledExecutorService timer,
     CopyMeters meters,
-    Limits limits) {}
+    ReplicationLimits limits) {}

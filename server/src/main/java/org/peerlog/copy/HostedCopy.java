@@ -9,9 +9,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
-import org.peerlog.replication.Host;
 import org.peerlog.replication.Pins;
 import org.peerlog.replication.Replicator;
+import org.peerlog.replication.ReplicatorHost;
 import org.peerlog.replication.Role;
 import org.peerlog.replication.State;
 import org.peerlog.replication.Status;
@@ -289,7 +289,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     return peer.partnerOf(node.node());
   }
 
-  private final class Shell implements Host {
+  private final class Shell implements ReplicatorHost {
     private final Store disk;
 
     Shell(Store disk) {

@@ -10,8 +10,8 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Question;
-import org.peerlog.engine.origin.Health;
 import org.peerlog.engine.origin.Inquiry;
+import org.peerlog.engine.origin.NodeHealth;
 import org.peerlog.engine.origin.Office;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.wire.Codec;
@@ -29,11 +29,11 @@ import org.peerlog.transport.Seals;
  */
 public final class Engine {
   private final Surroundings surroundings;
-  private final Host host;
+  private final EngineHost host;
   private final Office office = new Desk();
   private final Sites sites;
   private final Mailroom mailroom;
-  private final Health health = new Health();
+  private final NodeHealth health = new NodeHealth();
   private final Alarms alarms = new Alarms();
   private final Codec codec = new Codec();
   private final Long2ObjectMap<Inquiry> inquiries = new Long2ObjectLinkedOpenHashMap<>();
@@ -41,7 +41,7 @@ public final class Engine {
   /** Messages from this node to itself. They wait here so that no handler runs inside another. */
   private final ArrayDeque<Message> loopback = new ArrayDeque<>();
 
-  public Engine(Surroundings surroundings, Host host) {
+  public Engine(Surroundings surroundings, EngineHost host) {
     this.surroundings = surroundings;
     this.host = host;
     this.mailroom = new Mailroom(host);
@@ -262,7 +262,7 @@ public final class Engine {
     }
 
     @Override
-    public Health health() {
+    public NodeHealth health() {
       return health;
     }
 

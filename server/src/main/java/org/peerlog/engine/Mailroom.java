@@ -11,7 +11,7 @@ import java.util.List;
 final class Mailroom {
   private static final int HOLD_MILLIS = 400;
 
-  private final Host host;
+  private final EngineHost host;
 
   /** By node, in the order in which they fall due. */
   private final Int2ObjectLinkedOpenHashMap<Tray> trays = new Int2ObjectLinkedOpenHashMap<>();
@@ -25,7 +25,7 @@ final class Mailroom {
     }
   }
 
-  Mailroom(Host host) {
+  Mailroom(EngineHost host) {
     this.host = host;
   }
 

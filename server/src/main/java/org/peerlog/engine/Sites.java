@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Question;
-import org.peerlog.engine.origin.Health;
+import org.peerlog.engine.origin.NodeHealth;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.site.TroubleException;
@@ -33,9 +33,9 @@ final class Sites {
   private static final long TOMBSTONE_MILLIS = 5000;
 
   private final Surroundings surroundings;
-  private final Host host;
+  private final EngineHost host;
   private final Post post;
-  private final Health health;
+  private final NodeHealth health;
   private final Lookahead lookahead;
   private final RunQueue runQueue;
   private final Long2ObjectMap<Residence> living = new Long2ObjectLinkedOpenHashMap<>();
@@ -47,7 +47,7 @@ final class Sites {
   /** Those that wait for a congested link to drain. */
   private final Set<Residence> heldBack = new LinkedHashSet<>();
 
-  Sites(Surroundings surroundings, Host host, Post post, Health health) {
+  Sites(Surroundings surroundings, EngineHost host, Post post, NodeHealth health) {
     this.surroundings = surroundings;
     this.host = host;
     this.post = post;

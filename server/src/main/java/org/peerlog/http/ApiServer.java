@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.http.exchange.Connections;
-import org.peerlog.http.exchange.Limits;
+import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.trust.Credentials;
 
 /**
@@ -36,7 +36,7 @@ public final class ApiServer implements AutoCloseable {
   private static final long SWEEP_MILLIS = 250;
   private static final int ACCEPT_BACKLOG = 4096;
 
-  private final Limits limits;
+  private final HttpLimits limits;
   private final Vertx vertx;
   private final Connections connections;
   private final Routes routes;
@@ -46,7 +46,7 @@ public final class ApiServer implements AutoCloseable {
   private final ExecutorService background =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("http-background").factory());
 
-  public ApiServer(Services services, Limits limits) {
+  public ApiServer(Services services, HttpLimits limits) {
     this.limits = limits;
     this.vertx =
         Vertx.vertx(

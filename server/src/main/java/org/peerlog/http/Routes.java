@@ -25,8 +25,8 @@ import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Connections;
 import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
-import org.peerlog.http.exchange.Limits;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.owner.BackupRoute;
 import org.peerlog.http.owner.DisclosureRoute;
@@ -50,7 +50,7 @@ final class Routes {
   private final List<Route> table;
   private volatile boolean isStopping;
 
-  Routes(Services services, Limits limits, Connections connections, Executor background) {
+  Routes(Services services, HttpLimits limits, Connections connections, Executor background) {
     this.services = services;
     this.connections = connections;
     this.background = background;

@@ -19,7 +19,7 @@ import org.peerlog.language.ast.Rule;
 import org.peerlog.language.check.Stratification;
 import org.peerlog.language.check.Use;
 import org.peerlog.language.error.InvalidException;
-import org.peerlog.language.error.Limits;
+import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
 import org.peerlog.language.error.Spelling;
 import org.peerlog.language.grammar.DatalogParser.ColumnContext;
@@ -95,8 +95,9 @@ final class ProgramReader {
   private void declaration(DeclarationContext context) {
     var name = new Name(context.name());
     List<ColumnContext> written = context.column();
-    if (written.size() > Limits.COLUMNS) {
-      throw Limits.exceeded(name.span(), Limits.COLUMNS, "columns", "split the relation");
+    if (written.size() > LanguageLimits.COLUMNS) {
+      throw LanguageLimits.exceeded(
+          name.span(), LanguageLimits.COLUMNS, "columns", "split the relation");
     }
     Map<String, Column> columns = new LinkedHashMap<>();
     for (ColumnContext column : written) {
@@ -166,8 +167,9 @@ final class ProgramReader {
     }
     IntStream.range(0, draft.arity).forEach(order::add);
     draft.orders.add(List.copyOf(order));
-    if (draft.orders.size() > Limits.INDEXES) {
-      throw Limits.exceeded(name.span(), Limits.INDEXES, "indexes of one relation", "remove some");
+    if (draft.orders.size() > LanguageLimits.INDEXES) {
+      throw LanguageLimits.exceeded(
+          name.span(), LanguageLimits.INDEXES, "indexes of one relation", "remove some");
     }
   }
 
@@ -187,10 +189,10 @@ final class ProgramReader {
     Draft draft = resolve(name);
     if (draft.export instanceof Export.To(var old) && export instanceof Export.To(var more)) {
       merged += old.size() + more.size();
-      if (merged > Limits.MERGED_PEERS) {
-        throw Limits.exceeded(
+      if (merged > LanguageLimits.MERGED_PEERS) {
+        throw LanguageLimits.exceeded(
             name.span(),
-            Limits.MERGED_PEERS,
+            LanguageLimits.MERGED_PEERS,
             "peer names to combine",
             "list all of a relation's peers in one `.export`");
       }

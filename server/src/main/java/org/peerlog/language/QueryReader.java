@@ -14,7 +14,7 @@ import org.peerlog.language.ast.Rule;
 import org.peerlog.language.check.Stratification;
 import org.peerlog.language.check.Use;
 import org.peerlog.language.error.InvalidException;
-import org.peerlog.language.error.Limits;
+import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogParser.StatementContext;
 import org.peerlog.language.parser.ClauseReader;
@@ -52,10 +52,10 @@ final class QueryReader {
   }
 
   private void statement(StatementContext statement) {
-    if (statement.getStop().getTokenIndex() >= Limits.QUERY_TOKENS) {
-      throw Limits.exceeded(
+    if (statement.getStop().getTokenIndex() >= LanguageLimits.QUERY_TOKENS) {
+      throw LanguageLimits.exceeded(
           Tokens.span(statement),
-          Limits.QUERY_TOKENS,
+          LanguageLimits.QUERY_TOKENS,
           "tokens in this query",
           "ask about fewer things at a time");
     }

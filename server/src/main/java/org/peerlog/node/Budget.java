@@ -3,7 +3,7 @@ package org.peerlog.node;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Setting;
 import org.peerlog.config.Settings;
-import org.peerlog.http.exchange.Limits;
+import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.node.query.Workers;
 import org.peerlog.store.StoreSettings;
 
@@ -38,8 +38,8 @@ final class Budget {
         folder.get(Settings.QUERY_SORT_ABOVE));
   }
 
-  Limits http() {
-    return new Limits(
+  HttpLimits http() {
+    return new HttpLimits(
         threads(Settings.HTTP_THREADS, Math.ceilDiv(cores, 4)),
         folder.get(Settings.HTTP_CONNECTIONS),
         Math.clamp(folder.get(Settings.HTTP_BODY), 0, 1 << 30),

@@ -16,14 +16,14 @@ import org.peerlog.store.Store;
  */
 final class Feed implements AutoCloseable {
   private final Store store;
-  private final Host host;
-  private final Limits limits;
+  private final ReplicatorHost host;
+  private final ReplicationLimits limits;
   private final @Nullable Transfer checkpoint;
   private long nextVersion;
   private long sent;
   private boolean finished;
 
-  Feed(Store store, Host host, Limits limits, Position partnersEnd) {
+  Feed(Store store, ReplicatorHost host, ReplicationLimits limits, Position partnersEnd) {
     this.store = store;
     this.host = host;
     this.limits = limits;

@@ -38,7 +38,7 @@ final class Pipeline {
   }
 
   private final Store store;
-  private final Limits limits;
+  private final ReplicationLimits limits;
   private final Executor outbox;
   private final Queue<Queued> queued = new ArrayDeque<>();
   private final Queue<Decided> decided = new ArrayDeque<>();
@@ -47,7 +47,7 @@ final class Pipeline {
   /** The next group, if it has been prepared already. */
   private @Nullable List<Entry> prepared;
 
-  Pipeline(Store store, Limits limits, Executor outbox) {
+  Pipeline(Store store, ReplicationLimits limits, Executor outbox) {
     this.store = store;
     this.limits = limits;
     this.outbox = outbox;

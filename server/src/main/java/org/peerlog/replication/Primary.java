@@ -25,7 +25,7 @@ final class Primary extends Replicator {
 
   private int failedMeetings;
 
-  Primary(int peer, Store store, Host host, Limits limits) {
+  Primary(int peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, Role.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later);
   }

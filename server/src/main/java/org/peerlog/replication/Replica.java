@@ -15,7 +15,7 @@ import org.peerlog.value.MalformedException;
  * sent after an acknowledgement sees the write at either copy.
  */
 final class Replica extends Replicator {
-  Replica(int peer, Store store, Host host, Limits limits) {
+  Replica(int peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, Role.REPLICA, store, host, limits);
   }
 

@@ -28,8 +28,8 @@ public abstract sealed class Replicator permits Primary, Replica {
   static final String UNREACHABLE = "the other copy is out of reach";
 
   final Store store;
-  final Host host;
-  final Limits limits;
+  final ReplicatorHost host;
+  final ReplicationLimits limits;
   final Epochs epochs;
   @Nullable Meeting meeting;
 
@@ -45,7 +45,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   private String whyApart = "waiting for the other copy, since this disk may be old or empty";
   private boolean partnerStopped;
 
-  Replicator(int peer, Role role, Store store, Host host, Limits limits) {
+  Replicator(int peer, Role role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     this.peer = peer;
     this.role = role;
     this.store = store;
@@ -55,13 +55,15 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   /** A copy that has just been opened, and is about to seek its partner. */
-  public static Replicator start(int peer, Role role, Store store, Host host, Limits limits) {
+  public static Replicator start(
+      int peer, Role role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     Replicator copy = create(peer, role, store, host, limits);
     copy.restored();
     return copy;
   }
 
-  private static Replicator create(int peer, Role role, Store store, Host host, Limits limits) {
+  private static Replicator create(
+      int peer, Role role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     return switch (role) {
       case PRIMARY -> new Primary(peer, store, host, limits);
       case REPLICA -> new Replica(peer, store, host, limits);
@@ -122,7 +124,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     }
   }
 
-  /** Time has passed; see {@link Limits#TICK_MILLIS}. */
+  /** Time has passed; see {@link ReplicationLimits#TICK_MILLIS}. */
   public final void tick() {
     guard(this::waited);
   }

@@ -20,7 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
-import org.peerlog.replication.Limits;
+import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.replication.Replicator;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
@@ -89,10 +89,10 @@ final class Rack implements AutoCloseable {
   }
 
   void start(int node, Path data) {
-    start(node, data, Limits.DEFAULTS);
+    start(node, data, ReplicationLimits.DEFAULTS);
   }
 
-  void start(int node, Path data, Limits limits) {
+  void start(int node, Path data, ReplicationLimits limits) {
     meters.put(node, new SimpleMeterRegistry());
     RocksStores own;
     try {
@@ -157,7 +157,7 @@ final class Rack implements AutoCloseable {
 
     @Override
     public void send(int node, byte[] frame) {
-      bundles.addAndGet(Replicator.peerOf(frame) == Bundle.NO_PEER ? 1 : 0);
+      bundles.addAndGet(Replicator.peerOf(frame) == ConvoyFrame.NO_PEER ? 1 : 0);
       Copies to = running.get(node);
       if (to != null) {
         to.received(self, frame);

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.peerlog.directory.Peer;
-import org.peerlog.replication.Limits;
+import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.value.Value;
 
 /**
@@ -20,8 +20,8 @@ public final class WriteBenchmark {
   private WriteBenchmark() {}
 
   public static void main(String[] args) {
-    int frame = Limits.DEFAULTS.frameBytes();
-    int window = Limits.DEFAULTS.unconfirmedBytes();
+    int frame = ReplicationLimits.DEFAULTS.frameBytes();
+    int window = ReplicationLimits.DEFAULTS.unconfirmedBytes();
     for (int round = 0; round < ROUNDS; round++) {
       Path folder = Path.of(args[0], "round" + round);
       measure("one at a time", folder, 1, 1);
@@ -32,9 +32,9 @@ public final class WriteBenchmark {
   }
 
   private static void measure(String name, Path folder, int frameBytes, int unconfirmedBytes) {
-    Limits usual = Limits.DEFAULTS;
+    ReplicationLimits usual = ReplicationLimits.DEFAULTS;
     var limits =
-        new Limits(
+        new ReplicationLimits(
             frameBytes,
             usual.catchUpFrames(),
             unconfirmedBytes,

@@ -25,7 +25,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
-import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.api.Verdict;
@@ -233,7 +233,7 @@ public final class EngineBenchmark implements Snapshots {
               EngineBenchmark.this,
               program -> planners.computeIfAbsent(program, Planner::new),
               _ -> {},
-              Limits.withMemory(1L << 30));
+              EngineLimits.withMemory(1L << 30));
       engine = new Engine(surroundings, this);
     }
 

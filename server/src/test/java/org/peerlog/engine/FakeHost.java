@@ -6,7 +6,7 @@ import org.peerlog.transport.Links;
 import org.peerlog.transport.PerfectLinks;
 
 /** A test's own time and chance. A bug in the engine fails the test. */
-abstract class FakeHost implements Host, PerfectLinks {
+abstract class FakeHost implements EngineHost, PerfectLinks {
   private final LongSupplier clockMillis;
   private final RandomGenerator random;
 

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
@@ -78,7 +78,7 @@ class HostileMemberTest {
 
   @Test
   void reportsThatCanNeverBeAppliedCountAgainstTheirQuery() {
-    var peers = new Peers(Limits.withMemory(4 * MIB), "", ONE, ONE);
+    var peers = new Peers(EngineLimits.withMemory(4 * MIB), "", ONE, ONE);
     long query = askAndHold(peers);
     for (int sequence = 1; sequence <= 8; sequence++) {
       inject(peers, 2, 0, report(query, sequence, List.of(parcel(4, MIB))));

@@ -17,7 +17,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
-import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.site.Surroundings;
@@ -167,7 +167,7 @@ public final class MessageFuzzer {
               (peer, _) -> new Reading.Ready(new RulesOnly(PROGRAMS.get(peer.id()))),
               program -> PLANNERS.get(PROGRAMS.indexOf(program)),
               _ -> {},
-              Limits.withMemory(1 << 20));
+              EngineLimits.withMemory(1 << 20));
       engines.add(new Engine(surroundings, new Machine(node)));
     }
   }

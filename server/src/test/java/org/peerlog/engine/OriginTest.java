@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Trail;
 
@@ -22,7 +22,7 @@ class OriginTest {
 
   @Test
   void anAnswerThatOutgrowsItsMemoryEndsAsALimit() {
-    var answer = new Peers(Limits.withMemory(1 << 20), HUNDRED).asOwner(CROSS_PRODUCT);
+    var answer = new Peers(EngineLimits.withMemory(1 << 20), HUNDRED).asOwner(CROSS_PRODUCT);
     assertThat(answer.missing()).containsExactly("a limit");
   }
 

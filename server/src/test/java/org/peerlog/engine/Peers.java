@@ -23,7 +23,7 @@ import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Disclosures;
-import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.site.Surroundings;
@@ -106,11 +106,11 @@ final class Peers {
   }
 
   Peers(String... rules) {
-    this(Limits.withMemory(1L << 30), rules);
+    this(EngineLimits.withMemory(1L << 30), rules);
   }
 
   /** Peer K has its copies on nodes 2K and 2K + 1. */
-  Peers(Limits limits, String... rules) {
+  Peers(EngineLimits limits, String... rules) {
     Arrays.stream(rules).map(Program::parse).forEach(programs::add);
     directory =
         new Directory(

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.EngineLimits;
 
 /**
  * Unfolded aliases and lists, and rules that part ways at {@code p} and {@code not p}, mean what
@@ -55,7 +55,7 @@ class UnfoldingTest {
           """)
   void everyPartGetsTheOneGradeThatIsDue(String rules, String sound) {
     for (int spotFuel : new int[] {0, 1000}) {
-      var limits = new Limits(2, 2, 1 << 20, 1 << 10, 0, spotFuel, 1L << 30);
+      var limits = new EngineLimits(2, 2, 1 << 20, 1 << 10, 0, spotFuel, 1L << 30);
       var answer =
           new Peers(limits, GRADES + rules, LAB, OTHER_LAB).asOwner("?- part(P), grade(P, G).");
       assertThat(answer.missing()).isEmpty();

@@ -25,7 +25,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.http.exchange.Limits;
+import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.value.Invariants;
 import org.peerlog.value.Text;
@@ -168,7 +168,8 @@ class AnswerStreamTest {
   @Test
   void whenMemoryRunsOutTheClientFurthestBehindIsToldAndOthersAreNotHurt() throws Exception {
     try (var api =
-            new TestApi(folder, new Limits(1, 100, 1 << 20, 2 << 20, 2, Duration.ofMinutes(1)));
+            new TestApi(
+                folder, new HttpLimits(1, 100, 1 << 20, 2 << 20, 2, Duration.ofMinutes(1)));
         Socket laggard = api.connectAndQuery()) {
       TestApi.Asked huge = api.asked();
       var answer = api.query(QUERY);
@@ -190,7 +191,8 @@ class AnswerStreamTest {
   @Test
   void aClientThatStopsReadingLosesItsQueryAndThenItsConnection() throws Exception {
     try (var api =
-            new TestApi(folder, new Limits(1, 100, 1 << 20, 1 << 30, 2, Duration.ofSeconds(2)));
+            new TestApi(
+                folder, new HttpLimits(1, 100, 1 << 20, 1 << 30, 2, Duration.ofSeconds(2)));
         var _ = api.connectAndQuery()) {
       TestApi.Asked asked = api.asked();
       produce(asked, 200_000);

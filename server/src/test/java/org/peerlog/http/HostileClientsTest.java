@@ -19,7 +19,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.peerlog.http.exchange.Limits;
+import org.peerlog.http.exchange.HttpLimits;
 
 class HostileClientsTest {
   private Path folder;
@@ -83,7 +83,8 @@ class HostileClientsTest {
   @Test
   void thoseWhoStallAreDropped() throws Exception {
     try (var api =
-            new TestApi(folder, new Limits(1, 100, 1 << 20, 1 << 20, 2, Duration.ofMillis(300)));
+            new TestApi(
+                folder, new HttpLimits(1, 100, 1 << 20, 1 << 20, 2, Duration.ofMillis(300)));
         Socket silent = api.connect("");
         Socket inHead = api.connect("POST /v1/peers/acme/query HTTP/1.1\r\nX: ");
         Socket inBody = api.connect(api.head("/query", "Content-Length: 99") + "{");
@@ -99,7 +100,7 @@ class HostileClientsTest {
   void aFloodOfStrangersKeepsNobodyOut() throws Exception {
     var flood = new ArrayList<Socket>();
     try (var api =
-            new TestApi(folder, new Limits(1, 10, 1 << 20, 1 << 20, 2, Duration.ofMinutes(1)));
+            new TestApi(folder, new HttpLimits(1, 10, 1 << 20, 1 << 20, 2, Duration.ofMinutes(1)));
         Socket early = api.connectAndQuery()) {
       TestApi.Asked asked = api.asked();
       for (int i = 0; i < 100; i++) {

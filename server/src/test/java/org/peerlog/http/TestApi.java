@@ -39,12 +39,13 @@ import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.http.exchange.Limits;
+import org.peerlog.http.exchange.HttpLimits;
 
 /** The real server on a real port, in front of a fake copy and an engine that the test plays. */
 final class TestApi implements AutoCloseable {
   static final String QUERY = "{\"query\": \"?- e(N, T).\"}";
-  static final Limits ROOMY = new Limits(1, 100, 1 << 20, 1 << 30, 2, Duration.ofMinutes(1));
+  static final HttpLimits ROOMY =
+      new HttpLimits(1, 100, 1 << 20, 1 << 30, 2, Duration.ofMinutes(1));
   static final Verdict COMPLETE =
       new Verdict(
           List.of(),
@@ -86,7 +87,7 @@ final class TestApi implements AutoCloseable {
     }
   }
 
-  TestApi(Path folder, Limits limits) throws Exception {
+  TestApi(Path folder, HttpLimits limits) throws Exception {
     tokens = new TwoCopies(folder);
     InstantSource clock = () -> Instant.now().plusMillis(skewMillis.get());
     disclosures = new DisclosureLog(folder.resolve("disclosures"), 1 << 20, clock, metrics);

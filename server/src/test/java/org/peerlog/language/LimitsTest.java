@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.language.error.InvalidException;
-import org.peerlog.language.error.Limits;
+import org.peerlog.language.error.LanguageLimits;
 
 class LimitsTest {
   record Shape(String name, int limit, IntFunction<String> text) {
@@ -26,17 +26,19 @@ class LimitsTest {
     return Stream.of(
         new Shape(
             "parentheses",
-            Limits.NESTING,
+            LanguageLimits.NESTING,
             n -> "p(X) :- X = " + "(".repeat(n) + 1 + ")".repeat(n) + "."),
-        new Shape("signs", Limits.NESTING, n -> "p(X) :- X = " + "-".repeat(n) + "1."),
-        new Shape("operators", Limits.OPERATORS, n -> "p(X) :- X = 1" + "+1".repeat(n) + "."),
-        new Shape("literals", Limits.LITERALS, n -> "p() :- p()" + ", p()".repeat(n - 1) + "."),
-        new Shape("arguments", Limits.COLUMNS, n -> "p(1" + ",1".repeat(n - 1) + ")."),
+        new Shape("signs", LanguageLimits.NESTING, n -> "p(X) :- X = " + "-".repeat(n) + "1."),
+        new Shape(
+            "operators", LanguageLimits.OPERATORS, n -> "p(X) :- X = 1" + "+1".repeat(n) + "."),
+        new Shape(
+            "literals", LanguageLimits.LITERALS, n -> "p() :- p()" + ", p()".repeat(n - 1) + "."),
+        new Shape("arguments", LanguageLimits.COLUMNS, n -> "p(1" + ",1".repeat(n - 1) + ")."),
         new Shape(
             "columns",
-            Limits.COLUMNS,
+            LanguageLimits.COLUMNS,
             n -> ".decl p(" + list(n, ",", i -> "c" + i + ":int") + ")."),
-        new Shape("name", Limits.NAME_LENGTH, n -> "p".repeat(n) + "()."));
+        new Shape("name", LanguageLimits.NAME_LENGTH, n -> "p".repeat(n) + "()."));
   }
 
   @ParameterizedTest
@@ -61,7 +63,7 @@ class LimitsTest {
 
   @Test
   void aQueryMayListManyValuesButNotFillTheHeap() {
-    int most = Limits.QUERY_TOKENS / 5 - 2;
+    int most = LanguageLimits.QUERY_TOKENS / 5 - 2;
     assertThat(Query.parse("p(1).".repeat(most) + "?- p(X).", Program.EMPTY).relations())
         .hasSize(1);
     assertThatThrownBy(() -> Query.parse("p(1).".repeat(most + 1) + "?- p(X).", Program.EMPTY))

@@ -11,7 +11,7 @@ import org.peerlog.store.Write;
 
 /** Two simulated copies, for tests that script each step. They start out in step and empty. */
 final class Pair {
-  static final Limits LIMITS = new Limits(8, 2, 1000, 100, 2, 20);
+  static final ReplicationLimits LIMITS = new ReplicationLimits(8, 2, 1000, 100, 2, 20);
 
   final SimulatedNode primary;
   final SimulatedNode replica;

@@ -12,7 +12,7 @@ import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 
 /** One copy's process, disk and end of the link, driven by hand. */
-final class SimulatedNode implements Host {
+final class SimulatedNode implements ReplicatorHost {
   /** Kills the process wherever it is thrown. */
   static final class Crash extends RuntimeException {
     Crash() {
@@ -37,14 +37,14 @@ final class SimulatedNode implements Host {
   boolean probed;
 
   private final RandomGenerator random;
-  private final Limits limits;
+  private final ReplicationLimits limits;
   private final int logEntries;
   private SimulatedStore store;
   private int flushes;
   private @Nullable Replicator replicator;
   private Status status;
 
-  SimulatedNode(Role role, Limits limits, int logEntries, RandomGenerator random) {
+  SimulatedNode(Role role, ReplicationLimits limits, int logEntries, RandomGenerator random) {
     this.role = role;
     this.limits = limits;
     this.logEntries = logEntries;

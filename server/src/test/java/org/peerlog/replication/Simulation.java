@@ -46,7 +46,8 @@ final class Simulation {
   Simulation(long seed) {
     random = new SplittableRandom(seed);
     var limits =
-        new Limits(oneOf(1, 8, 100), oneOf(1, 2, 8), oneOf(1, 12, 1000), oneOf(2, 100), 2, 20);
+        new ReplicationLimits(
+            oneOf(1, 8, 100), oneOf(1, 2, 8), oneOf(1, 12, 1000), oneOf(2, 100), 2, 20);
     int logEntries = oneOf(0, 2, 1000);
     nodes =
         List.of(

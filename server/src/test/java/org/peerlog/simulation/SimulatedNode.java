@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.Engine;
-import org.peerlog.engine.Host;
+import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.language.Program;
 import org.peerlog.plan.compiler.Planner;
@@ -18,7 +18,7 @@ import org.peerlog.transport.Links;
 import org.peerlog.transport.Seals;
 
 /** One process: an engine, the worker that turns it, and a clock that agrees with no other. */
-final class SimulatedNode implements Host, Links, Seals {
+final class SimulatedNode implements EngineHost, Links, Seals {
   private static final long TICK = 25 * MILLISECOND;
   private static final Engine.Footprint NOTHING = new Engine.Footprint(0, 0, 0, 0);
 

@@ -2,7 +2,7 @@ package org.peerlog.simulation;
 
 import static org.peerlog.simulation.Scheduler.MICROSECOND;
 
-import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.simulation.workload.Dice;
 
 /**
@@ -11,7 +11,7 @@ import org.peerlog.simulation.workload.Dice;
  *
  * @param turnNanos how long a turn of work takes on an ordinary node
  */
-record Tuning(Limits limits, int pageRows, long turnNanos) {
+record Tuning(EngineLimits limits, int pageRows, long turnNanos) {
   private static final long AMPLE_BYTES = 1L << 30;
 
   /**
@@ -19,11 +19,11 @@ record Tuning(Limits limits, int pageRows, long turnNanos) {
    */
   static Tuning draw(Dice dice, Dice parcels) {
     long memory = dice.chance(0.03) ? dice.magnitude(2_000, 200_000) : AMPLE_BYTES;
-    Limits usual = Limits.usual(parcels.chance(0.25) ? Integer.MAX_VALUE : 0, memory);
-    Limits limits =
+    EngineLimits usual = EngineLimits.usual(parcels.chance(0.25) ? Integer.MAX_VALUE : 0, memory);
+    EngineLimits limits =
         dice.chance(0.15)
             ? usual
-            : new Limits(
+            : new EngineLimits(
                 (int) dice.magnitude(1, usual.sliceFuel()),
                 (int) dice.magnitude(1, usual.flushFuel()),
                 (int) dice.magnitude(1, 1 << 14),

@@ -38,7 +38,7 @@ final class Attempt {
   private final byte[] terms;
   private final Ledger ledger = new Ledger();
   private final SortingOffice sortingOffice = new SortingOffice();
-  private final ArrayDeque<SortingOffice.Bundle> leaving = new ArrayDeque<>(0);
+  private final ArrayDeque<SortingOffice.Sack> leaving = new ArrayDeque<>(0);
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final Set<Missing> missing = new LinkedHashSet<>();
   private long nextId;
@@ -136,24 +136,23 @@ final class Attempt {
     if (sortingOffice.dueAt() <= now) {
       SortingOffice.Round round = sortingOffice.takeRound(now);
       isWide = round.isWide();
-      for (SortingOffice.Bundle bundle : round.bundles()) {
-        leaving.add(bundle);
-        leavingBytes += bundle.bytes;
+      for (SortingOffice.Sack sack : round.sacks()) {
+        leaving.add(sack);
+        leavingBytes += sack.bytes;
       }
     }
     for (int left = leaving.size(); left > 0; left--) {
-      SortingOffice.Bundle bundle = leaving.remove();
-      nodes.add(bundle.node);
-      if (office.isCongested(bundle.node)) {
-        leaving.add(bundle);
+      SortingOffice.Sack sack = leaving.remove();
+      nodes.add(sack.node);
+      if (office.isCongested(sack.node)) {
+        leaving.add(sack);
         continue;
       }
-      leavingBytes -= bundle.bytes;
-      byte[] needed = termsFor(bundle.node);
+      leavingBytes -= sack.bytes;
+      byte[] needed = termsFor(sack.node);
       send(
-          bundle.node,
-          new Message.Bundle(
-              query, number, needed, bundle.trail, millisLeft, isWide, bundle.parcels));
+          sack.node,
+          new Message.Bundle(query, number, needed, sack.trail, millisLeft, isWide, sack.parcels));
     }
   }
 
@@ -192,7 +191,7 @@ final class Attempt {
 
   /** The longest that any node at either end of an outstanding message has been suspected. */
   long suspectedMillis(long now) {
-    Health health = office.health();
+    NodeHealth health = office.health();
     long longest = -1;
     for (Ledger.Debt debt : ledger.debts()) {
       longest = Math.max(longest, health.suspectedMillis(debt.sender(), now));

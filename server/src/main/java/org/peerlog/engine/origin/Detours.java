@@ -14,7 +14,7 @@ final class Detours {
 
   private final int originNode;
   private final int originPeer;
-  private final Health health;
+  private final NodeHealth health;
   private final LongSet unavailable = new LongOpenHashSet(0);
 
   /** How often each link between two other nodes has failed. */
@@ -22,7 +22,7 @@ final class Detours {
 
   private record Cut(int reporter, int silent) {}
 
-  Detours(int originNode, int originPeer, Health health) {
+  Detours(int originNode, int originPeer, NodeHealth health) {
     this.originNode = originNode;
     this.originPeer = originPeer;
     this.health = health;

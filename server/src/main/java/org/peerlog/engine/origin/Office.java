@@ -11,9 +11,9 @@ public interface Office extends Post {
 
   Directory directory();
 
-  Health health();
+  NodeHealth health();
 
-  /** See {@link org.peerlog.engine.api.Limits#queryBytes}. */
+  /** See {@link org.peerlog.engine.api.EngineLimits#queryBytes}. */
   long queryBytes();
 
   long nowMillis();

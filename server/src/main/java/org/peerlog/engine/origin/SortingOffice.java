@@ -26,13 +26,13 @@ final class SortingOffice {
 
   private static final long LONGEST_ROUND_MILLIS = 200;
 
-  /** A round of this many leaves at once, and a bundle of this many takes no more. */
+  /** A round of this many leaves at once, and a sack of this many takes no more. */
   private static final int MOST_BYTES = 1 << 20;
 
   /** By addressee. */
-  private final Int2ObjectMap<Bundle> bundles = new Int2ObjectLinkedOpenHashMap<>(0);
+  private final Int2ObjectMap<Sack> sacks = new Int2ObjectLinkedOpenHashMap<>(0);
 
-  private final List<Bundle> full = new ArrayList<>(0);
+  private final List<Sack> full = new ArrayList<>(0);
 
   /** The nodes that have not reported since they were sent a bundle in the last round. */
   private final IntSet awaited = new IntOpenHashSet(0);
@@ -43,14 +43,14 @@ final class SortingOffice {
   private int parcels;
   private long bytes;
 
-  /** What one node is to get. Each parcel names its sender. */
-  static final class Bundle {
+  /** What one node is to get, as one {@link Message.Bundle}. Each parcel names its sender. */
+  static final class Sack {
     final int node;
     final List<Message.Parcel> parcels = new ArrayList<>(4);
     Trail trail = Trail.START;
     long bytes;
 
-    private Bundle(int node) {
+    private Sack(int node) {
       this.node = node;
     }
   }
@@ -58,7 +58,7 @@ final class SortingOffice {
   /**
    * @param isWide whether sorting saved enough frames to be worth the extra hop again
    */
-  record Round(List<Bundle> bundles, boolean isWide) {}
+  record Round(List<Sack> sacks, boolean isWide) {}
 
   /** For each report, even one without parcels. */
   void receive(int sender, List<Message.Parcel> reported, Trail trail, long now) {
@@ -66,14 +66,14 @@ final class SortingOffice {
       givesUpAt = Math.min(givesUpAt, leftAt + 3 * (now - leftAt) + SLACK_MILLIS);
     }
     for (Message.Parcel parcel : reported) {
-      Bundle bundle = bundles.computeIfAbsent(parcel.node(), Bundle::new);
-      bundle.parcels.add(new Message.Parcel(sender, parcel.id(), parcel.sealed()));
-      bundle.trail = bundle.trail.longest(trail);
+      Sack sack = sacks.computeIfAbsent(parcel.node(), Sack::new);
+      sack.parcels.add(new Message.Parcel(sender, parcel.id(), parcel.sealed()));
+      sack.trail = sack.trail.longest(trail);
       parcels++;
       bytes += parcel.memoryBytes();
-      bundle.bytes += parcel.memoryBytes();
-      if (bundle.bytes > MOST_BYTES) {
-        full.add(bundles.remove(bundle.node));
+      sack.bytes += parcel.memoryBytes();
+      if (sack.bytes > MOST_BYTES) {
+        full.add(sacks.remove(sack.node));
       }
     }
   }
@@ -92,16 +92,16 @@ final class SortingOffice {
   }
 
   Round takeRound(long now) {
-    List<Bundle> leaving = new ArrayList<>(full);
-    leaving.addAll(bundles.values());
+    List<Sack> leaving = new ArrayList<>(full);
+    leaving.addAll(sacks.values());
     var round = new Round(leaving, 2 * parcels >= 3 * leaving.size());
     awaited.clear();
-    leaving.forEach(bundle -> awaited.add(bundle.node));
+    leaving.forEach(sack -> awaited.add(sack.node));
     lastRoundNodes = awaited.size();
     leftAt = now;
     givesUpAt = now + LONGEST_ROUND_MILLIS;
     full.clear();
-    bundles.clear();
+    sacks.clear();
     parcels = 0;
     bytes = 0;
     return round;

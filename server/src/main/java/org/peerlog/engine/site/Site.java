@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Disclosures;
-import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.table.Meter;
@@ -49,7 +49,7 @@ public final class Site {
   final Terms terms;
   final Directory directory;
   final Peer origin;
-  final Limits limits;
+  final EngineLimits limits;
   final Meter meter = new Meter();
   final Headers headers = new Headers();
   final Agenda agenda;

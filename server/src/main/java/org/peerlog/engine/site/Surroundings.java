@@ -4,7 +4,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.peerlog.directory.Directory;
 import org.peerlog.engine.api.Disclosures;
-import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.language.Program;
 import org.peerlog.plan.compiler.Planner;
@@ -16,4 +16,4 @@ public record Surroundings(
     Snapshots snapshots,
     Function<Program, Planner> planners,
     Disclosures disclosures,
-    Limits limits) {}
+    EngineLimits limits) {}

@@ -24,12 +24,12 @@ public final class Connections {
   /** Longer than common clients keep an idle connection, so that they are the ones to close it. */
   private static final Duration KEEP_ALIVE = Duration.ofMinutes(5);
 
-  private final Limits limits;
+  private final HttpLimits limits;
   private final Counter dropped;
   private final Map<HttpConnection, Client> open = new ConcurrentHashMap<>();
   private final SequencedSet<Client> strangers = new LinkedHashSet<>();
 
-  public Connections(Limits limits, MeterRegistry metrics) {
+  public Connections(HttpLimits limits, MeterRegistry metrics) {
     this.limits = limits;
     this.dropped = metrics.counter("peerlog.http.connections.dropped");
     Gauge.builder("peerlog.http.connections", open, Map::size).register(metrics);

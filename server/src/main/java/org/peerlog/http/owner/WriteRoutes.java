@@ -8,8 +8,8 @@ import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.BodyStream;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
-import org.peerlog.http.exchange.Limits;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.CsvRows;
 import org.peerlog.http.format.FactsRequest;
@@ -23,7 +23,7 @@ public final class WriteRoutes {
   private final Bodies bodies;
   private final Semaphore uploads;
 
-  public WriteRoutes(Bodies bodies, Limits limits) {
+  public WriteRoutes(Bodies bodies, HttpLimits limits) {
     this.bodies = bodies;
     this.uploads = new Semaphore(limits.uploads(), true);
   }

@@ -15,8 +15,8 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
-import org.peerlog.http.exchange.Limits;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.plan.compiler.Explanation;
@@ -28,7 +28,7 @@ public final class QueryRoutes {
   private final QueryChecker checker;
   private final AnswerStream.Shared streams;
 
-  public QueryRoutes(Queries queries, Bodies bodies, Limits limits, MeterRegistry metrics) {
+  public QueryRoutes(Queries queries, Bodies bodies, HttpLimits limits, MeterRegistry metrics) {
     this.queries = queries;
     this.checker = new QueryChecker(bodies);
     this.streams =

@@ -20,7 +20,7 @@ import org.peerlog.language.ast.Term;
 import org.peerlog.language.ast.Term.Variable;
 import org.peerlog.language.check.Safety;
 import org.peerlog.language.error.InvalidException;
-import org.peerlog.language.error.Limits;
+import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.language.grammar.DatalogParser.AggregateContext;
@@ -89,10 +89,10 @@ public final class ClauseReader {
   private List<Literal> body(BodyContext context) {
     List<LiteralContext> items = context.literal();
     literals += items.size();
-    if (literals > Limits.LITERALS) {
-      throw Limits.exceeded(
+    if (literals > LanguageLimits.LITERALS) {
+      throw LanguageLimits.exceeded(
           Tokens.span(context),
-          Limits.LITERALS,
+          LanguageLimits.LITERALS,
           "literals in this body",
           "move some of them into a rule of their own");
     }
@@ -191,10 +191,10 @@ public final class ClauseReader {
   }
 
   private Expression arithmetic(Token sign, Expression left, Expression right) {
-    if (++operators > Limits.OPERATORS) {
-      throw Limits.exceeded(
+    if (++operators > LanguageLimits.OPERATORS) {
+      throw LanguageLimits.exceeded(
           Tokens.span(sign),
-          Limits.OPERATORS,
+          LanguageLimits.OPERATORS,
           "operators in this comparison",
           "name a part of it, as in `Y = X + 1`");
     }
@@ -220,9 +220,12 @@ public final class ClauseReader {
   }
 
   private List<Term> terms(List<TermContext> contexts) {
-    if (contexts.size() > Limits.COLUMNS) {
-      throw Limits.exceeded(
-          Tokens.span(contexts.get(Limits.COLUMNS)), Limits.COLUMNS, "columns", "use fewer");
+    if (contexts.size() > LanguageLimits.COLUMNS) {
+      throw LanguageLimits.exceeded(
+          Tokens.span(contexts.get(LanguageLimits.COLUMNS)),
+          LanguageLimits.COLUMNS,
+          "columns",
+          "use fewer");
     }
     List<Term> terms = new ArrayList<>(contexts.size());
     contexts.forEach(context -> terms.add(term(context)));

@@ -6,7 +6,7 @@ import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.UnbufferedTokenStream;
 import org.antlr.v4.runtime.atn.PredictionMode;
-import org.peerlog.language.error.Limits;
+import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.language.grammar.DatalogParser;
@@ -30,9 +30,12 @@ public final class StatementParser extends DatalogParser {
   public static Span read(String text, Consumer<StatementContext> reader) {
     var parser = new StatementParser(text);
     for (int count = 0; parser.getCurrentToken().getType() != Token.EOF; count++) {
-      if (count == Limits.STATEMENTS) {
-        throw Limits.exceeded(
-            parser.here(), Limits.STATEMENTS, "statements", "keep facts in a declared relation");
+      if (count == LanguageLimits.STATEMENTS) {
+        throw LanguageLimits.exceeded(
+            parser.here(),
+            LanguageLimits.STATEMENTS,
+            "statements",
+            "keep facts in a declared relation");
       }
       parser.tokens = 0;
       reader.accept(parser.statement());
@@ -42,8 +45,9 @@ public final class StatementParser extends DatalogParser {
 
   @Override
   public Token consume() {
-    if (++tokens > Limits.TOKENS) {
-      throw Limits.exceeded(here(), Limits.TOKENS, "tokens in this statement", "split it up");
+    if (++tokens > LanguageLimits.TOKENS) {
+      throw LanguageLimits.exceeded(
+          here(), LanguageLimits.TOKENS, "tokens in this statement", "split it up");
     }
     return super.consume();
   }
@@ -51,9 +55,12 @@ public final class StatementParser extends DatalogParser {
   @Override
   public void enterRule(ParserRuleContext context, int state, int rule) {
     // The innermost factor is an operand, and no nesting.
-    if (nests(context) && nesting++ > Limits.NESTING) {
-      throw Limits.exceeded(
-          here(), Limits.NESTING, "levels of nesting", "name an inner part, as in `Y = X + 1`");
+    if (nests(context) && nesting++ > LanguageLimits.NESTING) {
+      throw LanguageLimits.exceeded(
+          here(),
+          LanguageLimits.NESTING,
+          "levels of nesting",
+          "name an inner part, as in `Y = X + 1`");
     }
     super.enterRule(context, state, rule);
   }

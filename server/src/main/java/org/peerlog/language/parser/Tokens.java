@@ -4,7 +4,7 @@ import java.util.HexFormat;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.peerlog.language.error.InvalidException;
-import org.peerlog.language.error.Limits;
+import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.value.Int;
@@ -38,9 +38,9 @@ public final class Tokens {
   /** The name of a relation, a column or a variable. */
   public static String name(ParserRuleContext context) {
     String name = context.getStart().getText();
-    if (name.length() > Limits.NAME_LENGTH) {
-      throw Limits.exceeded(
-          span(context), Limits.NAME_LENGTH, "characters in this name", "shorten it");
+    if (name.length() > LanguageLimits.NAME_LENGTH) {
+      throw LanguageLimits.exceeded(
+          span(context), LanguageLimits.NAME_LENGTH, "characters in this name", "shorten it");
     }
     return name;
   }

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.peerlog.engine.Engine;
-import org.peerlog.engine.Host;
+import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.site.Surroundings;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.node.admission.Admissions;
@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One thread, and the engine that it alone touches. */
-final class Worker implements Host {
+final class Worker implements EngineHost {
   private static final Logger log = LoggerFactory.getLogger(Worker.class);
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Admissions.TICK_MILLIS);

@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 import org.peerlog.directory.Directory;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.api.Disclosures;
-import org.peerlog.engine.api.Limits;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Snapshots;
@@ -36,7 +36,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   private final List<Worker> workers = new ArrayList<>();
   private final long memoryBytes;
-  private final Intake intake;
+  private final FrameQuota quota;
   private final Transit transit = new Transit();
   private final Counter malformed;
   private final Counter bundles;
@@ -45,7 +45,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   /**
    * @param memoryBytes for the tables of all queries together
-   * @param fewNodes see {@link Limits#fewNodes}
+   * @param fewNodes see {@link EngineLimits#fewNodes}
    */
   public record Settings(int threads, long memoryBytes, int fewNodes) {}
 
@@ -58,7 +58,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       Settings settings,
       MeterRegistry metrics) {
     memoryBytes = settings.memoryBytes();
-    intake = new Intake(Math.max(2L * Links.MAX_FRAME_BYTES, memoryBytes / 2));
+    quota = new FrameQuota(Math.max(2L * Links.MAX_FRAME_BYTES, memoryBytes / 2));
     LoadingCache<Program, Planner> planners =
         Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Planner::new);
     var surroundings =
@@ -68,7 +68,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             snapshots,
             planners::get,
             disclosures,
-            Limits.usual(settings.fewNodes(), memoryBytes / 4 * 3));
+            EngineLimits.usual(settings.fewNodes(), memoryBytes / 4 * 3));
     for (int i = 0; i < settings.threads(); i++) {
       workers.add(new Worker(i, surroundings, links, this::afterTick));
     }
@@ -105,11 +105,11 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   public void received(int node, byte[] stamped) {
     Transit.Arrival arrival = transit.open(node, stamped, Worker.clockMillis());
     byte[] frame = arrival.frame();
-    intake.enter(node, frame);
+    quota.enter(node, frame);
     workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame))
         .submit(
             engine -> {
-              intake.leave(node, frame);
+              quota.leave(node, frame);
               try {
                 engine.receive(node, frame, Worker.clockMillis() - arrival.dueAt());
                 if (Codec.isBundle(frame)) {

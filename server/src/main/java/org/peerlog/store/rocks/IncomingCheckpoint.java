@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
 import org.peerlog.store.Installation;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Health;
 import org.peerlog.store.rocks.database.StoreFolder;
+import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.value.MalformedException;
 
@@ -24,10 +24,10 @@ final class IncomingCheckpoint implements Installation {
 
   private final Path folder;
   private final Tuning tuning;
-  private final Health health;
+  private final StoreHealth health;
   private final Consumer<Path> adopt;
 
-  IncomingCheckpoint(Path folder, Tuning tuning, Health health, Consumer<Path> adopt) {
+  IncomingCheckpoint(Path folder, Tuning tuning, StoreHealth health, Consumer<Path> adopt) {
     this.folder = folder;
     this.tuning = tuning;
     this.health = health;
@@ -70,7 +70,7 @@ final class IncomingCheckpoint implements Installation {
       throw new MalformedException("the checkpoint is incomplete, or of another disk format");
     }
     Files.delete(list);
-    try (var database = new Database(folder, tuning, new Health(folder))) {
+    try (var database = new Database(folder, tuning, new StoreHealth(folder))) {
       long version =
           database.call(
               db -> {

@@ -24,8 +24,8 @@ import org.peerlog.store.rocks.cached.NodeCaches;
 import org.peerlog.store.rocks.cached.ReadCache;
 import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Health;
 import org.peerlog.store.rocks.database.StoreFolder;
+import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 
 /** One copy's folder and the {@link State} in it; and the turns that its writers take. */
@@ -39,7 +39,7 @@ final class RocksStore implements Store {
   private final @Nullable NodeCaches caches;
   private final @Nullable CommitLog commitLog;
   private final Consumer<RocksStore> onClose;
-  private final Health health;
+  private final StoreHealth health;
   private final StoreFolder folder;
 
   /** Fair, so that a sweep, which takes it again and again, lets appends in. */
@@ -67,7 +67,7 @@ final class RocksStore implements Store {
     this.caches = caches;
     this.commitLog = commitLog;
     this.onClose = onClose;
-    this.health = new Health(root);
+    this.health = new StoreHealth(root);
     this.folder = new StoreFolder(root, health);
     try {
       Path database = folder.recover();

@@ -21,8 +21,8 @@ class SortingOfficeTest {
     }
     SortingOffice.Round round = office.takeRound(0);
     assertThat(round.isWide()).isTrue();
-    assertThat(round.bundles()).hasSize(1);
-    assertThat(round.bundles().getFirst().parcels)
+    assertThat(round.sacks()).hasSize(1);
+    assertThat(round.sacks().getFirst().parcels)
         .extracting(Message.Parcel::node)
         .containsExactlyElementsOf(IntStream.rangeClosed(1, 40).boxed().toList());
     assertThat(office.dueAt()).isEqualTo(Long.MAX_VALUE);

@@ -33,8 +33,8 @@ import org.peerlog.store.Store;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Health;
 import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.value.MalformedException;
 
@@ -182,7 +182,7 @@ class RocksStoreTest {
     write(store, add("e", row(1, "gone")));
     store.close();
     try (var tuning = new Tuning(1 << 20, 1 << 20);
-        var database = new Database(root.resolve("a/db"), tuning, new Health(root))) {
+        var database = new Database(root.resolve("a/db"), tuning, new StoreHealth(root))) {
       var catalog = new Catalog(database);
       var indexed = Program.parse(RULES + " .index e(y).");
       catalog.buildIndexes(catalog.newest().followedBy(indexed, 3));
@@ -233,7 +233,7 @@ class RocksStoreTest {
     assertThat(read(latest(store), "e")).containsOnly(fact(0, "value 0"));
     store.close();
     try (var tuning = new Tuning(1 << 20, 1 << 20);
-        var database = new Database(root.resolve("a/db"), tuning, new Health(root))) {
+        var database = new Database(root.resolve("a/db"), tuning, new StoreHealth(root))) {
       int keys =
           database.iterate(
               iterator -> {

@@ -44,7 +44,7 @@ public final class Database implements AutoCloseable {
   private static final int RECORD_OVERHEAD = 24;
 
   private final Tuning tuning;
-  private final Health health;
+  private final StoreHealth health;
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final Compactions compactions;
@@ -54,7 +54,7 @@ public final class Database implements AutoCloseable {
   private volatile boolean closed;
 
   /** Creates it if the folder is empty. */
-  public Database(Path folder, Tuning tuning, Health health) {
+  public Database(Path folder, Tuning tuning, StoreHealth health) {
     this.tuning = tuning;
     this.health = health;
     try {

@@ -36,9 +36,9 @@ public final class StoreFolder {
           + " again, and it will be rebuilt";
 
   private final Path root;
-  private final Health health;
+  private final StoreHealth health;
 
-  public StoreFolder(Path root, Health health) {
+  public StoreFolder(Path root, StoreHealth health) {
     this.root = root.toAbsolutePath();
     this.health = health;
   }

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.store.Page;
 import org.peerlog.store.entry.Rows;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Health;
 import org.peerlog.store.rocks.database.NativeLibrary;
+import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -29,7 +29,7 @@ class HoldingsTest {
   void aWalkIgnoresWhatLaterVersionsHaveWritten(@TempDir Path folder) throws IOException {
     NativeLibrary.load();
     try (var tuning = new Tuning(1 << 20, 4 << 20);
-        var database = new Database(folder, tuning, new Health(folder))) {
+        var database = new Database(folder, tuning, new StoreHealth(folder))) {
       write(database, 1, true, "a", "x");
       write(database, 2, true, "a", "y");
       write(database, 2, true, "b", "x");

@@ -11,14 +11,14 @@ import org.peerlog.value.MalformedException;
  * <p>Overload does not reach the bound: a worker takes in all its frames between any two slices,
  * and an honest backlog then waits inside the queries that it belongs to.
  */
-final class Intake {
+final class FrameQuota {
   /** What an empty frame costs while it waits. */
   private static final int OVERHEAD_BYTES = 96;
 
   private final long bytesPerSender;
   private final Map<Integer, AtomicLong> waiting = new ConcurrentHashMap<>();
 
-  Intake(long bytesPerSender) {
+  FrameQuota(long bytesPerSender) {
     this.bytesPerSender = bytesPerSender;
   }
 

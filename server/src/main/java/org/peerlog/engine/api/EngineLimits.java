@@ -12,7 +12,7 @@ package org.peerlog.engine.api;
  * @param spotFuel the most that one binding may cost on the spot, where it can't be interrupted
  * @param queryBytes the memory of one query on one node
  */
-public record Limits(
+public record EngineLimits(
     int sliceFuel,
     int flushFuel,
     int batchBytes,
@@ -20,11 +20,11 @@ public record Limits(
     int fewNodes,
     int spotFuel,
     long queryBytes) {
-  public static Limits withMemory(long queryBytes) {
+  public static EngineLimits withMemory(long queryBytes) {
     return usual(0, queryBytes);
   }
 
-  public static Limits usual(int fewNodes, long queryBytes) {
-    return new Limits(4096, 65_536, 1 << 20, 8 << 10, fewNodes, 32_768, queryBytes);
+  public static EngineLimits usual(int fewNodes, long queryBytes) {
+    return new EngineLimits(4096, 65_536, 1 << 20, 8 << 10, fewNodes, 32_768, queryBytes);
   }
 }

@@ -3,7 +3,7 @@ package org.peerlog.language.error;
 /**
  * How big the parts of a text may be. They bound the stack and memory that any later stage needs.
  */
-public final class Limits {
+public final class LanguageLimits {
   /** Of a relation, and terms of an aggregate. */
   public static final int COLUMNS = 64;
 
@@ -34,7 +34,7 @@ public final class Limits {
   /** Copied while adding up several {@code .export … to} of the same relations. */
   public static final int MERGED_PEERS = 4_000_000;
 
-  private Limits() {}
+  private LanguageLimits() {}
 
   public static InvalidException exceeded(Span span, int limit, String what, String fix) {
     return new InvalidException(

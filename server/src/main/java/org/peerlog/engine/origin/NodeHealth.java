@@ -12,7 +12,7 @@ import org.peerlog.directory.Peer;
  * <i>suspected</i> node is avoided where there is a choice. A node is <i>down</i>, and not used at
  * all, if its link is lost or the suspicion has lasted.
  */
-public final class Health {
+public final class NodeHealth {
   /** How long a node is avoided after trouble that no event will say is over. */
   private static final long SHUN_MILLIS = 2000;
 

@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param uploads CSV uploads under way at once; others wait their turn
  * @param patience with a client that should be sending or reading, and is not
  */
-public record Limits(
+public record HttpLimits(
     int threads,
     int connections,
     int bodyBytes,

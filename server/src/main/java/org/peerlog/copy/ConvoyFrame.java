@@ -7,14 +7,14 @@ import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 
 /** Several copies' frames as one. It starts as they do, with a peer's id, but one that none has. */
-final class Bundle {
+final class ConvoyFrame {
   static final int NO_PEER = Integer.MAX_VALUE;
 
   private static final int MOST_BYTES = 1 << 20;
 
-  private Bundle() {}
+  private ConvoyFrame() {}
 
-  /** Gives one bundle, unless the frames are better sent as they are. */
+  /** Gives one frame, unless the frames are better sent as they are. */
   static void pack(List<byte[]> frames, Consumer<byte[]> link) {
     long bytes = 0;
     for (byte[] frame : frames) {
@@ -34,8 +34,8 @@ final class Bundle {
   /**
    * @throws org.peerlog.value.MalformedException if it is cut short
    */
-  static List<byte[]> unpack(byte[] bundle) {
-    var in = new ByteReader(bundle);
+  static List<byte[]> unpack(byte[] packed) {
+    var in = new ByteReader(packed);
     in.getInt();
     List<byte[]> frames = new ArrayList<>();
     while (in.remaining() > 0) {

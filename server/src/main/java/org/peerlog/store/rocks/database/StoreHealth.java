@@ -12,12 +12,12 @@ import org.rocksdb.Status;
  * Whether a store has stopped, and why. It never starts again in the same process: after a failed
  * sync, nobody knows what the disk holds.
  */
-public final class Health {
+public final class StoreHealth {
   private final Path folder;
   private final CompletableFuture<StoreFailedException> reported = new CompletableFuture<>();
   private volatile @Nullable StoreFailedException failure;
 
-  public Health(Path folder) {
+  public StoreHealth(Path folder) {
     this.folder = folder;
   }
 

@@ -1,7 +1,7 @@
 package org.peerlog.replication;
 
 /** All that a {@link Replicator} asks of the world, besides its store. */
-public interface Host {
+public interface ReplicatorHost {
   /** To the partner, under the guarantees of a link: once and in order, or reported as lost. */
   void send(byte[] frame);
 

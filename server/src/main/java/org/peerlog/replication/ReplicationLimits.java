@@ -10,7 +10,7 @@ package org.peerlog.replication;
  * @param retryTicks the first pause after a meeting fails; it doubles
  * @param patienceTicks how long a partner whose node is alive may say nothing; it doubles too
  */
-public record Limits(
+public record ReplicationLimits(
     int frameBytes,
     int catchUpFrames,
     int unconfirmedBytes,
@@ -21,5 +21,6 @@ public record Limits(
   /** How often the shell calls {@link Replicator#tick}. */
   public static final int TICK_MILLIS = 100;
 
-  public static final Limits DEFAULTS = new Limits(1 << 20, 8, 16 << 20, 10_000, 5, 300);
+  public static final ReplicationLimits DEFAULTS =
+      new ReplicationLimits(1 << 20, 8, 16 << 20, 10_000, 5, 300);
 }

@@ -4,7 +4,7 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.transport.Links;
 
 /** The world outside an {@link Engine}: real in a node, made up in a simulation. */
-public interface Host {
+public interface EngineHost {
   /** The engine never flushes them; the host does. */
   Links links();
 
