@@ -69,6 +69,45 @@ class UnfoldingTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          by(L, P) :- passed@L(P).  | ?- part(P), not by(c, P), by(b, P).        | 1, 3
+          by(L, P) :- passed@L(P).  | ?- part(P), L = c, by(L, P).               | 2 c
+          has(P) :- pair@b(P, X, Y). | ?- part(P), part(X), X > 3, has(P), has(X). | 1 4, 3 4, 4 4
+          flip(X, Y) :- pair@b(Y, X, _). | ?- part(P), flip(5, P), not flip(P, 5). | 1, 3
+          has(P) :- passed@b(P).    | ?- N = count { P : part(P), not has(P) }.  | 2
+          has(P) :- part@a(P).      | ?- part(P), Q = P + 3, has(Q).             | 1 4
+          """)
+  void anAliasMayNameItsPeerAndBeUsedTwice(String alias, String query, String rows) {
+    var peers = new Peers(".export part. part(1). part(2). part(3). part(4).", LAB, OTHER_LAB);
+    var answer = peers.asAuditor(alias + query);
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.rows()).containsExactlyInAnyOrder(rows.split(", "));
+  }
+
+  /** Both ways recurse, one under a further negation, and an aggregate waits for them all. */
+  @Test
+  void whatFollowsARefutationIsFinishedBeforeAnyNegationAboveIt() {
+    String rules =
+        """
+        next(1, 2). next(2, 3). next(3, 4). next(4, 5). next(5, 1).
+        walk(1, 0).
+        walk(Q, M) :- walk(P, N), next(P, Q), Q > 1, passed@b(Q), not vouched@b(Q), M = N + 10.
+        walk(Q, M) :- walk(P, N), next(P, Q), Q > 1, not passed@b(Q), M = N + 1.
+        """;
+    for (int spotFuel : new int[] {0, 1000}) {
+      var limits = new EngineLimits(2, 2, 1 << 20, 1 << 10, spotFuel, 1L << 30);
+      var answer =
+          new Peers(limits, rules, LAB, OTHER_LAB)
+              .asOwner("?- S = sum { N, P : walk(P, N) }, not walk(5, 4).");
+      assertThat(answer.missing()).isEmpty();
+      assertThat(answer.rows()).containsExactly(Integer.toString(1 + 11 + 12 + 13));
+    }
+  }
+
   @Test
   void bothWaysShareOneQuestion() {
     var answer = new Peers(GRADES + "sound(P) :- passed@b(P).", LAB).asOwner("?- grade(P, G).");
