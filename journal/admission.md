@@ -53,7 +53,7 @@ packets, batching or compiling. The constants were tuned on seed 1; the table is
 
 ```sh
 mvn -q -Dquick -pl server -am test-compile
-java -cp server/target/classes:server/target/test-classes org.peerlog.node.query.AdmissionStudy 2
+java -cp server/target/classes:server/target/test-classes org.peerlog.node.admission.AdmissionStudy 2
 ```
 
 Each cell is *first control, seeing a quarter of the queueing* / *first control, seeing all* / **now**, at 2cfc4a4. Deadlines are 10 s, and
@@ -142,3 +142,4 @@ the last fault below, but that pair was not run again.
 - A query that was confirmed just before a surge can still be late. So can one whose origin sees fewer than eight queries at once.
 - Time before the request is read, as in the kernel's queue of connections, is not seen.
 - A link whose queue never empties for a minute has that queue taken for distance.
+- The reverse too: when a route's delay rises, the rise is taken for queueing for up to a minute. Just after we added 40 ms, 11% of queries were refused.
