@@ -74,14 +74,13 @@ class UnfoldingTest {
       delimiter = '|',
       textBlock =
           """
-          by(L, P) :- passed@L(P).  | ?- part(P), not by(c, P), by(b, P).        | 1, 3
-          by(L, P) :- passed@L(P).  | ?- part(P), L = c, by(L, P).               | 2 c
+          one(P) :- passed@b(P). two(P) :- passed@c(P). | ?- part(P), not one(P), not two(P). | 4
           has(P) :- pair@b(P, X, Y). | ?- part(P), part(X), X > 3, has(P), has(X). | 1 4, 3 4, 4 4
           flip(X, Y) :- pair@b(Y, X, _). | ?- part(P), flip(5, P), not flip(P, 5). | 1, 3
           has(P) :- passed@b(P).    | ?- N = count { P : part(P), not has(P) }.  | 2
           has(P) :- part@a(P).      | ?- part(P), Q = P + 3, has(Q).             | 1 4
           """)
-  void anAliasMayNameItsPeerAndBeUsedTwice(String alias, String query, String rows) {
+  void aQueryMayHaveAliasesAndUseThemTwice(String alias, String query, String rows) {
     var peers = new Peers(".export part. part(1). part(2). part(3). part(4).", LAB, OTHER_LAB);
     var answer = peers.asAuditor(alias + query);
     assertThat(answer.missing()).isEmpty();

@@ -1,6 +1,5 @@
 package org.peerlog.engine.origin;
 
-
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.HexFormat;
