@@ -12,8 +12,6 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +22,6 @@ import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
-import org.peerlog.http.format.AnswerLines;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.value.Value;
 import org.slf4j.Logger;
@@ -34,9 +31,9 @@ import org.slf4j.LoggerFactory;
  * Carries one answer from its worker to its client.
  *
  * <p>The worker turns rows into JSON while they are hot in its cache, and wakes the event loop only
- * when a buffer is full, when rows have waited {@link #LINGER_MILLIS}, or at the verdict. So a
- * quick query costs one hand-over and one write. Nothing is written while the query is on
- * probation, since a 200 could not be taken back.
+ * when a part is full, when rows have waited {@link #LINGER_MILLIS}, or at the verdict. So a quick
+ * query costs one hand-over and one write. Nothing is written while the query is on probation,
+ * since a 200 could not be taken back.
  *
  * <p>Invariant: the engine's verdict is sent only after every row before it. If any row is dropped,
  * the client gets an incomplete verdict or none.
@@ -45,7 +42,6 @@ final class AnswerStream implements Queries.Client {
   static final String CONTENT_TYPE = "application/x-ndjson";
 
   private static final Logger LOG = LoggerFactory.getLogger(AnswerStream.class);
-  private static final int BUFFER_BYTES = 56 << 10;
   private static final long LINGER_MILLIS = 30;
 
   /** How long after the deadline the engine has for its verdict, of the second that is promised. */
@@ -56,13 +52,9 @@ final class AnswerStream implements Queries.Client {
   private final Call call;
   private final QueryRequest request;
   private final Shared shared;
-  private final int width;
 
   // Guarded by this: the worker fills, and the event loop takes.
-  private final AnswerLines lines;
-  private final Deque<Part> parts = new ArrayDeque<>();
-  private long partsBytes;
-  private int rowsInLines;
+  private final Spool spool;
   private boolean isWakingSoon = true;
   private boolean isConfirmed;
   private boolean isOver;
@@ -82,16 +74,13 @@ final class AnswerStream implements Queries.Client {
   record Shared(
       Backlog backlog, Duration patience, Timer complete, Timer incomplete, Counter cancelled) {}
 
-  private record Part(ByteBuffer lines, int rows) {}
-
   AnswerStream(Call call, QueryRequest request, List<String> columns, Shared shared) {
     this.call = call;
     this.request = request;
     this.shared = shared;
-    this.width = columns.size();
     this.response = call.exchange().response();
     this.vertx = call.exchange().loop().owner();
-    this.lines = new AnswerLines(columns);
+    this.spool = new Spool(columns);
   }
 
   /** Call it on the event loop. */
@@ -127,19 +116,10 @@ final class AnswerStream implements Queries.Client {
     if (isOver) {
       return;
     }
-    boolean filled = false;
-    for (int row = 0; row < count; row++) {
-      lines.row(cells, row * width, width);
-      rowsInLines++;
-      if (lines.size() >= BUFFER_BYTES) {
-        cutPart();
-        filled = true;
-      }
-    }
-    if (filled) {
+    if (spool.add(cells, count)) {
       onLoop(this::send);
     }
-    if (rowsInLines > 0 && !isWakingSoon) {
+    if (spool.hasUncutRows() && !isWakingSoon) {
       isWakingSoon = true;
       onLoop(this::linger);
     }
@@ -171,11 +151,7 @@ final class AnswerStream implements Queries.Client {
     if (!isEnded) {
       finish();
       call.exchange().refuse(Refusal.unavailable("this copy has stopped serving; ask the other"));
-      LOG.info(
-          "query {} at {} by {}: the copy stopped serving",
-          id(),
-          call.peer().name(),
-          call.caller().name());
+      logEnd("the copy stopped serving");
     }
   }
 
@@ -195,33 +171,25 @@ final class AnswerStream implements Queries.Client {
   private void flush() {
     synchronized (this) {
       isWakingSoon = false;
-      if (lines.size() > 0 && verdict == null) {
-        cutPart();
+      if (verdict == null) {
+        spool.cut();
       }
     }
     send();
-  }
-
-  private void cutPart() {
-    var part = new Part(lines.take(), rowsInLines);
-    rowsInLines = 0;
-    parts.add(part);
-    partsBytes += part.lines().capacity();
   }
 
   /** Writes as much as the client has room for. */
   private void send() {
     boolean progressed = !isBehind;
     while (!isEnded) {
-      Part part;
+      Spool.Part part;
       Verdict reached;
       long behind;
       boolean isHeld;
       synchronized (this) {
         isHeld = !isConfirmed;
-        part = isHeld || response.writeQueueFull() ? null : parts.poll();
-        partsBytes -= part == null ? 0 : part.lines().capacity();
-        behind = partsBytes;
+        part = isHeld || response.writeQueueFull() ? null : spool.poll();
+        behind = spool.partsBytes();
         reached = verdict;
       }
       if (part != null) {
@@ -239,7 +207,7 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  private void write(Part part) {
+  private void write(Spool.Part part) {
     if (!response.headWritten()) {
       response
           .putHeader(HttpHeaders.CONTENT_TYPE, CONTENT_TYPE)
@@ -296,11 +264,7 @@ final class AnswerStream implements Queries.Client {
     if (!isEnded) {
       finish();
       call.exchange().refuse(Refusal.busy(busy.retryAfter()));
-      LOG.info(
-          "query {} at {} by {}: refused after it had begun, since load made it late",
-          id(),
-          call.peer().name(),
-          call.caller().name());
+      logEnd("refused after it had begun, since load made it late");
     }
   }
 
@@ -308,11 +272,7 @@ final class AnswerStream implements Queries.Client {
     if (!isEnded) {
       cancel();
       finish();
-      LOG.info(
-          "query {} at {} by {}: the client hung up",
-          id(),
-          call.peer().name(),
-          call.caller().name());
+      logEnd("the client hung up");
     }
   }
 
@@ -322,8 +282,7 @@ final class AnswerStream implements Queries.Client {
       isRunning = verdict == null;
       isOver = true;
       if (response.headWritten()) { // Until then, the columns are in there, and nothing is behind.
-        parts.clear();
-        var _ = lines.take();
+        spool.discard();
       }
     }
     if (isRunning) {
@@ -339,8 +298,10 @@ final class AnswerStream implements Queries.Client {
     }
     ByteBuffer last;
     synchronized (this) {
-      parts.forEach(this::write);
-      last = lines.finish(reached, id(), request.profile());
+      while (spool.poll() instanceof Spool.Part part) {
+        write(part);
+      }
+      last = spool.finish(reached, id(), request.profile());
     }
     call.exchange().sent(response.end(wrap(last)));
     Duration took = call.exchange().sinceArrival();
@@ -386,6 +347,10 @@ final class AnswerStream implements Queries.Client {
     } catch (RejectedExecutionException e) {
       LOG.debug("an answer outlived the server, and its connection is closed");
     }
+  }
+
+  private void logEnd(String how) {
+    LOG.info("query {} at {} by {}: {}", id(), call.peer().name(), call.caller().name(), how);
   }
 
   private String id() {
