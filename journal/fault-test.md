@@ -149,3 +149,64 @@ where 605 of 28,268 queries took over 3 s. With about 25 in flight they took 1.3
 What was done about it, and two more runs, are in [failover.md](failover.md).
 
 After one later fix (9357fcf), someone who had written none of it ran `FaultsIT` once more, in both forms. Both passed, with 965 and 13,205 complete answers.
+
+## What a large consortium does
+
+Again by someone who wrote none of it, after the system had gained sorting at the origin, suspicion, refusal in mid-query, packs, cached scans
+and the commit log. The runs above could not meet the first: a site sorts only above 16 nodes, and only when it calls three other nodes at once.
+Their writers each await a reply, which the commit delay is built to leave alone. Nobody scans, and no deadline is short enough for a refusal.
+
+So `WideFaultsIT` was added, and the other runs were left as they were. These were fixed before its first run:
+
+| | |
+|---|---|
+| cluster | 10 nodes, since a query keeps to half of them; `query.sort-above = 0` |
+| data | the ring, with 48 parts in six tiers under each core. One write in eight changes a tier, so packs stay in use. One question in six scans |
+| load | for each node 2 askers and 1 writer; and 400 writes a second that await no reply |
+| first test (seed 4) | ten faults, among them all nodes killed, and a commit log left as the only record of recent writes |
+| second test (seed 5) | five faults, each 1 s after 900 askers have arrived with deadlines of 1 to 3 s |
+| excused | `deadline`, for those askers only. Such a query can be late by itself on a slow machine |
+
+Two counters were added to the node, so that the test can demand proof. Around each fault of the first run there were 969 to 42,323 bundles and
+315 to 2,348 shared turns. Each pause and cut raised suspicion, and each crowd had 11 to 29 queries refused after they had begun.
+
+### Its first run failed, and the system was at fault
+
+One query of 3,711 named its own peer `unreachable`, 57 s before its deadline and with the other copy in reach (cc8d8ee). Two faults had met.
+
+- **A replica that had been paused for 3 s took a checkpoint,** and stopped serving for some 40 ms to install it. Writes that await no reply had
+  pushed entries out of the primary's log, which the test keeps short, before the replica had confirmed them. Those now stay (a18f799). The
+  window of unconfirmed writes bounds them.
+- **A query whose own copy stops serving got a verdict.** The simulation allows that, on the ground that "the client is sent to the other".
+  But to a client a verdict is final. It now gets 503, or no verdict, and so asks the other copy (8cdf77d). A failed disk leads there too.
+
+The test was not changed, and passed at a18f799, where the pause cost no checkpoint.
+
+**Not mended:** in the first run, verdicts blamed `deadline` 7 times among 40,322 queries, though load should never be the reason. In the second there were
+none among 35,844. We suspect queries that were confirmed just before the crowd or the fault reached them, and did not trace them.
+
+### Planted bugs in the new parts
+
+Each was met by one run, and all six were caught. The first three ran `tools/faults random --wide --seed 11 --faults 2`.
+
+| bug | what broke, and how often |
+|---|---|
+| A pack ignores later writes to the tiers. | `EXACT` 244, `DURABLE` 57 |
+| A cached scan is not patched. | `EXACT` 77, and two more |
+| After a failover, only a bundle's first parcel is read. | `EXACT` 28 |
+| A parcel sealed for a node's earlier life is taken to be empty. | `EXACT` 1: a narrow catch |
+| The commit log is not replayed. | `DURABLE` 364, and five more |
+| A query that is refused in mid-run ends as complete. | `EXACT` 90 |
+
+### Tests that the code's authors had changed
+
+All pass with what was restored (3cdc459).
+
+| test | what was wrong | now |
+|---|---|---|
+| the simulation's `Suspicion` | One false alarm of 740 ms excused blaming that node for the rest of the seed. The figure itself is fair: the engine's is 750. | It excuses only the queries that it overlaps. |
+| the replication simulation | Staged entries never survived a crash, though real ones may. Nothing checked that they were appended. | Half survive, and it is checked. No seed draws other dice. |
+| `LobbyTest` | "Admitted" had come to include those refused later, in six tests. "Decided once" allowed any admitted query to be refused, or never decided. | Those tests demand no refusal. Only a query that would be late may be refused in mid-run, and each is decided by its deadline. |
+| `DeliveryTest` | "At most three writes" could be read before any was made. | Exactly the three keys, and no ping. |
+| `BadDiskIT` | A stopped copy was allowed to answer. | It must not. |
+| `CrashTest` | The test of damage would have passed if the sound store had lost writes too. | It must hold them all. Its crashes still keep what was written and not synced; only a power cut tests that. |
