@@ -54,7 +54,28 @@ apparently to touch it again, which cost that hub 20 links. We set `MaxHeapFreeR
 
 On 40 machines, over 99% of the admitted met their deadline at 10× overload; on 400, 78%. Our reading, untested: hundreds of origins each
 start with a window of four and learn only from finished queries, and time spent in the kernel and the tunnel is not in the queue delay
-that they learn from. Nothing was changed.
+that they learn from. That led to [the second control](admission.md).
+
+## 400 machines again: from 60 audits a second to 400
+
+Four things changed between the two runs, and only the first was measured alone on real machines.
+
+| change | what it answered | its own evidence |
+|---|---|---|
+| [Sorting at the origin](sorting-office.md) | packets at hubs | a third of the frames; on 100 machines, p50 at 200 a second fell from 1.9 s to 0.4 |
+| [Packs](packs.md) | most reads miss the cache at this size | reading fell from 53% of a node to 22% |
+| [Suspicion](failover.md) | a patience of 3 s spent the whole allowance for a pause | a pause now costs p99 0.85 s, against 4.4 |
+| [A second admission control](admission.md) | 400 origins overshot | at 3× overload, 99.2% on time even counting withdrawals, against 96% |
+
+We rehearsed on 100 machines, since 40 don't show the fan-out. That showed two things in time.
+
+- **One driver can't make an overload.** At 2,000 audits a second it held 18,000 connections, filled its eight cores, and blamed the
+  nodes: two thirds of its audits failed while they were a third idle. Four drivers sent 3,500 a second on time, and none failed.
+- **A rise in a route's delay looks like load** until admission's baseline has aged, which takes up to a minute.
+
+Warming up is now the weak point. For two minutes the consortium refused audits at the target rate, and for ten more, single small nodes
+went on filling most of their core for a while, apparently packing. That is our reading of why the first runs at 300 and 400 a second
+had worse tails than the later ones. Packs that survive a restart, and are built as a load ends, would be the next step.
 
 ## Power loss found a bug in the client
 
@@ -67,4 +88,4 @@ in between never began, because the driver could not reach a machine. A node tha
 
 - Loading would be the hard part. It took six minutes, and under 30 bytes of disk a fact on the three nodes that we looked at.
 - The busiest origin, with a tenth of all reports, would saturate first. Suppliers did, so 8 of the 20 large machines were probably misplaced.
-- Several drivers would be needed. One used two of its eight cores at 600 audits a second, so sharding was not tried on real machines.
+- Several drivers would be needed. One used two of its eight cores at 600 audits a second, so we concluded that one was enough. It was not, for overload.
