@@ -70,7 +70,7 @@ Four things changed between the two runs, and only the first was measured alone 
 We rehearsed on 100 machines, since 40 don't show the fan-out. That showed two things in time.
 
 - **One driver can't make an overload.** At 2,000 audits a second it held 18,000 connections, filled its eight cores, and blamed the
-  nodes: two thirds of its audits failed while they were a third idle. Four drivers sent 3,500 a second on time, and none failed.
+  nodes: two thirds of its audits failed while the node that we watched was a third idle. Four drivers sent 3,500 a second on time, and none failed.
 - **A rise in a route's delay looks like load** until admission's baseline has aged, which takes up to a minute.
 
 Warming up is now the weak point. For two minutes the consortium refused audits at the target rate, and for ten more, single small nodes
