@@ -103,7 +103,13 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void received(int node, byte[] stamped) {
-    Transit.Arrival arrival = transit.open(node, stamped, Worker.clockMillis());
+    Transit.Arrival arrival;
+    try {
+      arrival = transit.open(node, stamped, Worker.clockMillis());
+    } catch (MalformedException e) {
+      drop(node, e);
+      return;
+    }
     byte[] frame = arrival.frame();
     quota.enter(node, frame);
     workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame))
@@ -116,8 +122,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
                   bundles.increment();
                 }
               } catch (MalformedException e) {
-                malformed.increment();
-                log.debug("Dropped a frame from node {}: {}", node, e.getMessage());
+                drop(node, e);
               }
             });
   }
@@ -152,6 +157,11 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void drop(int node, MalformedException why) {
+    malformed.increment();
+    log.debug("Dropped a frame from node {}: {}", node, why.getMessage());
   }
 
   private Worker workerOf(long query) {
