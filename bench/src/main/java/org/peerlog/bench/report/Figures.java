@@ -66,6 +66,7 @@ public final class Figures {
     work(hits);
     int[] writes = result.writing().waitMillis();
     put("writes_per_s", writes.length / result.elapsedSeconds());
+    put("write_p50_ms", quantile(Arrays.stream(writes).asDoubleStream(), 0.5));
     put("write_p99_ms", quantile(Arrays.stream(writes).asDoubleStream(), 0.99));
     put("writes_failed", result.writing().failed());
     put("driver_lag_p99_ms", quantile(values(all, s -> s.timing().lagMicros() / 1e3), 0.99));
