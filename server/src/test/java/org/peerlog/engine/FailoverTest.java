@@ -102,6 +102,19 @@ class FailoverTest {
   }
 
   @Test
+  void manyCopiesThatDoNotServeAreFoundWithNoPauseBetweenThem() {
+    String rules = ".export p. p(1).";
+    var five = new Peers("", rules, rules, rules, rules, rules);
+    five.stopServing();
+    var answer = five.start("at(b). at(c). at(d). at(e). at(f). ?- at(S), p@S(X).", true, false);
+    five.pass(200);
+    five.hold((_, _) -> true); // So it must have found them all by now.
+    assertThat(five.finish(answer).missing())
+        .hasSize(5)
+        .allMatch(each -> each.endsWith("unreachable"));
+  }
+
+  @Test
   void pinnedVersionsAreNotSentToANodeThatIsKnownToHaveThem() {
     var loop =
         new Peers("", ".export p. p(X) :- p@c(X). p(1).", ".export p. p(X) :- p@b(X), X > 0.");

@@ -59,6 +59,7 @@ final class Peers {
   private final List<Runnable> held = new ArrayList<>();
   private final List<String> disclosed = new ArrayList<>();
   private IntPredicate isCongested = _ -> false;
+  private boolean othersServe = true;
   private boolean hasSeals;
 
   static final class Answer implements AnswerListener {
@@ -238,7 +239,15 @@ final class Peers {
     latestVersion++;
   }
 
+  /** From now on, neither copy of any peer but the origin serves. */
+  void stopServing() {
+    othersServe = false;
+  }
+
   private Reading open(Peer peer, Pin pin) {
+    if (!othersServe && peer.id() != 0) {
+      return new Reading.Unavailable();
+    }
     long version = pin instanceof Pin.Served(long served) ? served : latestVersion;
     return new Reading.Ready(new RulesOnly(programs.get(peer.id()), version));
   }

@@ -28,10 +28,11 @@ final class Detours {
     this.health = health;
   }
 
-  void copyUnavailable(int peer, int node, long now) {
-    unavailable.add(Route.copy(peer, node));
+  /** Returns whether that is news. */
+  boolean copyUnavailable(int peer, int node, long now) {
     health.shun(
         node, now); // It has probably just started, and its other copies are no further along.
+    return unavailable.add(Route.copy(peer, node));
   }
 
   void linkLost(int reporter, int silent, long now) {

@@ -138,8 +138,11 @@ public final class Inquiry {
       case COPY_UNAVAILABLE -> {
         if (subject == question.origin().id()) {
           end(List.of(blame.originStopped()));
+        } else if (detours.copyUnavailable(subject, node, office.nowMillis())) {
+          // An attempt finds one such copy, so backing off would put off naming a node's peers.
+          abandonAttempt();
+          start();
         } else {
-          detours.copyUnavailable(subject, node, office.nowMillis());
           retry();
         }
       }
