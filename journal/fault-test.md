@@ -91,7 +91,7 @@ request if that came later, over all queries at other nodes while the fault was 
 
 The latest verdict came 0.09 s after its deadline.
 
-**The 3 s goal is not met with 2,000 in flight**, and this mode fails until it is. 375 of 26,473 queries took longer; all completed.
+**The 3 s goal was not met with 2,000 in flight**, and this mode failed [until it was](#repeated-on-the-final-code). 375 of 26,473 queries took longer; all completed.
 The nodes' logs point to capacity more than to failover. The crowd never rests, and the cluster answered about 1,900 a second, so in the
 second *before* the pause the slowest at each origin already took 1.8 to 2.5 s, and 3.4 s at a node whose JVM had just restarted. A pause adds
 1.3 s of standstill to that. A kill takes away a node's cores. To meet the goal, either a query must cost less, or admission must refuse
@@ -183,7 +183,7 @@ One query of 3,711 named its own peer `unreachable`, 57 s before its deadline an
 The test was not changed, and passed at a18f799, where the pause cost no checkpoint.
 
 **Not mended:** in the first run, verdicts blamed `deadline` 7 times among 40,322 queries, though load should never be the reason. In the second there were
-none among 35,844. We suspect queries that were confirmed just before the crowd or the fault reached them, and did not trace them.
+none among 35,844. We did not trace them. One cause was found and mended [later](#repeated-on-the-final-code).
 
 ### Planted bugs in the new parts
 
@@ -210,3 +210,32 @@ All pass with what was restored (3cdc459).
 | `DeliveryTest` | "At most three writes" could be read before any was made. | Exactly the three keys, and no ping. |
 | `BadDiskIT` | A stopped copy was allowed to answer. | It must not. |
 | `CrashTest` | The test of damage would have passed if the sound store had lost writes too. | It must hold them all. Its crashes still keep what was written and not synced; only a power cut tests that. |
+
+### Repeated on the final code
+
+Each cell is one run; seeds were chosen beforehand. The records are in [docs/results/faults](../docs/results/faults).
+
+| | b6ff368 | f6e15fd | 4259f35 |
+|---|---|---|---|
+| `FaultsIT`, default and long | passed | passed | passed: 1,107 and 15,716 complete answers |
+| `WideFaultsIT` | **failed** | passed, by luck | passed: 3,626 and 3,019 |
+| `GarbageIT` | **failed** | passed | passed |
+| the rest of `mvn verify -Pfull`; all of it took 15 min on 22 cores | passed | | |
+| `tools/faults random --seed 68113`; with `--wide`, 52361, 70429 and 91807 | passed | | |
+| `tools/faults timed`, on an idle machine | passed | | passed |
+| [power loss on real machines](../docs/scale.md#power-loss-and-partitions) | passed twice | passed | |
+
+Both failures were the system's, and no test was changed.
+
+- **A query of 1 s blamed `deadline`, and did not name four peers that were down.** A restarted node had eight copies that were not serving. Each attempt
+  finds one, and after four attempts the query backed off. An attempt that has learnt something is now followed at once (4259f35). On a much slower
+  machine such a query could still run out of time first.
+- **A frame too short for its time stamp closed its link,** where other malformed frames are counted and dropped (f6e15fd).
+
+**The 3 s goal is met with 2,428 in flight.** At 4259f35 the slowest took 1.4 s after a pause and 1.4 s after a kill, with 653 and 1,022 retried;
+recovery took at most 3.6 s. At b6ff368 they took 1.5 and 1.4 s, but that kill proves little: nothing was retried, and the nodes' logs show no answers in the
+0.15 s before it. The clients had probably stalled.
+
+On real machines, nodes that shared a core could not be reached by new connections for most of each run. We first blamed the C1 compiler and the rate, and a run with full compilation and
+three eighths of the stream did the same. With a core each it was milder, and passed as the nodes warmed. `watch` does not judge that, and it is [not mended](../docs/limits.md#speed-and-size).
+The same runs had 8 blames of `deadline`, with deadlines of 10 s.
