@@ -4,7 +4,8 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Decides whether a small write should wait for those of other peers, to share a {@link Convoy}.
+ * Decides whether a small write should wait for those of other peers, to share a {@link
+ * GroupCommit}.
  *
  * <p>Waiting pays only while writes keep arriving whether or not the last were answered. Clients
  * that each await a reply all arrive as a wait begins, and would only be slowed. So a wait is
@@ -56,7 +57,7 @@ final class CommitDelay {
     return waitEnds - clock.getAsLong();
   }
 
-  /** The wait is over; early, if the convoy filled. */
+  /** The wait is over; early, if the group commit filled. */
   void ended() {
     long now = clock.getAsLong();
     boolean paid = now - waitEnds < 0 || waitEnds - lastArrival < delayNanos / 2;

@@ -45,7 +45,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   private final Path dataFolder;
   private final ThreadPoolExecutor pool;
   private final ScheduledThreadPoolExecutor timer;
-  private final Facilities facilities;
+  private final CopyResources resources;
 
   /** By peer id. Replaced, never changed, so that queries read it without a lock. */
   private volatile Int2ObjectMap<HostedCopy> hosted = new Int2ObjectLinkedOpenHashMap<>();
@@ -79,7 +79,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
             THREADS,
             IDLE_THREAD_SECONDS,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(), // A task for each copy, and for each convoy.
+            new LinkedBlockingQueue<>(), // A task for each copy, and for each group commit.
             Thread.ofPlatform().name("replication-", 0).daemon().factory());
     pool.allowCoreThreadTimeOut(true);
     timer =
@@ -88,13 +88,13 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     timer.setRemoveOnCancelPolicy(true);
     timer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     var meters = new CopyMeters(registry, this::all);
-    facilities =
-        new Facilities(
+    resources =
+        new CopyResources(
             node,
             stores,
             links,
             pool,
-            new Platform(commitDelay, pool, links),
+            new GroupCommitQueue(commitDelay, pool, links),
             timer,
             meters,
             limits);
@@ -117,7 +117,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
    */
   public synchronized void follow(Directory directory) {
     if (!closed) {
-      host(directory.peers().stream().filter(peer -> peer.livesOn(facilities.node())).toList());
+      host(directory.peers().stream().filter(peer -> peer.livesOn(resources.node())).toList());
     }
   }
 
@@ -137,28 +137,28 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   @Override
   public Lookahead lookahead() {
-    return facilities.stores().lookahead();
+    return resources.stores().lookahead();
   }
 
   @Override
   public void received(int node, byte[] frame) {
     List<Mailbox> addressees = new ArrayList<>();
     try {
-      boolean isConvoy = Replicator.peerOf(frame) == ConvoyFrame.NO_PEER;
-      for (byte[] one : isConvoy ? ConvoyFrame.unpack(frame) : List.of(frame)) {
+      boolean isGroupCommit = Replicator.peerOf(frame) == GroupCommitFrame.NO_PEER;
+      for (byte[] one : isGroupCommit ? GroupCommitFrame.unpack(frame) : List.of(frame)) {
         HostedCopy copy = hosted.get(Replicator.peerOf(one));
         if (copy == null || copy.partner() != node) {
-          facilities.meters().framesRejected.increment();
+          resources.meters().framesRejected.increment();
         } else {
-          facilities.meters().bytesReceived.increment(one.length);
+          resources.meters().bytesReceived.increment(one.length);
           addressees.add(copy.received(node, one));
         }
       }
     } catch (MalformedException _) {
-      facilities.meters().framesRejected.increment();
+      resources.meters().framesRejected.increment();
     }
     if (addressees.size() > 1) {
-      facilities.platform().dispatch(addressees);
+      resources.groupCommitQueue().dispatch(addressees);
     } else {
       addressees.forEach(Mailbox::wake);
     }
@@ -189,7 +189,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     var next = new Int2ObjectLinkedOpenHashMap<HostedCopy>();
     for (Peer peer : peers) {
       HostedCopy kept = previous.get(peer.id());
-      next.put(peer.id(), kept == null ? new HostedCopy(peer, facilities) : kept);
+      next.put(peer.id(), kept == null ? new HostedCopy(peer, resources) : kept);
     }
     hosted = next; // First, so that the reply to a new copy's first frame finds it.
     vacating.values().removeIf(CompletableFuture::isDone);

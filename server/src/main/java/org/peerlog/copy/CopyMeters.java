@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.replication.State;
+import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
 import org.peerlog.replication.UnavailableException;
 
@@ -22,7 +22,7 @@ final class CopyMeters {
   final Counter bytesSent;
   final Counter bytesReceived;
   final Counter framesRejected;
-  final Counter meetings;
+  final Counter reconciliations;
   final Counter checkpoints;
   final Counter sharedTurns;
 
@@ -37,14 +37,14 @@ final class CopyMeters {
     bytesSent = counter("sent.bytes", "Bytes sent to partners");
     bytesReceived = counter("received.bytes", "Bytes received from partners");
     framesRejected = counter("rejected.frames", "Frames that were malformed, or not a partner's");
-    meetings = counter("meetings", "Times that a copy came into step with its partner");
+    reconciliations = counter("meetings", "Times that a copy came into step with its partner");
     checkpoints = counter("checkpoints", "Catch-ups that needed a whole checkpoint from this node");
     sharedTurns =
         counter("shared.turns", "Turns in which a copy shared its sync or its packet with others");
     acknowledged = writes("acknowledged");
     refused = writes("refused");
     unavailable = writes("unavailable");
-    for (State state : State.values()) {
+    for (CopyState state : CopyState.values()) {
       Gauge.builder("peerlog.copies", () -> count(copies, status -> status.state() == state))
           .description("Copies on this node")
           .tag("state", state.label())

@@ -9,11 +9,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
+import org.peerlog.replication.CopyRole;
+import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Pins;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
-import org.peerlog.replication.Role;
-import org.peerlog.replication.State;
 import org.peerlog.replication.Status;
 import org.peerlog.replication.Transfer;
 import org.peerlog.replication.UnavailableException;
@@ -40,7 +40,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   /** A write of more rows than this is too much work to share a thread. */
   private static final int FEW_ROWS = 64;
 
-  private final Facilities node;
+  private final CopyResources node;
   private final Mailbox mailbox;
   private final AtomicBoolean wantsTick = new AtomicBoolean();
 
@@ -52,15 +52,15 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private @Nullable Replicator replicator;
 
   /** Set during a flush that is part of one. */
-  private @Nullable Convoy convoy;
+  private @Nullable GroupCommit groupCommit;
 
   /** When a write was last answered; until then, long ago. */
   private volatile long answeredNanos = System.nanoTime() - Long.MAX_VALUE / 4;
 
-  HostedCopy(Peer peer, Facilities node) {
+  HostedCopy(Peer peer, CopyResources node) {
     this.peer = peer;
     this.node = node;
-    this.status = without(State.WAITING_FOR_PARTNER, "opening its store");
+    this.status = without(CopyState.WAITING_FOR_PARTNER, "opening its store");
     this.mailbox = new Mailbox(node.pool(), this);
   }
 
@@ -102,7 +102,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
             replicator.write(write, pending);
           }
         });
-    if (!isSmall(write) || !node.platform().admits(mailbox, answeredNanos)) {
+    if (!isSmall(write) || !node.groupCommitQueue().admits(mailbox, answeredNanos)) {
       mailbox.wake();
     }
     return pending.outcome();
@@ -142,7 +142,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
                 Replicator.start(peer.id(), role(), opened, new Shell(opened), node.limits());
             opened.onFailure(e -> post(copy -> copy.stop(String.valueOf(e.getMessage()))));
           } catch (StoreFailedException e) {
-            publish(without(State.STOPPED, String.valueOf(e.getMessage())));
+            publish(without(CopyState.STOPPED, String.valueOf(e.getMessage())));
           }
         });
   }
@@ -207,7 +207,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
             if (last != null) {
               last.close(reason);
             }
-            status = without(State.STOPPED, reason);
+            status = without(CopyState.STOPPED, reason);
             store = null;
             node.links().flush();
           } finally {
@@ -232,20 +232,20 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   }
 
   @Override
-  public boolean flush(@Nullable Convoy company) {
+  public boolean flush(@Nullable GroupCommit company) {
     if (replicator == null) {
       return false;
     }
     if (company != null && company.isShared()) {
       node.meters().sharedTurns.increment();
     }
-    convoy = company;
+    groupCommit = company;
     try {
       boolean more = replicator.flush();
       wantsTick.set(!replicator.isIdle());
       return more;
     } finally {
-      convoy = null;
+      groupCommit = null;
     }
   }
 
@@ -254,21 +254,21 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   public void crashed(Throwable bug) {
     LOG.error("{}: replication failed", nameOf(peer), bug);
     String reason = "replication failed (%s); restart the node".formatted(bug);
-    if (status.state() == State.STOPPED) {
+    if (status.state() == CopyState.STOPPED) {
       replicator = null; // It has failed twice, so even stopping it is beyond it.
     } else if (replicator != null) {
       replicator.stop(reason);
     }
-    status = without(State.STOPPED, reason);
+    status = without(CopyState.STOPPED, reason);
   }
 
   private void publish(Status next) {
     Status previous = status;
     status = next;
     if (next.paired() && !previous.paired()) {
-      node.meters().meetings.increment();
+      node.meters().reconciliations.increment();
       LOG.info("{}: in step with the other copy, at version {}", nameOf(peer), next.version());
-    } else if (next.state() == State.STOPPED && previous.state() != State.STOPPED) {
+    } else if (next.state() == CopyState.STOPPED && previous.state() != CopyState.STOPPED) {
       LOG.error("{}: this copy has stopped: {}", nameOf(peer), next.reason());
     } else if (!next.paired()
         && next.partner() == null
@@ -277,12 +277,12 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     }
   }
 
-  private Status without(State state, String reason) {
+  private Status without(CopyState state, String reason) {
     return new Status(role(), state, 0, 0, false, null, reason);
   }
 
-  private Role role() {
-    return peer.primary() == node.node() ? Role.PRIMARY : Role.REPLICA;
+  private CopyRole role() {
+    return peer.primary() == node.node() ? CopyRole.PRIMARY : CopyRole.REPLICA;
   }
 
   int partner() {
@@ -299,8 +299,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     @Override
     public void send(byte[] frame) {
       node.meters().bytesSent.increment(frame.length);
-      if (convoy != null) {
-        convoy.send(partner(), frame);
+      if (groupCommit != null) {
+        groupCommit.send(partner(), frame);
       } else {
         node.links().send(partner(), frame);
         node.links().flush();

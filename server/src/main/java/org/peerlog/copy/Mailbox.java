@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one copy's events one at a time on a shared pool, so that an idle copy costs no thread.
  * Events that pile up during a sync are handled together and share the next: that is group commit.
- * A turn is some events and a flush, taken alone or in a {@link Convoy}.
+ * A turn is some events and a flush, taken alone or in a {@link GroupCommit}.
  *
  * <p>The protocol's windows bound what a partner can post, and HTTP bounds the writes.
  */
@@ -23,7 +23,7 @@ final class Mailbox {
     boolean stage();
 
     /** Says whether it wants another turn. */
-    boolean flush(@Nullable Convoy convoy);
+    boolean flush(@Nullable GroupCommit groupCommit);
 
     /** Hears of anything that the above, or an event, throws. */
     void crashed(Throwable bug);
@@ -56,7 +56,9 @@ final class Mailbox {
     }
   }
 
-  /** Begins a turn in a convoy. If it does, {@link #flush} and {@link #endTurn} must follow. */
+  /**
+   * Begins a turn in a group commit. If it does, {@link #flush} and {@link #endTurn} must follow.
+   */
   boolean join() {
     if (events.isEmpty() || !inTurn.compareAndSet(false, true)) {
       return false;
@@ -73,10 +75,10 @@ final class Mailbox {
     return false;
   }
 
-  void flush(@Nullable Convoy convoy) {
+  void flush(@Nullable GroupCommit groupCommit) {
     wantsAnother = true;
     try {
-      wantsAnother = owner.flush(convoy);
+      wantsAnother = owner.flush(groupCommit);
     } catch (RuntimeException | Error bug) {
       owner.crashed(bug);
     }

@@ -10,10 +10,10 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Question;
-import org.peerlog.engine.origin.Inquiry;
+import org.peerlog.engine.origin.CoordinatorContext;
 import org.peerlog.engine.origin.NodeHealth;
-import org.peerlog.engine.origin.Office;
-import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.origin.QueryCoordinator;
+import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.store.Pin;
@@ -28,38 +28,39 @@ import org.peerlog.transport.Seals;
  * {@link #tick} every few tens of milliseconds.
  */
 public final class Engine {
-  private final Surroundings surroundings;
+  private final SiteContext context;
   private final EngineHost host;
-  private final Office office = new Desk();
+  private final CoordinatorContext office = new Desk();
   private final Sites sites;
-  private final Mailroom mailroom;
+  private final PiggybackBuffer piggybackBuffer;
   private final NodeHealth health = new NodeHealth();
-  private final Alarms alarms = new Alarms();
+  private final TimerQueue alarms = new TimerQueue();
   private final Codec codec = new Codec();
-  private final Long2ObjectMap<Inquiry> inquiries = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<QueryCoordinator> coordinators =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   /** Messages from this node to itself. They wait here so that no handler runs inside another. */
   private final ArrayDeque<Message> loopback = new ArrayDeque<>();
 
-  public Engine(Surroundings surroundings, EngineHost host) {
-    this.surroundings = surroundings;
+  public Engine(SiteContext context, EngineHost host) {
+    this.context = context;
     this.host = host;
-    this.mailroom = new Mailroom(host);
-    this.sites = new Sites(surroundings, host, office, health);
+    this.piggybackBuffer = new PiggybackBuffer(host);
+    this.sites = new Sites(context, host, office, health);
   }
 
   /**
    * @param query fresh and random
    */
   public void ask(long query, Question question, AnswerListener listener) {
-    var inquiry = new Inquiry(office, query, question, listener);
-    inquiries.put(query, inquiry);
-    advance(query, Inquiry::start);
+    var coordinator = new QueryCoordinator(office, query, question, listener);
+    coordinators.put(query, coordinator);
+    advance(query, QueryCoordinator::start);
     drainLoopback();
   }
 
   public void cancel(long query) {
-    advance(query, Inquiry::cancel);
+    advance(query, QueryCoordinator::cancel);
     drainLoopback();
   }
 
@@ -85,7 +86,7 @@ public final class Engine {
       health.lost(node);
     }
     sites.lost(node);
-    advanceAll(inquiry -> inquiry.lost(node));
+    advanceAll(coordinator -> coordinator.lost(node));
   }
 
   public void restored(int node) {
@@ -103,7 +104,7 @@ public final class Engine {
   }
 
   public void tick() {
-    advanceAll(Inquiry::tick);
+    advanceAll(QueryCoordinator::tick);
     sites.tick();
   }
 
@@ -113,13 +114,13 @@ public final class Engine {
 
   /** When it will have work even if no event comes, or {@link Long#MAX_VALUE}. */
   public long wakesAt() {
-    return Math.min(alarms.nextAt(), mailroom.nextDueAt());
+    return Math.min(alarms.nextAt(), piggybackBuffer.nextDueAt());
   }
 
   /** Gives one query one slice. */
   public void work() {
-    alarms.ring(host.nowMillis(), query -> advance(query, Inquiry::wake));
-    mailroom.releaseDue();
+    alarms.ring(host.nowMillis(), query -> advance(query, QueryCoordinator::wake));
+    piggybackBuffer.releaseDue();
     sites.work();
     drainLoopback();
   }
@@ -127,68 +128,70 @@ public final class Engine {
   /** Ends the query that holds the most memory here, as too big. */
   public void shedLargest() {
     long mostOfSites = sites.largestBytes();
-    inquiries.long2ObjectEntrySet().stream()
+    coordinators.long2ObjectEntrySet().stream()
         .filter(entry -> entry.getValue().memoryBytes() > mostOfSites)
         .max(Comparator.comparingLong(entry -> entry.getValue().memoryBytes()))
-        .ifPresentOrElse(entry -> advance(entry.getLongKey(), Inquiry::shed), sites::shedLargest);
+        .ifPresentOrElse(
+            entry -> advance(entry.getLongKey(), QueryCoordinator::shed), sites::shedLargest);
     drainLoopback();
   }
 
   public Footprint footprint() {
     LongSummaryStatistics answers =
-        inquiries.values().stream().mapToLong(Inquiry::memoryBytes).summaryStatistics();
+        coordinators.values().stream().mapToLong(QueryCoordinator::memoryBytes).summaryStatistics();
     return new Footprint(
-        inquiries.size(),
+        coordinators.size(),
         sites.size(),
         answers.getSum() + sites.memoryBytes(),
         Math.max(answers.getMax(), sites.largestBytes()));
   }
 
   /** What an engine holds. All of it is zero once its queries are over. */
-  public record Footprint(int inquiries, int sites, long bytes, long largestBytes) {}
+  public record Footprint(int coordinators, int sites, long bytes, long largestBytes) {}
 
   private void dispatch(int node, Message message, int bytes) {
     switch (message) {
       case Message.Work work -> {
         // Batches for the origin travel inside reports, so that it sees them in causal order.
-        if (!inquiries.containsKey(work.query())) {
+        if (!coordinators.containsKey(work.query())) {
           sites.receive(node, work);
         }
       }
       case Message.Bundle bundle -> {
-        if (!inquiries.containsKey(bundle.query())) {
+        if (!coordinators.containsKey(bundle.query())) {
           sites.receive(node, bundle);
         }
       }
-      case Message.Briefing briefing -> {
-        if (node == surroundings.node() || !inquiries.containsKey(briefing.query())) {
-          sites.receive(node, briefing);
+      case Message.VersionPins versionPins -> {
+        if (node == context.node() || !coordinators.containsKey(versionPins.query())) {
+          sites.receive(node, versionPins);
         }
       }
       case Message.Release release -> sites.receive(node, release);
       case Message.Check check -> sites.check(node, check);
       case Message.Finish finish -> sites.finish(node, finish);
       case Message.Poll poll -> answer(node, poll);
-      case Message.Serving serving -> advance(serving.query(), inquiry -> inquiry.receive(serving));
+      case Message.Serving serving ->
+          advance(serving.query(), coordinator -> coordinator.receive(serving));
       case Message.Report report ->
-          toInquiry(node, report, inquiry -> inquiry.receive(node, report, bytes));
-      case Message.Trouble trouble ->
-          toInquiry(node, trouble, inquiry -> inquiry.receive(node, trouble));
+          toCoordinator(node, report, coordinator -> coordinator.receive(node, report, bytes));
+      case Message.Fault trouble ->
+          toCoordinator(node, trouble, coordinator -> coordinator.receive(node, trouble));
     }
   }
 
   private void answer(int node, Message.Poll poll) {
     Peer peer = office.directory().peer(poll.peer());
     if (peer != null
-        && peer.livesOn(surroundings.node())
-        && surroundings.snapshots().open(peer, new Pin.Latest()) instanceof Reading.Ready) {
+        && peer.livesOn(context.node())
+        && context.snapshots().open(peer, new Pin.Latest()) instanceof Reading.Ready) {
       office.send(node, new Message.Serving(poll.query(), poll.attempt()));
     }
   }
 
-  private void toInquiry(int node, Message message, Consumer<Inquiry> action) {
-    if (inquiries.get(message.query()) instanceof Inquiry inquiry
-        && inquiry.isAt(message.attempt())) {
+  private void toCoordinator(int node, Message message, Consumer<QueryCoordinator> action) {
+    if (coordinators.get(message.query()) instanceof QueryCoordinator coordinator
+        && coordinator.isAt(message.attempt())) {
       advance(message.query(), action);
     } else {
       office.send(
@@ -197,17 +200,17 @@ public final class Engine {
     }
   }
 
-  private void advance(long query, Consumer<Inquiry> action) {
-    if (inquiries.get(query) instanceof Inquiry inquiry) {
-      action.accept(inquiry);
-      if (inquiry.isOver()) {
-        inquiries.remove(query);
+  private void advance(long query, Consumer<QueryCoordinator> action) {
+    if (coordinators.get(query) instanceof QueryCoordinator coordinator) {
+      action.accept(coordinator);
+      if (coordinator.isOver()) {
+        coordinators.remove(query);
       }
     }
   }
 
-  private void advanceAll(Consumer<Inquiry> action) {
-    for (long query : inquiries.keySet().toLongArray()) {
+  private void advanceAll(Consumer<QueryCoordinator> action) {
+    for (long query : coordinators.keySet().toLongArray()) {
       advance(query, action);
     }
     drainLoopback();
@@ -215,11 +218,11 @@ public final class Engine {
 
   private void drainLoopback() {
     while (loopback.poll() instanceof Message message) {
-      dispatch(surroundings.node(), message, 0);
+      dispatch(context.node(), message, 0);
     }
   }
 
-  private final class Desk implements Office {
+  private final class Desk implements CoordinatorContext {
     @Override
     public int send(int node, Message message) {
       if (node == node()) {
@@ -227,7 +230,7 @@ public final class Engine {
         return 0;
       }
       byte[] frame = codec.encode(message);
-      mailroom.send(node, frame);
+      piggybackBuffer.send(node, frame);
       return frame.length;
     }
 
@@ -237,7 +240,7 @@ public final class Engine {
         return send(node, message);
       }
       byte[] frame = codec.encode(message);
-      mailroom.sendLater(node, frame);
+      piggybackBuffer.sendLater(node, frame);
       return frame.length;
     }
 
@@ -253,12 +256,12 @@ public final class Engine {
 
     @Override
     public int node() {
-      return surroundings.node();
+      return context.node();
     }
 
     @Override
     public Directory directory() {
-      return surroundings.directory().get();
+      return context.directory().get();
     }
 
     @Override
@@ -268,7 +271,7 @@ public final class Engine {
 
     @Override
     public long queryBytes() {
-      return surroundings.limits().queryBytes();
+      return context.limits().queryBytes();
     }
 
     @Override

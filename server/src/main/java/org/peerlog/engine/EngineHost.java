@@ -19,7 +19,7 @@ public interface EngineHost {
   long randomLong();
 
   /** This node has dropped a query's tables, and told its origin why. */
-  default void gaveUp(int originNode, Message.Trouble trouble) {}
+  default void gaveUp(int originNode, Message.Fault trouble) {}
 
   /** A bug in the engine, which ended one query. */
   void crashed(long query, RuntimeException error);

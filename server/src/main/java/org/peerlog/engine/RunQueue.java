@@ -22,8 +22,8 @@ final class RunQueue {
   /** A site that has used more slices than this is old because it is large. */
   private static final int SMALL_SLICES = 4;
 
-  private final PriorityQueue<Residence> fresh = new PriorityQueue<>(RunQueue::compare);
-  private final ArrayDeque<Residence> backlog = new ArrayDeque<>();
+  private final PriorityQueue<SiteSlot> fresh = new PriorityQueue<>(RunQueue::compare);
+  private final ArrayDeque<SiteSlot> backlog = new ArrayDeque<>();
   private final long sliceFuel;
   private long freshFuel;
   private long arrivals;
@@ -32,24 +32,24 @@ final class RunQueue {
     this.sliceFuel = sliceFuel;
   }
 
-  void add(Residence residence, boolean isFresh, long now) {
-    if (!residence.isQueued) {
-      residence.isQueued = true;
-      residence.dueAt = now - headStartMillis(residence, now);
-      residence.arrival = arrivals++;
-      (isFresh ? fresh : backlog).add(residence);
+  void add(SiteSlot slot, boolean isFresh, long now) {
+    if (!slot.isQueued) {
+      slot.isQueued = true;
+      slot.dueAt = now - headStartMillis(slot, now);
+      slot.arrival = arrivals++;
+      (isFresh ? fresh : backlog).add(slot);
     }
   }
 
-  private long headStartMillis(Residence residence, long now) {
-    return residence.site != null && residence.site.fuelSpent() > SMALL_SLICES * sliceFuel
+  private long headStartMillis(SiteSlot slot, long now) {
+    return slot.site != null && slot.site.fuelSpent() > SMALL_SLICES * sliceFuel
         ? 0
-        : Math.clamp(now - residence.askedAt, 0, OLDEST_MILLIS) / AGE_DIVISOR;
+        : Math.clamp(now - slot.askedAt, 0, OLDEST_MILLIS) / AGE_DIVISOR;
   }
 
-  @Nullable Residence next() {
+  @Nullable SiteSlot next() {
     boolean backlogsTurn = !backlog.isEmpty() && (fresh.isEmpty() || freshFuel >= 2 * sliceFuel);
-    Residence next = backlogsTurn ? backlog.poll() : fresh.poll();
+    SiteSlot next = backlogsTurn ? backlog.poll() : fresh.poll();
     if (backlogsTurn) {
       freshFuel = -sliceFuel;
     }
@@ -67,7 +67,7 @@ final class RunQueue {
     return fresh.isEmpty() && backlog.isEmpty();
   }
 
-  private static int compare(Residence one, Residence other) {
+  private static int compare(SiteSlot one, SiteSlot other) {
     return one.dueAt != other.dueAt
         ? Long.compare(one.dueAt, other.dueAt)
         : Long.compare(one.arrival, other.arrival);

@@ -11,12 +11,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.origin.NodeHealth;
+import org.peerlog.engine.site.FaultException;
 import org.peerlog.engine.site.Site;
-import org.peerlog.engine.site.Surroundings;
-import org.peerlog.engine.site.TroubleException;
+import org.peerlog.engine.site.SiteContext;
+import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.Post;
-import org.peerlog.engine.wire.Trail;
+import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.store.Lookahead;
 
 /**
@@ -32,117 +32,116 @@ final class Sites {
    */
   private static final long TOMBSTONE_MILLIS = 5000;
 
-  private final Surroundings surroundings;
+  private final SiteContext context;
   private final EngineHost host;
-  private final Post post;
+  private final MessageSink post;
   private final NodeHealth health;
   private final Lookahead lookahead;
   private final RunQueue runQueue;
-  private final Long2ObjectMap<Residence> living = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<SiteSlot> living = new Long2ObjectLinkedOpenHashMap<>();
 
   /** In order of expiry. */
-  private final Long2ObjectLinkedOpenHashMap<Residence> tombstones =
+  private final Long2ObjectLinkedOpenHashMap<SiteSlot> tombstones =
       new Long2ObjectLinkedOpenHashMap<>();
 
   /** Those that wait for a congested link to drain. */
-  private final Set<Residence> heldBack = new LinkedHashSet<>();
+  private final Set<SiteSlot> heldBack = new LinkedHashSet<>();
 
-  Sites(Surroundings surroundings, EngineHost host, Post post, NodeHealth health) {
-    this.surroundings = surroundings;
+  Sites(SiteContext context, EngineHost host, MessageSink post, NodeHealth health) {
+    this.context = context;
     this.host = host;
     this.post = post;
     this.health = health;
-    this.lookahead = surroundings.snapshots().lookahead();
-    this.runQueue = new RunQueue(surroundings.limits().sliceFuel());
+    this.lookahead = context.snapshots().lookahead();
+    this.runQueue = new RunQueue(context.limits().sliceFuel());
   }
 
   void open(Message.Work first, Question question) {
     requireNonNull(create(first).site).ask(question);
-    receive(surroundings.node(), first);
+    receive(context.node(), first);
   }
 
   void receive(int sender, Message.Ledgered message) {
-    Residence residence =
+    SiteSlot slot =
         message instanceof Message.Work work ? findOrCreate(work) : find(sender, message);
-    if (residence != null && residence.site != null) {
-      residence.site.receive(sender, message, host.nowMillis());
-      schedule(residence, true);
-    } else if (residence != null) {
-      repeatTrouble(residence);
+    if (slot != null && slot.site != null) {
+      slot.site.receive(sender, message, host.nowMillis());
+      schedule(slot, true);
+    } else if (slot != null) {
+      repeatTrouble(slot);
     }
   }
 
-  /** Each parcel is taken as if its sender had sent it here. */
+  /** Each sealed batch is taken as if its sender had sent it here. */
   void receive(int origin, Message.Bundle bundle) {
-    Residence residence = findOrCreate(bundle.work(0, new byte[0]));
-    if (residence == null || residence.originNode != origin) {
+    SiteSlot slot = findOrCreate(bundle.work(0, new byte[0]));
+    if (slot == null || slot.originNode != origin) {
       return;
     }
-    if (!(residence.site instanceof Site site)) {
-      repeatTrouble(residence);
+    if (!(slot.site instanceof Site site)) {
+      repeatTrouble(slot);
       return;
     }
-    for (Message.Parcel parcel : bundle.parcels()) {
-      long context = Message.Parcel.context(bundle.query(), parcel.id());
-      byte[] batch = post.seals().open(parcel.node(), context, parcel.sealed());
+    for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {
+      long context = Message.SealedBatch.context(bundle.query(), sealedBatch.id());
+      byte[] batch = post.seals().open(sealedBatch.node(), context, sealedBatch.sealed());
       if (batch == null) {
         // Its key is from before this node started, and a new connection will bring it another.
-        host.links().probe(parcel.node());
-        giveUp(residence, Message.Trouble.Cause.LINK_LOST, parcel.node());
+        host.links().probe(sealedBatch.node());
+        giveUp(slot, Message.Fault.Cause.LINK_LOST, sealedBatch.node());
         return;
       }
-      site.receive(parcel.node(), bundle.work(parcel.id(), batch), host.nowMillis());
+      site.receive(sealedBatch.node(), bundle.work(sealedBatch.id(), batch), host.nowMillis());
     }
     if (bundle.isWide()) {
       site.joinWideRound();
     }
-    schedule(residence, true);
+    schedule(slot, true);
   }
 
-  void receive(int origin, Message.Briefing briefing) {
+  void receive(int origin, Message.VersionPins versionPins) {
     var noWork =
         new Message.Work(
-            briefing.query(),
-            briefing.attempt(),
+            versionPins.query(),
+            versionPins.attempt(),
             0,
-            briefing.terms(),
-            Trail.START,
-            briefing.millisLeft(),
+            versionPins.terms(),
+            CriticalPath.START,
+            versionPins.millisLeft(),
             new byte[0]);
-    if (findOrCreate(noWork) instanceof Residence residence
-        && residence.originNode == origin
-        && residence.site != null) {
-      residence.site.pin(briefing.versions());
+    if (findOrCreate(noWork) instanceof SiteSlot slot
+        && slot.originNode == origin
+        && slot.site != null) {
+      slot.site.pin(versionPins.versions());
     }
   }
 
   void check(int sender, Message.Check check) {
-    if (find(sender, check) instanceof Residence residence) {
-      if (residence.site != null) {
-        for (int node : residence.site.usedLinks().toIntArray()) {
+    if (find(sender, check) instanceof SiteSlot slot) {
+      if (slot.site != null) {
+        for (int node : slot.site.usedLinks().toIntArray()) {
           host.links().probe(node);
           if (health.isSilent(node)) {
-            warn(residence, node);
+            warn(slot, node);
           }
         }
       }
-      repeatTrouble(residence);
+      repeatTrouble(slot);
     }
   }
 
   void finish(int sender, Message.Finish finish) {
-    Residence residence = living.get(finish.query());
-    if (residence != null
-        && (residence.originNode != sender || residence.attempt > finish.attempt())) {
+    SiteSlot slot = living.get(finish.query());
+    if (slot != null && (slot.originNode != sender || slot.attempt > finish.attempt())) {
       return;
     }
-    if (residence != null) {
-      remove(residence);
+    if (slot != null) {
+      remove(slot);
     }
     if (!isBuried(finish)) {
       tombstones.putAndMoveToLast(
           finish.query(),
-          new Residence(
+          new SiteSlot(
               finish.query(), finish.attempt(), sender, host.nowMillis() + TOMBSTONE_MILLIS));
     }
   }
@@ -152,19 +151,19 @@ final class Sites {
    * inquiries.
    */
   void lost(int node) {
-    for (Residence residence : living.values()) {
-      if (residence.site != null
-          && residence.originNode != surroundings.node()
-          && residence.site.usedLinks().contains(node)) {
-        giveUp(residence, Message.Trouble.Cause.LINK_LOST, node);
+    for (SiteSlot slot : living.values()) {
+      if (slot.site != null
+          && slot.originNode != context.node()
+          && slot.site.usedLinks().contains(node)) {
+        giveUp(slot, Message.Fault.Cause.LINK_LOST, node);
       }
     }
   }
 
   void suspected(int node) {
-    for (Residence residence : living.values()) {
-      if (residence.site != null && residence.site.usedLinks().contains(node)) {
-        warn(residence, node);
+    for (SiteSlot slot : living.values()) {
+      if (slot.site != null && slot.site.usedLinks().contains(node)) {
+        warn(slot, node);
       }
     }
   }
@@ -176,8 +175,8 @@ final class Sites {
   /** Gives one site one slice. */
   void work() {
     long now = host.nowMillis();
-    Residence residence = runQueue.next();
-    if (residence == null || !(residence.site instanceof Site site)) {
+    SiteSlot slot = runQueue.next();
+    if (slot == null || !(slot.site instanceof Site site)) {
       return;
     }
     if (!site.hasWork()) {
@@ -185,39 +184,36 @@ final class Sites {
     }
     long spent = site.fuelSpent();
     try {
-      site.work(post, now, Math.max(0, residence.expiresAt - GRACE_MILLIS - now));
-    } catch (TroubleException e) {
-      giveUp(residence, e.trouble(), e.subject());
+      site.work(post, now, Math.max(0, slot.expiresAt - GRACE_MILLIS - now));
+    } catch (FaultException e) {
+      giveUp(slot, e.trouble(), e.subject());
     } catch (RuntimeException e) {
-      host.crashed(residence.query, e);
-      giveUp(residence, Message.Trouble.Cause.INTERNAL_ERROR, site.busiestPeer());
+      host.crashed(slot.query, e);
+      giveUp(slot, Message.Fault.Cause.INTERNAL_ERROR, site.busiestPeer());
     }
     runQueue.spent(site.fuelSpent() - spent);
-    if (residence.site != null && site.hasWork()) {
+    if (slot.site != null && site.hasWork()) {
       site.pause(host.nowMillis());
       if (isCongested(site)) {
-        heldBack.add(residence);
+        heldBack.add(slot);
       } else {
-        schedule(residence, false);
+        schedule(slot, false);
       }
     }
   }
 
   void tick() {
     long now = host.nowMillis();
-    List<Residence> held = List.copyOf(heldBack);
+    List<SiteSlot> held = List.copyOf(heldBack);
     heldBack.clear();
-    for (Residence residence : held) {
-      if (residence.site != null && isCongested(residence.site)) {
-        heldBack.add(residence);
+    for (SiteSlot slot : held) {
+      if (slot.site != null && isCongested(slot.site)) {
+        heldBack.add(slot);
       } else {
-        schedule(residence, false);
+        schedule(slot, false);
       }
     }
-    living.values().stream()
-        .filter(residence -> residence.expiresAt <= now)
-        .toList()
-        .forEach(this::remove);
+    living.values().stream().filter(slot -> slot.expiresAt <= now).toList().forEach(this::remove);
     while (!tombstones.isEmpty() && tombstones.get(tombstones.firstLongKey()).expiresAt <= now) {
       tombstones.removeFirst();
     }
@@ -235,9 +231,9 @@ final class Sites {
     living.values().stream()
         .max(Comparator.comparingLong(Sites::memoryBytes))
         .ifPresent(
-            residence -> {
-              if (residence.site != null) {
-                giveUp(residence, Message.Trouble.Cause.TOO_BIG, residence.site.busiestPeer());
+            slot -> {
+              if (slot.site != null) {
+                giveUp(slot, Message.Fault.Cause.TOO_BIG, slot.site.busiestPeer());
               }
             });
   }
@@ -249,48 +245,46 @@ final class Sites {
   /**
    * Null if that attempt is over, or this node has lost its site, which the origin will hear of.
    */
-  private @Nullable Residence findOrCreate(Message.Work work) {
-    Residence residence = living.get(work.query());
-    if (residence != null && residence.attempt >= work.attempt()) {
-      return residence.attempt == work.attempt() ? residence : null;
+  private @Nullable SiteSlot findOrCreate(Message.Work work) {
+    SiteSlot slot = living.get(work.query());
+    if (slot != null && slot.attempt >= work.attempt()) {
+      return slot.attempt == work.attempt() ? slot : null;
     }
     return isBuried(work) || work.terms().length == 0 ? null : create(work);
   }
 
-  private Residence create(Message.Work first) {
-    var site = new Site(surroundings, lookahead, first, host.randomLong());
-    if (living.get(first.query()) instanceof Residence earlier) {
+  private SiteSlot create(Message.Work first) {
+    var site = new Site(context, lookahead, first, host.randomLong());
+    if (living.get(first.query()) instanceof SiteSlot earlier) {
       remove(earlier);
     }
-    var residence =
-        new Residence(
+    var slot =
+        new SiteSlot(
             first.query(),
             first.attempt(),
             site.originNode(),
             host.nowMillis() + first.millisLeft() + GRACE_MILLIS);
-    residence.site = site;
-    residence.askedAt = host.nowMillis() + first.millisLeft() - site.allowedMillis();
-    living.put(first.query(), residence);
-    return residence;
+    slot.site = site;
+    slot.askedAt = host.nowMillis() + first.millisLeft() - site.allowedMillis();
+    living.put(first.query(), slot);
+    return slot;
   }
 
   private boolean isBuried(Message message) {
-    return tombstones.get(message.query()) instanceof Residence ended
+    return tombstones.get(message.query()) instanceof SiteSlot ended
         && ended.attempt >= message.attempt();
   }
 
-  private @Nullable Residence find(int origin, Message message) {
-    Residence residence = living.get(message.query());
-    return residence != null
-            && residence.attempt == message.attempt()
-            && residence.originNode == origin
-        ? residence
+  private @Nullable SiteSlot find(int origin, Message message) {
+    SiteSlot slot = living.get(message.query());
+    return slot != null && slot.attempt == message.attempt() && slot.originNode == origin
+        ? slot
         : null;
   }
 
-  private void schedule(Residence residence, boolean isFresh) {
-    if (!heldBack.contains(residence)) {
-      runQueue.add(residence, isFresh, host.nowMillis());
+  private void schedule(SiteSlot slot, boolean isFresh) {
+    if (!heldBack.contains(slot)) {
+      runQueue.add(slot, isFresh, host.nowMillis());
     }
   }
 
@@ -299,34 +293,33 @@ final class Sites {
   }
 
   /** The origin watches its own links. */
-  private void warn(Residence residence, int silent) {
-    if (residence.originNode != surroundings.node() && residence.originNode != silent) {
+  private void warn(SiteSlot slot, int silent) {
+    if (slot.originNode != context.node() && slot.originNode != silent) {
       post.send(
-          residence.originNode,
-          new Message.Trouble(
-              residence.query, residence.attempt, Message.Trouble.Cause.LINK_SILENT, silent));
+          slot.originNode,
+          new Message.Fault(slot.query, slot.attempt, Message.Fault.Cause.LINK_SILENT, silent));
     }
   }
 
-  private void giveUp(Residence residence, Message.Trouble.Cause cause, int subject) {
-    residence.closeSite();
-    residence.trouble = new Message.Trouble(residence.query, residence.attempt, cause, subject);
-    host.gaveUp(residence.originNode, residence.trouble);
-    repeatTrouble(residence);
+  private void giveUp(SiteSlot slot, Message.Fault.Cause cause, int subject) {
+    slot.closeSite();
+    slot.trouble = new Message.Fault(slot.query, slot.attempt, cause, subject);
+    host.gaveUp(slot.originNode, slot.trouble);
+    repeatTrouble(slot);
   }
 
-  private void repeatTrouble(Residence residence) {
-    if (residence.trouble != null) {
-      post.send(residence.originNode, residence.trouble);
+  private void repeatTrouble(SiteSlot slot) {
+    if (slot.trouble != null) {
+      post.send(slot.originNode, slot.trouble);
     }
   }
 
-  private void remove(Residence residence) {
-    residence.closeSite();
-    living.remove(residence.query);
+  private void remove(SiteSlot slot) {
+    slot.closeSite();
+    living.remove(slot.query);
   }
 
-  private static long memoryBytes(Residence residence) {
-    return residence.site == null ? 0 : residence.site.memoryBytes();
+  private static long memoryBytes(SiteSlot slot) {
+    return slot.site == null ? 0 : slot.site.memoryBytes();
   }
 }

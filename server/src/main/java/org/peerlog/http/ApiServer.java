@@ -108,7 +108,7 @@ public final class ApiServer implements AutoCloseable {
     join(vertx.close());
   }
 
-  List<Route> routes() {
+  List<ApiRoute> routes() {
     return routes.table();
   }
 

@@ -30,7 +30,7 @@ final class Gate {
   }
 
   /** Fails or throws unless the request may go on. No byte of its body has been read by then. */
-  Future<Call> admit(Exchange exchange, Route route) {
+  Future<Call> admit(Exchange exchange, ApiRoute route) {
     Peer peer = services.directory().get().peer(Value.of(exchange.pathParameter("peer")));
     Copy copy = peer == null ? null : services.copies().apply(peer.id());
     Keyring keyring = peer == null ? null : access.keyrings().of(peer);
@@ -38,7 +38,7 @@ final class Gate {
       throw Refusal.notFound("this node has no copy of that peer; check its name, and the address");
     }
     String secret = bearerToken(exchange.request());
-    if (route.needs() != Route.Needs.NOTHING && !access.keyrings().isCurrent(peer)) {
+    if (route.needs() != ApiRoute.Needs.NOTHING && !access.keyrings().isCurrent(peer)) {
       throw Refusal.unavailable(
           "this copy of %s is waiting for its partner; ask the other copy, or try again shortly"
               .formatted(peer.name()));
@@ -70,13 +70,13 @@ final class Gate {
     }
   }
 
-  private Call authorise(Call call, Route route) {
+  private Call authorise(Call call, ApiRoute route) {
     call.exchange().authenticated();
     if (!call.caller().role().includes(route.role())) {
       throw Refusal.forbidden("only the peer's owner may do this; use an owner's token");
     }
     int primary = call.peer().primary();
-    if (route.needs() == Route.Needs.PRIMARY && primary != services.node().id()) {
+    if (route.needs() == ApiRoute.Needs.PRIMARY && primary != services.node().id()) {
       NodeAddress address = services.directory().get().node(primary);
       throw address == null
           ? call.notServing()

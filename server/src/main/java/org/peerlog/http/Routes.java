@@ -7,9 +7,9 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.Objects.requireNonNull;
 import static org.peerlog.access.Role.AUDITOR;
 import static org.peerlog.access.Role.OWNER;
-import static org.peerlog.http.Route.Needs.CURRENT_TOKENS;
-import static org.peerlog.http.Route.Needs.NOTHING;
-import static org.peerlog.http.Route.Needs.PRIMARY;
+import static org.peerlog.http.ApiRoute.Needs.CURRENT_TOKENS;
+import static org.peerlog.http.ApiRoute.Needs.NOTHING;
+import static org.peerlog.http.ApiRoute.Needs.PRIMARY;
 
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
@@ -47,7 +47,7 @@ final class Routes {
   private final Executor background;
   private final Gate gate;
   private final StaticFiles files = new StaticFiles();
-  private final List<Route> table;
+  private final List<ApiRoute> table;
   private volatile boolean isStopping;
 
   Routes(Services services, HttpLimits limits, Connections connections, Executor background) {
@@ -65,26 +65,26 @@ final class Routes {
     var disclosures = new DisclosureRoute(services.access().disclosures());
     this.table =
         List.of(
-            new Route(POST, "/query", AUDITOR, CURRENT_TOKENS, queries::query),
-            new Route(POST, "/why", AUDITOR, CURRENT_TOKENS, queries::why),
-            new Route(POST, "/explain", AUDITOR, CURRENT_TOKENS, queries::explain),
-            new Route(GET, "/status", AUDITOR, NOTHING, status::status),
-            new Route(GET, "/saved-queries", AUDITOR, CURRENT_TOKENS, this::savedQueries),
-            new Route(POST, "/facts", OWNER, PRIMARY, writes::changeFacts),
-            new Route(POST, "/facts/:relation", OWNER, PRIMARY, writes::loadCsv),
-            new Route(PUT, "/rules", OWNER, PRIMARY, writes::putRules),
-            new Route(GET, "/rules", OWNER, CURRENT_TOKENS, rules::rules),
-            new Route(POST, "/rules/check", OWNER, CURRENT_TOKENS, rules::check),
-            new Route(GET, "/relations", OWNER, CURRENT_TOKENS, rules::relations),
-            new Route(GET, "/copies", OWNER, NOTHING, status::copies),
-            new Route(GET, "/backup", OWNER, CURRENT_TOKENS, new BackupRoute()::backUp),
-            new Route(GET, "/disclosures", OWNER, CURRENT_TOKENS, disclosures::page),
-            new Route(GET, "/tokens", OWNER, CURRENT_TOKENS, tokens::listTokens),
-            new Route(POST, "/tokens", OWNER, CURRENT_TOKENS, tokens::createToken),
-            new Route(DELETE, "/tokens/:id", OWNER, CURRENT_TOKENS, tokens::revokeToken));
+            new ApiRoute(POST, "/query", AUDITOR, CURRENT_TOKENS, queries::query),
+            new ApiRoute(POST, "/why", AUDITOR, CURRENT_TOKENS, queries::why),
+            new ApiRoute(POST, "/explain", AUDITOR, CURRENT_TOKENS, queries::explain),
+            new ApiRoute(GET, "/status", AUDITOR, NOTHING, status::status),
+            new ApiRoute(GET, "/saved-queries", AUDITOR, CURRENT_TOKENS, this::savedQueries),
+            new ApiRoute(POST, "/facts", OWNER, PRIMARY, writes::changeFacts),
+            new ApiRoute(POST, "/facts/:relation", OWNER, PRIMARY, writes::loadCsv),
+            new ApiRoute(PUT, "/rules", OWNER, PRIMARY, writes::putRules),
+            new ApiRoute(GET, "/rules", OWNER, CURRENT_TOKENS, rules::rules),
+            new ApiRoute(POST, "/rules/check", OWNER, CURRENT_TOKENS, rules::check),
+            new ApiRoute(GET, "/relations", OWNER, CURRENT_TOKENS, rules::relations),
+            new ApiRoute(GET, "/copies", OWNER, NOTHING, status::copies),
+            new ApiRoute(GET, "/backup", OWNER, CURRENT_TOKENS, new BackupRoute()::backUp),
+            new ApiRoute(GET, "/disclosures", OWNER, CURRENT_TOKENS, disclosures::page),
+            new ApiRoute(GET, "/tokens", OWNER, CURRENT_TOKENS, tokens::listTokens),
+            new ApiRoute(POST, "/tokens", OWNER, CURRENT_TOKENS, tokens::createToken),
+            new ApiRoute(DELETE, "/tokens/:id", OWNER, CURRENT_TOKENS, tokens::revokeToken));
   }
 
-  List<Route> table() {
+  List<ApiRoute> table() {
     return table;
   }
 
@@ -95,12 +95,12 @@ final class Routes {
 
   Router router(Vertx vertx) {
     Router router = Router.router(vertx);
-    for (Route route : table) {
+    for (ApiRoute route : table) {
       router.route(route.method(), PREFIX + route.path()).handler(guarded(route));
     }
     router
         .route(PREFIX + "/*")
-        .handler(guarded(new Route(GET, "/*", AUDITOR, NOTHING, _ -> noRoute())));
+        .handler(guarded(new ApiRoute(GET, "/*", AUDITOR, NOTHING, _ -> noRoute())));
     router.get("/healthz").handler(open(this::health));
     router.get("/metrics").handler(open(this::metrics));
     router.get("/openapi.json").handler(open(exchange -> files.serve(exchange, "openapi.json")));
@@ -114,7 +114,7 @@ final class Routes {
     return router;
   }
 
-  private Handler<RoutingContext> guarded(Route route) {
+  private Handler<RoutingContext> guarded(ApiRoute route) {
     return open(
         exchange -> gate.admit(exchange, route).compose(call -> route.action().serve(call)));
   }

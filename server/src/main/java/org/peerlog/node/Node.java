@@ -98,7 +98,7 @@ public final class Node implements AutoCloseable {
   private synchronized void open(Path data) throws IOException {
     String savedQueries = ClientSettings.savedQueries(folder);
     Map<String, IdentityProvider> providers = ClientSettings.identityProviders(folder);
-    Claim claim = own(Claim.take(data, folder.root().resolve("pid")));
+    DataFolderLock claim = own(DataFolderLock.take(data, folder.root().resolve("pid")));
     InstantSource clock = InstantSource.system();
     int id = folder.id();
 

@@ -22,7 +22,7 @@ public final class Plan {
   private final int frameSize;
   private final int callSites;
   private final Branch[] roots;
-  private final Lead[] leads;
+  private final PrefetchHint[] leads;
 
   /**
    * Whose rules these are.
@@ -57,8 +57,8 @@ public final class Plan {
       boolean isPublic,
       boolean joinsCalls,
       Steps steps,
-      List<Lead> leads) {
-    this.leads = leads.toArray(Lead[]::new);
+      List<PrefetchHint> leads) {
+    this.leads = leads.toArray(PrefetchHint[]::new);
     this.joinsCalls = joinsCalls;
     this.isPublic = isPublic;
     this.goal = goal;
@@ -108,7 +108,7 @@ public final class Plan {
     return joinsCalls;
   }
 
-  public Lead[] leads() {
+  public PrefetchHint[] leads() {
     return leads;
   }
 

@@ -31,7 +31,7 @@ public sealed interface Step {
   }
 
   /** A call of a relation that is only a list of constants. */
-  record Among(Operands value, Set<Value> constants, boolean negated) implements Step {
+  record InList(Operands value, Set<Value> constants, boolean negated) implements Step {
     public boolean holds(Value[] frame) {
       return constants.contains(value.at(0, frame)) != negated;
     }
@@ -84,7 +84,7 @@ public sealed interface Step {
     return switch (this) {
       case Lookup lookup -> lookup.match().operands();
       case Test test -> Stream.of(test.left(), test.right());
-      case Among among -> among.value().stream();
+      case InList among -> among.value().stream();
       case Assign assign -> Stream.of(assign.value());
       case Call call -> Stream.concat(call.target().arguments().stream(), call.match().operands());
       case Await await -> await.target().arguments().stream();

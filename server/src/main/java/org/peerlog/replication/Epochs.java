@@ -7,7 +7,7 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
 
 /**
- * What a copy remembers of past meetings; Zab's accepted and current epochs.
+ * What a copy remembers of past reconciliations; Zab's accepted and current epochs.
  *
  * <p>Invariant: the replica promises an epoch, durably, before the primary opens it. So whichever
  * disk later goes back in time, the other knows the number, and it is never used again.
@@ -39,7 +39,7 @@ final class Epochs {
 
   /** The last epoch at whose start this log matched the partner's. */
   long opened() {
-    // A log that came from a backup has entries, but no record of their meetings.
+    // A log that came from a backup has entries, but no record of their reconciliations.
     return Math.max(opened, Position.endOf(store).epoch());
   }
 

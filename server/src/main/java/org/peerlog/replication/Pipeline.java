@@ -122,7 +122,7 @@ final class Pipeline {
     }
   }
 
-  /** What was logged stays in the log, and the next meeting may adopt it. */
+  /** What was logged stays in the log, and the next reconciliation may adopt it. */
   void abandon(String reason) {
     decided.forEach(write -> fail(write.receipt, reason));
     queued.forEach(write -> fail(write.receipt, reason));

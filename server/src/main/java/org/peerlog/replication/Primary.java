@@ -1,58 +1,59 @@
 package org.peerlog.replication;
 
 import java.util.List;
-import org.peerlog.replication.Meeting.Phase;
-import org.peerlog.replication.Message.Confirm;
-import org.peerlog.replication.Message.Welcome;
+import org.peerlog.replication.Reconciliation.Phase;
+import org.peerlog.replication.ReplicationMessage.Confirm;
+import org.peerlog.replication.ReplicationMessage.Welcome;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
 import org.peerlog.value.MalformedException;
 
 /**
- * The copy that calls meetings, decides which log is kept, and takes writes.
+ * The copy that calls reconciliations, decides which log is kept, and takes writes.
  *
  * <p>Invariant: an entry is synced here before it is sent, and readable here only once the replica
- * has confirmed it. Any doubt, such as a lost frame, ends the meeting: the next one sorts it out.
+ * has confirmed it. Any doubt, such as a lost frame, ends the reconciliation: the next one sorts it
+ * out.
  */
 final class Primary extends Replicator {
   private static final int MOST_DOUBLINGS = 5;
 
   private final Pipeline pipeline;
 
-  /** Since the partner was last heard, or the last meeting ended. */
+  /** Since the partner was last heard, or the last reconciliation ended. */
   private int quietTicks;
 
-  private int failedMeetings;
+  private int failedReconciliations;
 
   Primary(int peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
-    super(peer, Role.PRIMARY, store, host, limits);
+    super(peer, CopyRole.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later);
   }
 
   @Override
   void seekPartner() {
     convene(host.random() | 1, Phase.CALLING);
-    send(new Message.Hello(standing(), epochs.highest()));
+    send(new ReplicationMessage.Hello(standing(), epochs.highest()));
     quietTicks = 0;
   }
 
   @Override
-  void handle(long meetingId, Message message) {
-    if (message instanceof Message.Knock) {
+  void handle(long reconciliationId, ReplicationMessage message) {
+    if (message instanceof ReplicationMessage.Knock) {
       seekPartner();
       return;
     }
-    Meeting current = meeting;
-    if (current == null || current.id != meetingId) {
+    Reconciliation current = reconciliation;
+    if (current == null || current.id != reconciliationId) {
       return;
     }
     quietTicks = 0;
     switch (message) {
       case Welcome welcome when current.phase == Phase.CALLING -> compareLogs(current, welcome);
-      case Message.Opened _ when current.phase == Phase.OPENING -> {
+      case ReplicationMessage.Opened _ when current.phase == Phase.OPENING -> {
         current.phase = Phase.OPEN;
-        failedMeetings = 0;
+        failedReconciliations = 0;
         serve(store.lastVersion());
       }
       case Confirm confirm when current.phase == Phase.OPEN -> confirmed(current, confirm.end());
@@ -61,9 +62,9 @@ final class Primary extends Replicator {
   }
 
   /** A log that extends the other is kept whole: its extra writes may have been acknowledged. */
-  private void compareLogs(Meeting current, Welcome welcome) {
-    Standing mine = standing();
-    Standing theirs = welcome.standing();
+  private void compareLogs(Reconciliation current, Welcome welcome) {
+    LogSummary mine = standing();
+    LogSummary theirs = welcome.standing();
     if (welcome.epoch() <= epochs.highest()) {
       throw new MalformedException("the replica offered an epoch that has been used");
     }
@@ -71,7 +72,7 @@ final class Primary extends Replicator {
     if (theirs.end().isIn(store)) {
       feed(current);
     } else if (welcome.holdsYours()) {
-      send(new Message.Fetch(mine.end()));
+      send(new ReplicationMessage.Fetch(mine.end()));
     } else if (mine.usurps(theirs) || theirs.usurps(mine)) {
       leave(
           "the two copies hold unrelated histories, and neither has been changed;"
@@ -79,11 +80,11 @@ final class Primary extends Replicator {
     } else if (mine.prevailsOver(theirs)) {
       feed(current);
     } else {
-      send(new Message.Fetch(mine.end()));
+      send(new ReplicationMessage.Fetch(mine.end()));
     }
   }
 
-  private void confirmed(Meeting current, Position end) {
+  private void confirmed(Reconciliation current, Position end) {
     if (end.version() < readable() || !end.isIn(store)) {
       throw new MalformedException("the replica confirmed " + end + ", which was not sent");
     }
@@ -95,7 +96,8 @@ final class Primary extends Replicator {
   /** The replica is seen to serve a moment before its word arrives, so writes wait out that gap. */
   @Override
   boolean accept(Write write, Receipt receipt) {
-    if (meeting == null || (meeting.phase != Phase.OPEN && meeting.phase != Phase.OPENING)) {
+    if (reconciliation == null
+        || (reconciliation.phase != Phase.OPEN && reconciliation.phase != Phase.OPENING)) {
       return false;
     }
     if (pipeline.isEmpty()) {
@@ -106,33 +108,33 @@ final class Primary extends Replicator {
   }
 
   @Override
-  List<Entry> nextAppend(Meeting current) {
+  List<Entry> nextAppend(Reconciliation current) {
     return pipeline.canCommit() ? pipeline.nextGroup(current.epoch) : List.of();
   }
 
   @Override
   void sync() {
-    Meeting current = meeting;
+    Reconciliation current = reconciliation;
     if (current != null && current.phase == Phase.MATCHING) {
       openIfMatched(current);
     } else if (current != null && hasBacklog()) {
       List<Entry> group = pipeline.commitGroup(current.epoch);
       if (!group.isEmpty()) {
-        send(new Message.Entries(group));
+        send(new ReplicationMessage.Entries(group));
       }
       pipeline.settle(readable());
     }
   }
 
-  private void openIfMatched(Meeting current) {
-    Confirm confirm = current.intake.sync();
+  private void openIfMatched(Reconciliation current) {
+    Confirm confirm = current.catchUpReceiver.sync();
     Position end = Position.endOf(store);
     if (end.equals(current.partnersEnd)) {
       current.close();
       store.abandonPrepared();
       epochs.open(current.epoch);
       current.phase = Phase.OPENING;
-      send(new Message.Open(current.epoch, end));
+      send(new ReplicationMessage.Open(current.epoch, end));
     } else if (confirm != null) {
       send(confirm);
     }
@@ -140,12 +142,12 @@ final class Primary extends Replicator {
 
   @Override
   boolean hasBacklog() {
-    return meeting != null && meeting.phase == Phase.OPEN && pipeline.canCommit();
+    return reconciliation != null && reconciliation.phase == Phase.OPEN && pipeline.canCommit();
   }
 
   @Override
   boolean isWaiting() {
-    return meeting == null || meeting.phase != Phase.OPEN || !pipeline.isEmpty();
+    return reconciliation == null || reconciliation.phase != Phase.OPEN || !pipeline.isEmpty();
   }
 
   /** Links report a dead or paused node. Patience is for a live one whose disk hangs. */
@@ -155,8 +157,8 @@ final class Primary extends Replicator {
       return;
     }
     quietTicks++;
-    int doublings = Math.min(failedMeetings, MOST_DOUBLINGS);
-    if (meeting == null) {
+    int doublings = Math.min(failedReconciliations, MOST_DOUBLINGS);
+    if (reconciliation == null) {
       if (quietTicks >= limits.retryTicks() << doublings) {
         seekPartner();
       }
@@ -171,6 +173,6 @@ final class Primary extends Replicator {
   void parted(String reason) {
     pipeline.abandon(reason);
     quietTicks = 0;
-    failedMeetings++;
+    failedReconciliations++;
   }
 }

@@ -1,65 +1,70 @@
 package org.peerlog.replication;
 
 import java.util.List;
-import org.peerlog.replication.Meeting.Phase;
-import org.peerlog.replication.Message.Confirm;
+import org.peerlog.replication.Reconciliation.Phase;
+import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
 import org.peerlog.value.MalformedException;
 
 /**
- * The copy that answers the primary's meetings and confirms its writes.
+ * The copy that answers the primary's reconciliations and confirms its writes.
  *
  * <p>Invariant: an entry is synced and readable here before it is confirmed, so a query that is
  * sent after an acknowledgement sees the write at either copy.
  */
 final class Replica extends Replicator {
   Replica(int peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
-    super(peer, Role.REPLICA, store, host, limits);
+    super(peer, CopyRole.REPLICA, store, host, limits);
   }
 
   @Override
   void seekPartner() {
-    send(new Message.Knock());
+    send(new ReplicationMessage.Knock());
   }
 
   @Override
-  void handle(long meetingId, Message message) {
-    if (message instanceof Message.Hello hello) {
-      welcome(meetingId, hello);
+  void handle(long reconciliationId, ReplicationMessage message) {
+    if (message instanceof ReplicationMessage.Hello hello) {
+      welcome(reconciliationId, hello);
       return;
     }
-    Meeting current = meeting;
-    if (current == null || current.id != meetingId) {
+    Reconciliation current = reconciliation;
+    if (current == null || current.id != reconciliationId) {
       return;
     }
     switch (message) {
-      case Message.Entries(List<Entry> entries) when current.phase == Phase.OPEN -> {
+      case ReplicationMessage.Entries(List<Entry> entries) when current.phase == Phase.OPEN -> {
         for (Entry entry : entries) {
           if (entry.epoch() != current.epoch) {
             throw new MalformedException("a write came from another epoch");
           }
         }
-        current.intake.take(entries);
+        current.catchUpReceiver.take(entries);
       }
-      case Message.Fetch(Position end) when current.isReceiving() -> {
+      case ReplicationMessage.Fetch(Position end) when current.isReceiving() -> {
         current.partnersEnd = end;
         feed(current);
       }
-      case Message.Open open when current.phase == Phase.MATCHING -> open(current, open);
+      case ReplicationMessage.Open open when current.phase == Phase.MATCHING -> open(current, open);
       default -> catchUp(current, message);
     }
   }
 
-  /** The old meeting ends first, so none of its frames can change the log once it is described. */
-  private void welcome(long meetingId, Message.Hello hello) {
-    Meeting current = convene(meetingId, Phase.MATCHING);
+  /**
+   * The old reconciliation ends first, so none of its frames can change the log once it is
+   * described.
+   */
+  private void welcome(long reconciliationId, ReplicationMessage.Hello hello) {
+    Reconciliation current = convene(reconciliationId, Phase.MATCHING);
     current.match(hello.standing(), epochs.promise(hello.highestEpoch(), host.random()));
-    send(new Message.Welcome(standing(), hello.standing().end().isIn(store), current.epoch));
+    send(
+        new ReplicationMessage.Welcome(
+            standing(), hello.standing().end().isIn(store), current.epoch));
   }
 
-  private void open(Meeting current, Message.Open open) {
+  private void open(Reconciliation current, ReplicationMessage.Open open) {
     if (open.epoch() != current.epoch || !open.end().equals(Position.endOf(store))) {
       throw new MalformedException("the primary opened an epoch before the logs matched");
     }
@@ -68,18 +73,18 @@ final class Replica extends Replicator {
     current.phase = Phase.OPEN;
     current.partnersEnd = open.end();
     serve(open.end().version());
-    send(new Message.Opened());
+    send(new ReplicationMessage.Opened());
   }
 
   @Override
-  List<Entry> nextAppend(Meeting current) {
-    return current.intake.unsynced();
+  List<Entry> nextAppend(Reconciliation current) {
+    return current.catchUpReceiver.unsynced();
   }
 
   @Override
   void sync() {
-    Meeting current = meeting;
-    Confirm confirm = current == null ? null : current.intake.sync();
+    Reconciliation current = reconciliation;
+    Confirm confirm = current == null ? null : current.catchUpReceiver.sync();
     if (current == null || confirm == null) {
       return;
     }
@@ -93,7 +98,7 @@ final class Replica extends Replicator {
   /** A knock may be lost too, and only a probe is sure to show it. */
   @Override
   boolean isWaiting() {
-    return meeting == null || meeting.phase != Phase.OPEN;
+    return reconciliation == null || reconciliation.phase != Phase.OPEN;
   }
 
   @Override
@@ -115,6 +120,6 @@ final class Replica extends Replicator {
 
   @Override
   void parted(String reason) {
-    // The primary holds all that waits on a meeting.
+    // The primary holds all that waits on a reconciliation.
   }
 }

@@ -7,7 +7,7 @@ package org.peerlog.replication;
  * @param catchUpFrames how many frames of a catch-up may be unconfirmed
  * @param unconfirmedBytes past this, writes wait for the replica before they are logged
  * @param queuedWrites past this many waiting, writes are refused
- * @param retryTicks the first pause after a meeting fails; it doubles
+ * @param retryTicks the first pause after a reconciliation fails; it doubles
  * @param patienceTicks how long a partner whose node is alive may say nothing; it doubles too
  */
 public record ReplicationLimits(

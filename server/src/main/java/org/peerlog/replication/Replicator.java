@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.replication.Meeting.Phase;
-import org.peerlog.replication.Message.Leave;
+import org.peerlog.replication.Reconciliation.Phase;
+import org.peerlog.replication.ReplicationMessage.Leave;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
@@ -18,11 +18,11 @@ import org.peerlog.value.MalformedException;
  * {@link #flush}. This class holds what {@link Primary} and {@link Replica} have in common.
  *
  * <p>Invariant: a serving copy holds every write that was acknowledged or read. A copy that starts
- * can't know that of its disk, so it serves only once a meeting has matched both logs. From then on
- * no write is acknowledged without it, so it stays right however long it is alone.
+ * can't know that of its disk, so it serves only once a reconciliation has matched both logs. From
+ * then on no write is acknowledged without it, so it stays right however long it is alone.
  */
 public abstract sealed class Replicator permits Primary, Replica {
-  /** The meeting id of a frame that belongs to none. */
+  /** The reconciliation id of a frame that belongs to none. */
   static final long NO_MEETING = 0;
 
   static final String UNREACHABLE = "the other copy is out of reach";
@@ -31,10 +31,10 @@ public abstract sealed class Replicator permits Primary, Replica {
   final ReplicatorHost host;
   final ReplicationLimits limits;
   final Epochs epochs;
-  @Nullable Meeting meeting;
+  @Nullable Reconciliation reconciliation;
 
   private final int peer;
-  private final Role role;
+  private final CopyRole role;
 
   /** Frames and outcomes, held back until the status that they imply has been published. */
   private final Queue<Runnable> outbox = new ArrayDeque<>();
@@ -45,7 +45,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   private String whyApart = "waiting for the other copy, since this disk may be old or empty";
   private boolean partnerStopped;
 
-  Replicator(int peer, Role role, Store store, ReplicatorHost host, ReplicationLimits limits) {
+  Replicator(int peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     this.peer = peer;
     this.role = role;
     this.store = store;
@@ -56,14 +56,14 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** A copy that has just been opened, and is about to seek its partner. */
   public static Replicator start(
-      int peer, Role role, Store store, ReplicatorHost host, ReplicationLimits limits) {
+      int peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     Replicator copy = create(peer, role, store, host, limits);
     copy.restored();
     return copy;
   }
 
   private static Replicator create(
-      int peer, Role role, Store store, ReplicatorHost host, ReplicationLimits limits) {
+      int peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     return switch (role) {
       case PRIMARY -> new Primary(peer, store, host, limits);
       case REPLICA -> new Replica(peer, store, host, limits);
@@ -80,7 +80,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   /** Takes over after {@link #close}, when the directory names another partner or role. */
-  public final Replicator successor(Role newRole) {
+  public final Replicator successor(CopyRole newRole) {
     Replicator next = create(peer, newRole, store, host, limits);
     next.serving = serving;
     next.readable = readable;
@@ -96,19 +96,20 @@ public abstract sealed class Replicator permits Primary, Replica {
    * @throws MalformedException if it can't be decoded; nothing has changed
    */
   public final void received(byte[] bytes) {
-    Frame frame = Frame.decode(bytes);
-    Message message = frame.message();
+    ReplicationFrame frame = ReplicationFrame.decode(bytes);
+    ReplicationMessage message = frame.message();
     if (failure != null) {
-      if (message instanceof Message.Hello || message instanceof Message.Knock) {
-        send(frame.meeting(), new Leave(true, failure));
+      if (message instanceof ReplicationMessage.Hello
+          || message instanceof ReplicationMessage.Knock) {
+        send(frame.reconciliation(), new Leave(true, failure));
       }
     } else if (message instanceof Leave(boolean stopped, String reason)) {
-      if (frame.meeting() == (meeting == null ? NO_MEETING : meeting.id)) {
+      if (frame.reconciliation() == (reconciliation == null ? NO_MEETING : reconciliation.id)) {
         part((stopped ? "the other copy has stopped: " : "the other copy left: ") + reason);
         partnerStopped = stopped;
       }
     } else {
-      guard(() -> handle(frame.meeting(), message));
+      guard(() -> handle(frame.reconciliation(), message));
     }
   }
 
@@ -119,7 +120,7 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** The partner's node may be in reach again. */
   public final void restored() {
-    if (meeting == null || meeting.phase == Phase.CALLING) {
+    if (reconciliation == null || reconciliation.phase == Phase.CALLING) {
       guard(this::seekPartner);
     }
   }
@@ -136,7 +137,7 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   public final void write(Write write, Receipt receipt) {
     if (!accept(write, receipt)) {
-      String reason = role == Role.PRIMARY ? reason() : "this copy is not the primary";
+      String reason = role == CopyRole.PRIMARY ? reason() : "this copy is not the primary";
       later(() -> receipt.failed(new UnavailableException(reason)));
     }
   }
@@ -148,7 +149,7 @@ public abstract sealed class Replicator permits Primary, Replica {
    * @return whether that flush will be brief
    */
   public final boolean stage() {
-    Meeting current = meeting;
+    Reconciliation current = reconciliation;
     var isBrief = new boolean[1];
     if (current != null && current.phase == Phase.OPEN) {
       guard(
@@ -180,13 +181,13 @@ public abstract sealed class Replicator permits Primary, Replica {
     }
   }
 
-  /** Ends the meeting and fails the writes under way. No event may follow. */
+  /** Ends the reconciliation and fails the writes under way. No event may follow. */
   public final void close(String reason) {
     leave(reason);
     release();
   }
 
-  abstract void handle(long meetingId, Message message);
+  abstract void handle(long reconciliationId, ReplicationMessage message);
 
   abstract void seekPartner();
 
@@ -196,22 +197,22 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   abstract boolean accept(Write write, Receipt receipt);
 
-  /** What the next {@link #sync} will append, in a meeting that is open. */
-  abstract List<Entry> nextAppend(Meeting current);
+  /** What the next {@link #sync} will append, in a reconciliation that is open. */
+  abstract List<Entry> nextAppend(Reconciliation current);
 
   abstract void sync();
 
   abstract boolean hasBacklog();
 
-  /** A meeting has just ended. */
+  /** A reconciliation has just ended. */
   abstract void parted(String reason);
 
-  final Standing standing() {
+  final LogSummary standing() {
     long firstEpoch = store.epochAt(Math.min(1, store.lastVersion()));
-    return new Standing(serving, readable, epochs.opened(), firstEpoch, Position.endOf(store));
+    return new LogSummary(serving, readable, epochs.opened(), firstEpoch, Position.endOf(store));
   }
 
-  /** Everything up to this version is on both disks, in a meeting that both have opened. */
+  /** Everything up to this version is on both disks, in a reconciliation that both have opened. */
   final void serve(long version) {
     serving = true;
     readable = version;
@@ -223,20 +224,21 @@ public abstract sealed class Replicator permits Primary, Replica {
     return readable;
   }
 
-  final void feed(Meeting current) {
-    current.feed = new Feed(store, host, limits, current.partnersEnd);
+  final void feed(Reconciliation current) {
+    current.feed = new CatchUpSender(store, host, limits, current.partnersEnd);
     current.feed.pour(0, this::send);
   }
 
   /** The messages of a catch-up, which runs the same way in either direction. */
-  final void catchUp(Meeting current, Message message) {
+  final void catchUp(Reconciliation current, ReplicationMessage message) {
     switch (message) {
-      case Message.Entries entries when current.isReceiving() ->
-          current.intake.take(entries.entries());
-      case Message.Piece piece when current.isReceiving() -> current.intake.take(piece);
-      case Message.Install(long pieces) when current.isReceiving() ->
-          current.intake.install(pieces, this::withdraw);
-      case Message.Confirm(long taken, Position end) when current.feed != null -> {
+      case ReplicationMessage.Entries entries when current.isReceiving() ->
+          current.catchUpReceiver.take(entries.entries());
+      case ReplicationMessage.Piece piece when current.isReceiving() ->
+          current.catchUpReceiver.take(piece);
+      case ReplicationMessage.Install(long pieces) when current.isReceiving() ->
+          current.catchUpReceiver.install(pieces, this::withdraw);
+      case ReplicationMessage.Confirm(long taken, Position end) when current.feed != null -> {
         current.partnersEnd = end;
         current.feed.pour(taken, this::send);
       }
@@ -252,29 +254,29 @@ public abstract sealed class Replicator permits Primary, Replica {
     release();
   }
 
-  final void send(Message message) {
-    send(meeting == null ? NO_MEETING : meeting.id, message);
+  final void send(ReplicationMessage message) {
+    send(reconciliation == null ? NO_MEETING : reconciliation.id, message);
   }
 
-  private void send(long meetingId, Message message) {
-    later(() -> host.send(new Frame(peer, meetingId, message).encode()));
+  private void send(long reconciliationId, ReplicationMessage message) {
+    later(() -> host.send(new ReplicationFrame(peer, reconciliationId, message).encode()));
   }
 
   final void later(Runnable effect) {
     outbox.add(effect);
   }
 
-  /** Ends the meeting, and says so. */
+  /** Ends the reconciliation, and says so. */
   final void leave(String reason) {
-    if (meeting != null) {
+    if (reconciliation != null) {
       send(new Leave(failure != null, reason));
     }
     part(reason);
   }
 
   final void part(String reason) {
-    Meeting ended = meeting;
-    meeting = null;
+    Reconciliation ended = reconciliation;
+    reconciliation = null;
     whyApart = reason;
     partnerStopped = false;
     if (ended != null) {
@@ -308,42 +310,44 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   private Status status() {
-    boolean paired = meeting != null && meeting.phase == Phase.OPEN;
-    Status.Partner partner = meeting == null ? null : meeting.partner();
+    boolean paired = reconciliation != null && reconciliation.phase == Phase.OPEN;
+    Status.Partner partner = reconciliation == null ? null : reconciliation.partner();
     if (partner == null && partnerStopped) {
-      partner = new Status.Partner(State.STOPPED, 0);
+      partner = new Status.Partner(CopyState.STOPPED, 0);
     }
     return new Status(role, state(), readable, store.lastVersion(), paired, partner, reason());
   }
 
-  private State state() {
+  private CopyState state() {
     if (failure != null) {
-      return State.STOPPED;
+      return CopyState.STOPPED;
     }
     if (serving) {
-      return State.SERVING;
+      return CopyState.SERVING;
     }
-    return meeting == null || meeting.phase == Phase.CALLING
-        ? State.WAITING_FOR_PARTNER
-        : State.CATCHING_UP;
+    return reconciliation == null || reconciliation.phase == Phase.CALLING
+        ? CopyState.WAITING_FOR_PARTNER
+        : CopyState.CATCHING_UP;
   }
 
   private String reason() {
     if (failure != null) {
       return failure;
     }
-    if (meeting == null || meeting.phase == Phase.CALLING) {
+    if (reconciliation == null || reconciliation.phase == Phase.CALLING) {
       return whyApart;
     }
-    return meeting.phase == Phase.OPEN ? "" : meeting.describe();
+    return reconciliation.phase == Phase.OPEN ? "" : reconciliation.describe();
   }
 
-  /** Ends any meeting in favour of a new one, and keeps the explanation of a longer absence. */
-  final Meeting convene(long id, Phase phase) {
-    if (meeting != null && meeting.phase != Phase.CALLING) {
+  /**
+   * Ends any reconciliation in favour of a new one, and keeps the explanation of a longer absence.
+   */
+  final Reconciliation convene(long id, Phase phase) {
+    if (reconciliation != null && reconciliation.phase != Phase.CALLING) {
       leave("the two copies are meeting afresh");
     }
-    meeting = new Meeting(id, phase, store);
-    return meeting;
+    reconciliation = new Reconciliation(id, phase, store);
+    return reconciliation;
   }
 }

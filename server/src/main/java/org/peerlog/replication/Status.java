@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     if nothing does
  */
 public record Status(
-    Role role,
-    State state,
+    CopyRole role,
+    CopyState state,
     long version,
     long storedVersion,
     boolean paired,
@@ -22,9 +22,9 @@ public record Status(
     String reason) {
 
   /** The other copy, as last heard of. */
-  public record Partner(State state, long storedVersion) {}
+  public record Partner(CopyState state, long storedVersion) {}
 
   public boolean serving() {
-    return state == State.SERVING;
+    return state == CopyState.SERVING;
   }
 }

@@ -3,6 +3,6 @@
  * It depends on {@code store}, and {@code copy} is its shell.
  *
  * <p>Read {@link org.peerlog.replication.Replicator} first, then {@link
- * org.peerlog.replication.Message} for the conversation.
+ * org.peerlog.replication.ReplicationMessage} for the conversation.
  */
 package org.peerlog.replication;

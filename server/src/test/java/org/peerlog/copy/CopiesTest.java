@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.error.InvalidException;
-import org.peerlog.replication.State;
+import org.peerlog.replication.CopyState;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -150,7 +150,7 @@ class CopiesTest {
     Copy old = rack.copy(1, ACME);
     rack.place(new Peer(ACME.id(), ACME.name(), 0, 2));
     assertThat(rack.node(1).open(ACME, LATEST)).isInstanceOf(Reading.Unavailable.class);
-    await(() -> old.status().state() == State.STOPPED);
+    await(() -> old.status().state() == CopyState.STOPPED);
     assertThatThrownBy(() -> old.write(add(0, 1)).join())
         .hasCauseInstanceOf(UnavailableException.class);
   }
@@ -158,7 +158,7 @@ class CopiesTest {
   @Test
   void onlyThePartnerIsHeardAndNonsenseIsDropped() {
     byte[] knock = {1, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-    double meetings = count(0, "meetings");
+    double reconciliations = count(0, "meetings");
     double rejected = count(0, "rejected.frames");
     rack.node(0).received(2, knock);
     rack.node(0).received(1, new byte[0]);
@@ -166,10 +166,10 @@ class CopiesTest {
     rack.node(0).received(1, new byte[] {99});
     save(add(0, 1));
     assertThat(count(0, "rejected.frames")).isEqualTo(rejected + 4);
-    assertThat(count(0, "meetings")).isEqualTo(meetings);
+    assertThat(count(0, "meetings")).isEqualTo(reconciliations);
 
     rack.node(0).received(1, knock);
-    await(() -> count(0, "meetings") > meetings);
+    await(() -> count(0, "meetings") > reconciliations);
   }
 
   @Test
@@ -177,7 +177,7 @@ class CopiesTest {
     rack.stop(1);
     Files.writeString(Copies.folderOf(folder.resolve("n1"), "acme").resolve("metadata"), "garbage");
     rack.start(1, folder.resolve("n1"));
-    await(() -> rack.copy(1, ACME).status().state() == State.STOPPED);
+    await(() -> rack.copy(1, ACME).status().state() == CopyState.STOPPED);
     assertThat(rack.copy(1, ACME).status().reason()).contains("corrupt", "move that folder away");
   }
 

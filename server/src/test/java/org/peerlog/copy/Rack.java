@@ -157,7 +157,7 @@ final class Rack implements AutoCloseable {
 
     @Override
     public void send(int node, byte[] frame) {
-      bundles.addAndGet(Replicator.peerOf(frame) == ConvoyFrame.NO_PEER ? 1 : 0);
+      bundles.addAndGet(Replicator.peerOf(frame) == GroupCommitFrame.NO_PEER ? 1 : 0);
       Copies to = running.get(node);
       if (to != null) {
         to.received(self, frame);

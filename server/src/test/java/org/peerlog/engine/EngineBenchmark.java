@@ -29,7 +29,7 @@ import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.site.SiteContext;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
@@ -226,15 +226,15 @@ public final class EngineBenchmark implements Snapshots {
       super(() -> micros / 1000, random);
       this.node = node;
       Map<Program, Planner> planners = new HashMap<>();
-      var surroundings =
-          new Surroundings(
+      var context =
+          new SiteContext(
               node,
               () -> directory,
               EngineBenchmark.this,
               program -> planners.computeIfAbsent(program, Planner::new),
               _ -> {},
               EngineLimits.withMemory(1L << 30));
-      engine = new Engine(surroundings, this);
+      engine = new Engine(context, this);
     }
 
     void run() {

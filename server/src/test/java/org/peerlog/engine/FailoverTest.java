@@ -159,13 +159,13 @@ class FailoverTest {
   }
 
   @Test
-  void aParcelThatCannotBeOpenedEndsTheAttemptAndFetchesANewKey() {
+  void aSealedBatchThatCannotBeOpenedEndsTheAttemptAndFetchesANewKey() {
     String one = ".export p. p(1).";
     var fan = new Peers("", one, one, one).withSeals();
     fan.tamper(
         message -> {
           if (message instanceof Message.Bundle bundle && bundle.attempt() == 0) {
-            bundle.parcels().getFirst().sealed()[0]++;
+            bundle.sealedBatches().getFirst().sealed()[0]++;
           }
           return message;
         });

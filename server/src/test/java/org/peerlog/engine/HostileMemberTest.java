@@ -12,9 +12,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
-import org.peerlog.engine.wire.Trail;
 import org.peerlog.store.Page;
 import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
@@ -27,7 +27,7 @@ class HostileMemberTest {
   private final List<Message> sent = new ArrayList<>();
 
   @Test
-  void anOriginCannotReadAParcelByReplayingItToATableThatAnswersTheOrigin() {
+  void anOriginCannotReadASealedBatchByReplayingItToATableThatAnswersTheOrigin() {
     String keeper =
         """
         .export ok, open.
@@ -41,21 +41,27 @@ class HostileMemberTest {
     peers.tamper(message -> note(message instanceof Message.Bundle one ? wide(one) : message));
     assertThat(peers.asAuditor("?- ok@b().").rows()).hasSize(1);
     Message.Bundle toKeeper = last(Message.Bundle.class);
-    Message.Parcel answer =
-        toKeeper.parcels().stream().filter(each -> each.node() == 4).findAny().orElseThrow();
+    Message.SealedBatch answer =
+        toKeeper.sealedBatches().stream().filter(each -> each.node() == 4).findAny().orElseThrow();
 
     peers.hold((_, to) -> to == 6);
     var spying = peers.start("?- open@b(X).", false, false);
     peers.pass(5);
     Message.Work second = last(Message.Work.class);
-    long id = Message.Parcel.context(toKeeper.query(), answer.id()) ^ second.query();
-    var parcel = new Message.Parcel(4, id, answer.sealed());
+    long id = Message.SealedBatch.context(toKeeper.query(), answer.id()) ^ second.query();
+    var sealedBatch = new Message.SealedBatch(4, id, answer.sealed());
     inject(
         peers,
         0,
         2,
         new Message.Bundle(
-            second.query(), 0, second.terms(), Trail.START, 1000, false, List.of(parcel)));
+            second.query(),
+            0,
+            second.terms(),
+            CriticalPath.START,
+            1000,
+            false,
+            List.of(sealedBatch)));
     peers.pass(5);
     peers.release();
     assertThat(all(Message.Report.class))
@@ -68,7 +74,7 @@ class HostileMemberTest {
   void troubleWithAMadeUpNodeLeavesNoMarkOnLaterQueries(int node) {
     var peers = new Peers("", ONE);
     long query = askAndHold(peers);
-    inject(peers, 2, 0, new Message.Trouble(query, 0, Message.Trouble.Cause.LINK_SILENT, node));
+    inject(peers, 2, 0, new Message.Fault(query, 0, Message.Fault.Cause.LINK_SILENT, node));
     peers.release();
     peers.pass(20);
 
@@ -81,21 +87,21 @@ class HostileMemberTest {
     var peers = new Peers(EngineLimits.withMemory(4 * MIB), "", ONE, ONE);
     long query = askAndHold(peers);
     for (int sequence = 1; sequence <= 8; sequence++) {
-      inject(peers, 2, 0, report(query, sequence, List.of(parcel(4, MIB))));
+      inject(peers, 2, 0, report(query, sequence, List.of(sealedBatch(4, MIB))));
       peers.step();
     }
-    assertThat(peers.origin().footprint().inquiries()).isZero();
+    assertThat(peers.origin().footprint().coordinators()).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 8 << 10, MIB})
-  void noFloodOfParcelsMakesAFrameTooLargeToSend(int bytes) {
+  void noFloodOfSealedBatchesMakesAFrameTooLargeToSend(int bytes) {
     var peers = new Peers("", ONE, ONE);
     long query = askAndHold(peers);
     int count = 2 * MIB / (bytes + 32);
-    List<Message.Parcel> parcels = Collections.nCopies(count, parcel(4, bytes));
+    List<Message.SealedBatch> sealedBatches = Collections.nCopies(count, sealedBatch(4, bytes));
     for (int sequence = 0; sequence < 20; sequence++) {
-      inject(peers, 2, 0, report(query, sequence, parcels));
+      inject(peers, 2, 0, report(query, sequence, sealedBatches));
     }
     peers.step();
     assertThat(all(Message.Bundle.class))
@@ -104,19 +110,20 @@ class HostileMemberTest {
   }
 
   @Test
-  void parcelsWaitForACongestedLinkWhichOtherQueriesNeedToo() {
+  void sealedBatchesWaitForACongestedLinkWhichOtherQueriesNeedToo() {
     var peers = new Peers("", ONE, ONE);
     long query = askAndHold(peers);
     peers.congest(node -> node == 4);
     IntStream.range(0, 3)
-        .forEach(sequence -> inject(peers, 2, 0, report(query, sequence, List.of(parcel(4, MIB)))));
+        .forEach(
+            sequence -> inject(peers, 2, 0, report(query, sequence, List.of(sealedBatch(4, MIB)))));
     peers.pass(300);
     assertThat(all(Message.Bundle.class)).isEmpty();
     assertThat(peers.origin().footprint().bytes()).isGreaterThan(3 * MIB);
 
     peers.congest(_ -> false);
     peers.pass(30);
-    assertThat(all(Message.Bundle.class).stream().flatMap(each -> each.parcels().stream()))
+    assertThat(all(Message.Bundle.class).stream().flatMap(each -> each.sealedBatches().stream()))
         .hasSize(3);
   }
 
@@ -126,7 +133,8 @@ class HostileMemberTest {
     askAndHold(peers);
     Terms honest = Terms.decode(last(Message.Work.class).terms());
     byte[] terms = new Terms(honest.route(), "x".repeat(MIB), 1000, honest.pins()).encode();
-    inject(peers, 0, 2, new Message.Bundle(7, 0, terms, Trail.START, 1000, false, List.of()));
+    inject(
+        peers, 0, 2, new Message.Bundle(7, 0, terms, CriticalPath.START, 1000, false, List.of()));
     assertThat(peers.node(2).footprint().bytes()).isGreaterThan(MIB);
   }
 
@@ -147,17 +155,18 @@ class HostileMemberTest {
     }
   }
 
-  private static Message.Parcel parcel(int node, int bytes) {
-    return new Message.Parcel(node, 1, new byte[bytes]);
+  private static Message.SealedBatch sealedBatch(int node, int bytes) {
+    return new Message.SealedBatch(node, 1, new byte[bytes]);
   }
 
-  private static Message.Report report(long query, int sequence, List<Message.Parcel> parcels) {
+  private static Message.Report report(
+      long query, int sequence, List<Message.SealedBatch> sealedBatches) {
     return new Message.Report(
         query,
         0,
         1,
         sequence,
-        Trail.START,
+        CriticalPath.START,
         new long[0],
         List.of(),
         new int[0],
@@ -166,7 +175,7 @@ class HostileMemberTest {
         0,
         0,
         new byte[0],
-        parcels,
+        sealedBatches,
         Page.EMPTY);
   }
 
@@ -176,10 +185,10 @@ class HostileMemberTest {
         one.query(),
         one.attempt(),
         one.terms(),
-        one.trail(),
+        one.criticalPath(),
         one.millisLeft(),
         true,
-        one.parcels());
+        one.sealedBatches());
   }
 
   private Message note(Message message) {

@@ -20,7 +20,7 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.language.Program;
@@ -42,7 +42,7 @@ import org.peerlog.value.Value;
  * leaves its node, and the other query's answer is exact, as is that of one asked afterwards.
  *
  * <p>In a second pass there are five engines, and a query that fans out, so that batches travel as
- * parcels. Their seals are clear, since a hostile sender can seal what it likes.
+ * sealed batches. Their seals are clear, since a hostile sender can seal what it likes.
  *
  * <p>The input is a list of edits: which frame, what to do, where, how many bytes, and the bytes.
  */
@@ -160,15 +160,15 @@ public final class MessageFuzzer {
       edits.add(new Edit(frame, kind, place, bytes));
     }
     for (int node = 0; node < audit.nodes; node++) {
-      var surroundings =
-          new Surroundings(
+      var context =
+          new SiteContext(
               node,
               () -> DIRECTORY,
               (peer, _) -> new Reading.Ready(new RulesOnly(PROGRAMS.get(peer.id()))),
               program -> PLANNERS.get(PROGRAMS.indexOf(program)),
               _ -> {},
               EngineLimits.withMemory(1 << 20));
-      engines.add(new Engine(surroundings, new Machine(node)));
+      engines.add(new Engine(context, new Machine(node)));
     }
   }
 

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.engine.api.EngineLimits;
+import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.Trail;
 
 class OriginTest {
   private static final String HUNDRED =
@@ -36,7 +36,7 @@ class OriginTest {
     var modest = peers.start("?- up(X).", true, false);
     peers.step();
     peers.step();
-    assertThat(peers.origin().footprint().inquiries()).isEqualTo(2);
+    assertThat(peers.origin().footprint().coordinators()).isEqualTo(2);
     peers.origin().shedLargest();
     assertThat(peers.finish(modest).missing()).isEmpty();
     assertThat(runaway.missing()).containsExactly("a limit");
@@ -82,7 +82,8 @@ class OriginTest {
     var peers = new Peers("", ".export p. p(1).", "");
     peers.tamper(
         firstAttempts(
-            report -> edited(report, report.trail(), List.of(new Message.PeerWork(2, 99, 0, 0)))));
+            report ->
+                edited(report, report.criticalPath(), List.of(new Message.PeerWork(2, 99, 0, 0)))));
     var answer = peers.asAuditor("?- p@b(X).");
     assertThat(answer.rows()).containsExactly("1");
     assertThat(answer.verdict().versions()).containsOnlyKeys("a", "b");
@@ -91,7 +92,8 @@ class OriginTest {
   @Test
   void aMemberCannotCloseTheOriginsDoorsByClaimingHoursOfQueueing() {
     var peers = new Peers("", ".export p. p(1).");
-    peers.tamper(firstAttempts(report -> edited(report, new Trail(1, 10_000_000), report.peers())));
+    peers.tamper(
+        firstAttempts(report -> edited(report, new CriticalPath(1, 10_000_000), report.peers())));
     var stats = peers.asAuditor("?- p@b(X).").verdict().stats();
     assertThat(stats.queuedMillis()).isLessThanOrEqualTo(stats.elapsedMillis());
   }
@@ -104,13 +106,13 @@ class OriginTest {
   }
 
   private static Message.Report edited(
-      Message.Report report, Trail trail, List<Message.PeerWork> work) {
+      Message.Report report, CriticalPath criticalPath, List<Message.PeerWork> work) {
     return new Message.Report(
         report.query(),
         report.attempt(),
         report.site(),
         report.sequence(),
-        trail,
+        criticalPath,
         report.consumed(),
         report.produced(),
         report.waiting(),
@@ -119,7 +121,7 @@ class OriginTest {
         report.messages(),
         report.bytes(),
         report.batch(),
-        report.parcels(),
+        report.sealedBatches(),
         report.rows());
   }
 }

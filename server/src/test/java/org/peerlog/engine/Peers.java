@@ -26,7 +26,7 @@ import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.language.Program;
@@ -124,9 +124,9 @@ final class Peers {
                 .toList());
     programs.forEach(_ -> heard.add(new StringBuilder()));
     for (int node = 0; node < 2 * rules.length; node++) {
-      var surroundings =
-          new Surroundings(node, () -> directory, this::open, Planner::new, this::log, limits);
-      engines.add(new Engine(surroundings, new Machine(node)));
+      var context =
+          new SiteContext(node, () -> directory, this::open, Planner::new, this::log, limits);
+      engines.add(new Engine(context, new Machine(node)));
     }
   }
 

@@ -44,14 +44,14 @@ class PinningTest {
     for (Message message : sent) {
       if (message instanceof Message.Work work) {
         assertThat(Terms.decode(work.terms()).pins()).isEmpty();
-      } else if (message instanceof Message.Briefing briefing) {
-        assertThat(briefing.versions()).hasSize(1);
+      } else if (message instanceof Message.VersionPins versionPins) {
+        assertThat(versionPins.versions()).hasSize(1);
       }
     }
   }
 
   @Test
-  void aBriefingThatIsOvertakenCostsAnAttemptAndChangesNoVersion() {
+  void aVersionPinsThatIsOvertakenCostsAnAttemptAndChangesNoVersion() {
     peers.hold((from, to) -> to == LAST_NODE || (from == 0 && to == 10));
     assertThat(failOver().stats().attempts()).isEqualTo(3);
   }

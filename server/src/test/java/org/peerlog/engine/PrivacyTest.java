@@ -24,7 +24,7 @@ class PrivacyTest {
       tally(N) :- N = count { X : secret@a(X, _) }.
       """;
 
-  /** Its third column is not in the second atom, so only the sequel could take it to d. */
+  /** Its third column is not in the second atom, so only the continuation could take it to d. */
   private static final String AUDIT = "?- offer@b(Part, Maker, Price), status@Maker(Part, Status).";
 
   private static final String MAKER = ".export status. status(bolt, good).";

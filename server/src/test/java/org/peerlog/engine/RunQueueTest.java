@@ -33,13 +33,13 @@ class RunQueueTest {
     assertNext(1);
   }
 
-  private static Residence askedAt(long query, long millis) {
-    var residence = new Residence(query, 0, 0, Long.MAX_VALUE);
-    residence.askedAt = millis;
-    return residence;
+  private static SiteSlot askedAt(long query, long millis) {
+    var slot = new SiteSlot(query, 0, 0, Long.MAX_VALUE);
+    slot.askedAt = millis;
+    return slot;
   }
 
   private void assertNext(long query) {
-    assertThat(queue.next()).extracting(residence -> residence.query).isEqualTo(query);
+    assertThat(queue.next()).extracting(slot -> slot.query).isEqualTo(query);
   }
 }

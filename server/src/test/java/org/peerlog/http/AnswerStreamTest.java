@@ -92,9 +92,9 @@ class AnswerStreamTest {
   }
 
   @Test
-  void aQueryOnProbationCanStillBeRefusedAfterItHasRows() throws Exception {
+  void aQueryOnProvisionalAdmissionCanStillBeRefusedAfterItHasRows() throws Exception {
     try (var api = new TestApi(folder, ROOMY)) {
-      api.isOnProbation = true;
+      api.isOnProvisionalAdmission = true;
       var answer = api.query(QUERY);
       TestApi.Asked asked = api.asked();
       produce(asked, 5000);
@@ -119,7 +119,7 @@ class AnswerStreamTest {
       asked.listener().verdict(verdict);
       assertThatThrownBy(lines::next).hasRootCauseInstanceOf(IOException.class);
 
-      api.isOnProbation = true;
+      api.isOnProvisionalAdmission = true;
       var held = api.query(QUERY);
       api.asked().listener().verdict(verdict);
       assertThat(held.get().next().at("/error/code").asText()).isEqualTo("unavailable");
@@ -127,9 +127,9 @@ class AnswerStreamTest {
   }
 
   @Test
-  void rowsHeldDuringProbationAllArriveOnceItIsOver() throws Exception {
+  void rowsHeldDuringProvisionalAdmissionAllArriveOnceItIsOver() throws Exception {
     try (var api = new TestApi(folder, ROOMY)) {
-      api.isOnProbation = true;
+      api.isOnProvisionalAdmission = true;
       var answer = api.query(QUERY);
       TestApi.Asked asked = api.asked();
       produce(asked, 5000);

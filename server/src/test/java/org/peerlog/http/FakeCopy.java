@@ -10,8 +10,8 @@ import org.peerlog.copy.Copy;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
-import org.peerlog.replication.Role;
-import org.peerlog.replication.State;
+import org.peerlog.replication.CopyRole;
+import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Page;
@@ -29,7 +29,7 @@ final class FakeCopy implements Copy, Snapshot {
   final List<Write> writes = new CopyOnWriteArrayList<>();
   volatile Function<Integer, CompletableFuture<Long>> outcome =
       n -> CompletableFuture.completedFuture(VERSION + n);
-  volatile State state = State.SERVING;
+  volatile CopyState state = CopyState.SERVING;
 
   private final Peer peer;
 
@@ -45,7 +45,7 @@ final class FakeCopy implements Copy, Snapshot {
   @Override
   public Status status() {
     return new Status(
-        Role.PRIMARY, state, VERSION, VERSION, true, new Status.Partner(state, VERSION), "");
+        CopyRole.PRIMARY, state, VERSION, VERSION, true, new Status.Partner(state, VERSION), "");
   }
 
   @Override
@@ -56,7 +56,7 @@ final class FakeCopy implements Copy, Snapshot {
 
   @Override
   public Reading open(Pin pin) {
-    if (state != State.SERVING) {
+    if (state != CopyState.SERVING) {
       return new Reading.Unavailable();
     }
     return pin instanceof Pin.AsOf(long version) && version > VERSION

@@ -21,7 +21,7 @@ import org.peerlog.access.Role;
 import org.peerlog.access.Token;
 import org.peerlog.access.TwoCopies;
 import org.peerlog.engine.api.Disclosures;
-import org.peerlog.replication.State;
+import org.peerlog.replication.CopyState;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Write;
@@ -65,7 +65,7 @@ class RoutesTest {
   void everyRouteChecksTheTokenAndItsRole() throws Exception {
     String jwt = api.issuer.sign(Issuer.goodClaims());
     String forgedJwt = new Issuer().sign(Issuer.goodClaims());
-    for (Route route : api.server.routes()) {
+    for (ApiRoute route : api.server.routes()) {
       String request = route.method() + " " + route.path().replace(":", "");
       for (String token : List.of("", "wrong", api.tokens.ownerOfSmelt, forgedJwt)) {
         assertThat(api.call(request, token, "{}").status()).as(request).isEqualTo(401);
@@ -139,7 +139,7 @@ class RoutesTest {
     TestApi.Reply busy = api.asOwner("POST /query", QUERY);
     assertThat(busy.status()).isEqualTo(429);
     assertThat(busy.header("Retry-After")).isEqualTo("2");
-    api.copy.state = State.CATCHING_UP;
+    api.copy.state = CopyState.CATCHING_UP;
     assertThat(api.asOwner("POST /query", QUERY).status()).isEqualTo(503);
     assertThat(api.asOwner("GET /status", "").json().get("state").asText())
         .isEqualTo("catching_up");

@@ -66,7 +66,7 @@ final class TestApi implements AutoCloseable {
   final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   final AtomicLong skewMillis = new AtomicLong();
   volatile boolean isBusy;
-  volatile boolean isOnProbation;
+  volatile boolean isOnProvisionalAdmission;
 
   private final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
   private final int port;
@@ -189,7 +189,7 @@ final class TestApi implements AutoCloseable {
 
               @Override
               public void start(Queries.Client listener) {
-                if (!isOnProbation) {
+                if (!isOnProvisionalAdmission) {
                   listener.confirmed();
                 }
                 asked.add(new Asked(question, listener, cancelled));

@@ -18,8 +18,8 @@ final class Pair {
 
   Pair(int logEntries) {
     var random = new SplittableRandom(1);
-    primary = new SimulatedNode(Role.PRIMARY, LIMITS, logEntries, random);
-    replica = new SimulatedNode(Role.REPLICA, LIMITS, logEntries, random);
+    primary = new SimulatedNode(CopyRole.PRIMARY, LIMITS, logEntries, random);
+    replica = new SimulatedNode(CopyRole.REPLICA, LIMITS, logEntries, random);
     primary.start();
     replica.start();
     settle();
@@ -100,8 +100,9 @@ final class Pair {
     to.flush();
   }
 
-  static boolean isSending(SimulatedNode node, Class<? extends Message> kind) {
-    return node.inFlight.stream().anyMatch(frame -> kind.isInstance(Frame.decode(frame).message()));
+  static boolean isSending(SimulatedNode node, Class<? extends ReplicationMessage> kind) {
+    return node.inFlight.stream()
+        .anyMatch(frame -> kind.isInstance(ReplicationFrame.decode(frame).message()));
   }
 
   static List<String> latest(SimulatedNode node) {

@@ -6,8 +6,9 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
 
 /**
- * Stops a catch-up at any step, and then sends its copies any messages as part of that meeting.
- * Nothing but a {@link MalformedException} may come of it. Run it with {@code tools/fuzz}.
+ * Stops a catch-up at any step, and then sends its copies any messages as part of that
+ * reconciliation. Nothing but a {@link MalformedException} may come of it. Run it with {@code
+ * tools/fuzz}.
  */
 public final class ReplicatorFuzzer {
   private ReplicatorFuzzer() {}
@@ -19,8 +20,9 @@ public final class ReplicatorFuzzer {
       var pair = new Pair((choices & 1) == 0 ? 0 : 1000);
       pair.save("a long write", "another one", "and a third");
       pair.restart((choices & 2) == 0 ? pair.primary : pair.replica, Image.EMPTY);
-      pair.runUntil(() -> Pair.isSending(pair.primary, Message.Hello.class));
-      long meeting = Frame.decode(pair.primary.inFlight.element()).meeting();
+      pair.runUntil(() -> Pair.isSending(pair.primary, ReplicationMessage.Hello.class));
+      long reconciliation =
+          ReplicationFrame.decode(pair.primary.inFlight.element()).reconciliation();
       int[] steps = {choices >> 3};
       pair.runUntil(() -> steps[0]-- == 0);
 
@@ -28,7 +30,10 @@ public final class ReplicatorFuzzer {
         SimulatedNode victim = in.getByte() % 2 == 0 ? pair.primary : pair.replica;
         byte[] message = in.getBytes();
         var frame =
-            new ByteWriter(64).putVarint(7).putLong(meeting).putRaw(message, 0, message.length);
+            new ByteWriter(64)
+                .putVarint(7)
+                .putLong(reconciliation)
+                .putRaw(message, 0, message.length);
         victim.event(copy -> copy.received(frame.toArray()));
         victim.flush();
       }

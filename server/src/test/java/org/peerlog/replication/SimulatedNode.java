@@ -27,7 +27,7 @@ final class SimulatedNode implements ReplicatorHost {
   Runnable diskHazard = () -> {};
 
   Runnable sendHazard = () -> {};
-  Role role;
+  CopyRole role;
   boolean congested;
 
   /** A frame of this process was lost, and it has yet to hear so. */
@@ -44,13 +44,13 @@ final class SimulatedNode implements ReplicatorHost {
   private @Nullable Replicator replicator;
   private Status status;
 
-  SimulatedNode(Role role, ReplicationLimits limits, int logEntries, RandomGenerator random) {
+  SimulatedNode(CopyRole role, ReplicationLimits limits, int logEntries, RandomGenerator random) {
     this.role = role;
     this.limits = limits;
     this.logEntries = logEntries;
     this.random = random;
     this.store = new SimulatedStore(Image.EMPTY, logEntries, () -> {});
-    this.status = new Status(role, State.STOPPED, 0, 0, false, null, "not running");
+    this.status = new Status(role, CopyState.STOPPED, 0, 0, false, null, "not running");
   }
 
   boolean isUp() {
@@ -77,7 +77,7 @@ final class SimulatedNode implements ReplicatorHost {
 
   void crash() {
     replicator = null;
-    status = new Status(role, State.STOPPED, 0, 0, false, null, "not running");
+    status = new Status(role, CopyState.STOPPED, 0, 0, false, null, "not running");
     owedLoss = false;
     owedRestoration = false;
     probed = false;
@@ -88,7 +88,7 @@ final class SimulatedNode implements ReplicatorHost {
     store = new SimulatedStore(image, logEntries, () -> diskHazard.run());
   }
 
-  void assume(Role newRole) {
+  void assume(CopyRole newRole) {
     role = newRole;
     event(
         copy -> {
@@ -109,7 +109,7 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   /**
-   * Every other flush is staged first, as it is in a convoy. Half of those survive a crash in
+   * Every other flush is staged first, as it is in a group commit. Half of those survive a crash in
    * between.
    */
   void flush() {
@@ -118,7 +118,7 @@ final class SimulatedNode implements ReplicatorHost {
     }
     event(Replicator::flush);
     if (store.hasStaged()) {
-      check(status.state() == State.STOPPED, "entries were staged, and not appended");
+      check(status.state() == CopyState.STOPPED, "entries were staged, and not appended");
       if (flushes % 4 == 1) {
         store.keepStaged();
       }

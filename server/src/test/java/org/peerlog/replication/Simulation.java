@@ -51,8 +51,8 @@ final class Simulation {
     int logEntries = oneOf(0, 2, 1000);
     nodes =
         List.of(
-            new SimulatedNode(Role.PRIMARY, limits, logEntries, random),
-            new SimulatedNode(Role.REPLICA, limits, logEntries, random));
+            new SimulatedNode(CopyRole.PRIMARY, limits, logEntries, random),
+            new SimulatedNode(CopyRole.REPLICA, limits, logEntries, random));
     primaryInDirectory = nodes.getFirst();
     int crashesInThousand = oneOf(0, 10, 60, 150);
     int failuresInThousand = oneOf(0, 0, 10);
@@ -233,11 +233,11 @@ final class Simulation {
   }
 
   private void revive(SimulatedNode node) {
-    Role role = node.equals(primaryInDirectory) ? Role.PRIMARY : Role.REPLICA;
+    CopyRole role = node.equals(primaryInDirectory) ? CopyRole.PRIMARY : CopyRole.REPLICA;
     if (node.role != role) {
       node.assume(role);
     }
-    if (!node.isUp() || node.status().state() == State.STOPPED) {
+    if (!node.isUp() || node.status().state() == CopyState.STOPPED) {
       node.start();
     }
   }

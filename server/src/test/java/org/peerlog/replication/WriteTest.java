@@ -118,7 +118,7 @@ class WriteTest {
     pair.settle();
 
     assertThat(outcome.exceptionNow()).hasMessage("the other copy has stopped: the disk is full");
-    assertThat(pair.replica.status().state()).isEqualTo(State.STOPPED);
+    assertThat(pair.replica.status().state()).isEqualTo(CopyState.STOPPED);
     assertThat(pair.replica.open(new Pin.Latest())).isInstanceOf(Reading.Unavailable.class);
     assertThat(latest(pair.primary)).containsExactly("a");
   }

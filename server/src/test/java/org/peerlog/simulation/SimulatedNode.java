@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
-import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.site.SiteContext;
 import org.peerlog.language.Program;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.simulation.workload.Dice;
@@ -36,7 +36,7 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   private final Scheduler scheduler;
   private final Network network;
   private final Dice dice;
-  private final Surroundings surroundings;
+  private final SiteContext context;
   private final long turnNanos;
   private final long clockOffset;
   private final List<Audit> audits = new ArrayList<>();
@@ -68,15 +68,15 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     turnNanos = tuning.turnNanos() * dice.pick(1, 1, 1, 1, 5);
     clockOffset = dice.below(1L << 40) - (1L << 39);
     Map<Program, Planner> planners = new HashMap<>();
-    surroundings =
-        new Surroundings(
+    context =
+        new SiteContext(
             id,
             () -> consortium.directory,
             copies,
             program -> planners.computeIfAbsent(program, Planner::new),
             _ -> {},
             tuning.limits());
-    engine = new Engine(surroundings, this);
+    engine = new Engine(context, this);
   }
 
   void longSilenceBegins() {
@@ -129,7 +129,7 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   void crash(boolean silently) {
     if (crashes++ == 0) {
       incarnation++;
-      engine = new Engine(surroundings, this);
+      engine = new Engine(context, this);
       turnPlanned = false;
       tickPlanned = false;
       alarmAt = Long.MAX_VALUE;

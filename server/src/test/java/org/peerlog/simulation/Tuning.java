@@ -15,11 +15,12 @@ record Tuning(EngineLimits limits, int pageRows, long turnNanos) {
   private static final long AMPLE_BYTES = 1L << 30;
 
   /**
-   * @param parcels for what concerns them. Some consortia send none, as small ones don't.
+   * @param sealed batches for what concerns them. Some consortia send none, as small ones don't.
    */
-  static Tuning draw(Dice dice, Dice parcels) {
+  static Tuning draw(Dice dice, Dice sealedBatches) {
     long memory = dice.chance(0.03) ? dice.magnitude(2_000, 200_000) : AMPLE_BYTES;
-    EngineLimits usual = EngineLimits.usual(parcels.chance(0.25) ? Integer.MAX_VALUE : 0, memory);
+    EngineLimits usual =
+        EngineLimits.usual(sealedBatches.chance(0.25) ? Integer.MAX_VALUE : 0, memory);
     EngineLimits limits =
         dice.chance(0.15)
             ? usual
@@ -27,7 +28,7 @@ record Tuning(EngineLimits limits, int pageRows, long turnNanos) {
                 (int) dice.magnitude(1, usual.sliceFuel()),
                 (int) dice.magnitude(1, usual.flushFuel()),
                 (int) dice.magnitude(1, 1 << 14),
-                (int) parcels.magnitude(16, 1 << 14),
+                (int) sealedBatches.magnitude(16, 1 << 14),
                 usual.fewNodes(),
                 (int) dice.magnitude(1, usual.spotFuel()),
                 memory);

@@ -37,8 +37,8 @@ final class Wiretap {
     void arrived() {
       boolean first = underway(message.query(), message.attempt()).remove(this);
       if (message instanceof Message.Bundle bundle) {
-        for (Message.Parcel parcel : bundle.parcels()) {
-          underway(bundle.query(), bundle.attempt()).remove(parcels.remove(parcel.id()));
+        for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {
+          underway(bundle.query(), bundle.attempt()).remove(sealedBatches.remove(sealedBatch.id()));
         }
       }
       scheduler.trace(() -> "  arrives" + (first ? " " : " (perhaps again) ") + this);
@@ -60,8 +60,8 @@ final class Wiretap {
                         Arrays.toString(report.waiting()),
                         report.failures());
             case Message.Bundle bundle ->
-                bundle.parcels().stream()
-                    .map(parcel -> Long.toHexString(parcel.id()))
+                bundle.sealedBatches().stream()
+                    .map(sealedBatch -> Long.toHexString(sealedBatch.id()))
                     .toList()
                     .toString();
             default -> message.toString();
@@ -80,8 +80,8 @@ final class Wiretap {
   private final Scheduler scheduler;
   private final Map<Attempt, Set<Passage>> underway = new HashMap<>();
 
-  /** By id. A parcel is under way while it lies at the origin too. */
-  private final Map<Long, Passage> parcels = new HashMap<>();
+  /** By id. A sealed batch is under way while it lies at the origin too. */
+  private final Map<Long, Passage> sealedBatches = new HashMap<>();
 
   private final Offers offers = new Offers();
   private long frames;
@@ -110,26 +110,26 @@ final class Wiretap {
       offers.read(work);
     }
     if (message instanceof Message.Report report) {
-      report.parcels().forEach(parcel -> sent(from, report, parcel));
+      report.sealedBatches().forEach(sealedBatch -> sent(from, report, sealedBatch));
     }
     return passage;
   }
 
-  private void sent(int from, Message.Report report, Message.Parcel parcel) {
+  private void sent(int from, Message.Report report, Message.SealedBatch sealedBatch) {
     sealed++;
-    var in = new ByteReader(parcel.sealed());
+    var in = new ByteReader(sealedBatch.sealed());
     in.getLong(); // The simulated seal.
     var work =
         new Message.Work(
             report.query(),
             report.attempt(),
-            parcel.id(),
+            sealedBatch.id(),
             Terms.KNOWN,
-            report.trail(),
+            report.criticalPath(),
             0,
             in.getBytes());
-    var passage = new Passage(from, parcel.node(), work);
-    parcels.put(parcel.id(), passage);
+    var passage = new Passage(from, sealedBatch.node(), work);
+    sealedBatches.put(sealedBatch.id(), passage);
     underway(work.query(), work.attempt()).add(passage);
     offers.read(work);
   }
@@ -138,7 +138,7 @@ final class Wiretap {
     unopened++;
   }
 
-  long parcels() {
+  long sealedBatches() {
     return sealed;
   }
 

@@ -96,7 +96,7 @@ public final class ClusterCommand {
   @Command(description = "Show each node and each copy. Exits with 1 unless all are serving.")
   int status(@Parameters(paramLabel = "DIR", description = FOLDER) Path folder) {
     try (Cluster cluster = Target.readCluster(folder)) {
-      List<Census.Copy> copies = Census.take(cluster);
+      List<ClusterStatus.Copy> copies = ClusterStatus.take(cluster);
       Table.print(
           Screen.OUT,
           List.of("Node", "Address", "Process", "Serving"),
@@ -106,7 +106,7 @@ public final class ClusterCommand {
           Screen.OUT,
           List.of("Peer", "Primary", "Replica", "Version"),
           cluster.peers().stream().map(peer -> peerRow(peer, copies)).toList());
-      return copies.stream().allMatch(Census.Copy::isServing) ? Exit.OK : Exit.FAILED;
+      return copies.stream().allMatch(ClusterStatus.Copy::isServing) ? Exit.OK : Exit.FAILED;
     }
   }
 
@@ -129,17 +129,18 @@ public final class ClusterCommand {
     }
   }
 
-  private static List<Object> nodeRow(Cluster.Node node, List<Census.Copy> copies) {
-    List<Census.Copy> here = copies.stream().filter(copy -> copy.node().equals(node)).toList();
+  private static List<Object> nodeRow(Cluster.Node node, List<ClusterStatus.Copy> copies) {
+    List<ClusterStatus.Copy> here =
+        copies.stream().filter(copy -> copy.node().equals(node)).toList();
     return List.of(
         node.name(),
         node.url(),
         NodeProcess.running(node.folder()).map(process -> "" + process.pid()).orElse("-"),
-        here.stream().filter(Census.Copy::isServing).count() + " of " + here.size());
+        here.stream().filter(ClusterStatus.Copy::isServing).count() + " of " + here.size());
   }
 
-  private static List<Object> peerRow(Cluster.Peer peer, List<Census.Copy> copies) {
-    List<Census.Copy> both =
+  private static List<Object> peerRow(Cluster.Peer peer, List<ClusterStatus.Copy> copies) {
+    List<ClusterStatus.Copy> both =
         copies.stream()
             .filter(copy -> copy.peer().equals(peer))
             .sorted(Comparator.comparing(copy -> copy.node().equals(peer.replica())))
@@ -149,6 +150,6 @@ public final class ClusterCommand {
         peer.name(),
         peer.primary().name() + " " + both.getFirst().state(),
         peer.replica().name() + " " + both.getLast().state(),
-        version == Census.NO_VERSION ? "-" : Long.valueOf(version));
+        version == ClusterStatus.NO_VERSION ? "-" : Long.valueOf(version));
   }
 }

@@ -57,7 +57,8 @@ final class Supervisor {
     startAbsent(lifetime);
     var unconfirmed = new ArrayDeque<>(cluster.peers());
     while (!unconfirmed.isEmpty()) {
-      Optional<Census.Copy> late = Census.firstNotServing(cluster, unconfirmed.getFirst());
+      Optional<ClusterStatus.Copy> late =
+          ClusterStatus.firstNotServing(cluster, unconfirmed.getFirst());
       if (late.isEmpty()) {
         unconfirmed.removeFirst();
         continue;
@@ -200,7 +201,8 @@ final class Supervisor {
   }
 
   private Failure notServing(Duration patience) {
-    List<Census.Copy> late = Census.take(cluster).stream().filter(c -> !c.isServing()).toList();
+    List<ClusterStatus.Copy> late =
+        ClusterStatus.take(cluster).stream().filter(c -> !c.isServing()).toList();
     String advice =
         remoteNodes().isEmpty()
             ? "The nodes are still running. See node.log in their folders."

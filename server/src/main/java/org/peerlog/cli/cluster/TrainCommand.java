@@ -25,7 +25,7 @@ public final class TrainCommand implements Callable<Integer> {
     if (scratch == null) {
       throw Failure.badInput("training is done by the `peerlog` script; run that, not the jar");
     }
-    Rehearsal.run(Path.of(scratch, "cluster"));
+    TrainingRun.run(Path.of(scratch, "cluster"));
     return Exit.OK;
   }
 }

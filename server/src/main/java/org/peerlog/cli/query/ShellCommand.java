@@ -22,7 +22,7 @@ import org.peerlog.client.PeerClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Feeds a {@link Conversation} from a line editor, or from a script on standard input. */
+/** Feeds a {@link ShellSession} from a line editor, or from a script on standard input. */
 @Command(
     name = "shell",
     description = "Ask one query after another, with history and completion.",
@@ -37,25 +37,25 @@ public final class ShellCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PeerClient peer = target.connect();
     long version = peer.status().version();
-    var conversation = new Conversation(peer);
+    var shellSession = new ShellSession(peer);
     if (!Screen.inIsTerminal()) {
-      return runScript(conversation);
+      return runScript(shellSession);
     }
     Screen.note(
         "%s is at version %d. Type a query, like ?- part(P).  \\help says more; Ctrl-D leaves."
             .formatted(peer.peer(), version));
     try (Terminal terminal = TerminalBuilder.builder().system(true).dumb(true).build()) {
-      converse(conversation, terminal, peer.peer() + "> ");
+      converse(shellSession, terminal, peer.peer() + "> ");
     }
     return Exit.OK;
   }
 
-  private static void converse(Conversation conversation, Terminal terminal, String prompt) {
+  private static void converse(ShellSession shellSession, Terminal terminal, String prompt) {
     LineReader editor =
         LineReaderBuilder.builder()
             .terminal(terminal)
             .parser(new Statements())
-            .completer((_, _, candidates) -> complete(conversation, candidates))
+            .completer((_, _, candidates) -> complete(shellSession, candidates))
             .variable(LineReader.HISTORY_FILE, HISTORY)
             .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P > ")
             .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
@@ -63,9 +63,9 @@ public final class ShellCommand implements Callable<Integer> {
     // Ctrl-C hangs up on a running query, which cancels it at every peer.
     Thread asker = Thread.currentThread();
     terminal.handle(Terminal.Signal.INT, _ -> asker.interrupt());
-    while (!conversation.isOver()) {
+    while (!shellSession.isOver()) {
       try {
-        conversation.hear(editor.readLine(prompt));
+        shellSession.hear(editor.readLine(prompt));
       } catch (UserInterruptException _) {
         // Ctrl-C at the prompt drops the line.
       } catch (EndOfFileException _) {
@@ -75,26 +75,26 @@ public final class ShellCommand implements Callable<Integer> {
     }
   }
 
-  private static void complete(Conversation conversation, List<Candidate> candidates) {
-    for (String word : conversation.vocabulary()) {
+  private static void complete(ShellSession shellSession, List<Candidate> candidates) {
+    for (String word : shellSession.vocabulary()) {
       candidates.add(new Candidate(word, word, null, null, null, null, word.startsWith("\\")));
     }
   }
 
   /** Stops at the first statement that does not give a complete answer, with its exit code. */
-  private static int runScript(Conversation conversation) throws IOException {
+  private static int runScript(ShellSession shellSession) throws IOException {
     var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     var statement = new StringBuilder();
-    for (String line; !conversation.isOver() && (line = lines.readLine()) != null; ) {
+    for (String line; !shellSession.isOver() && (line = lines.readLine()) != null; ) {
       statement.append(line).append('\n');
       if (Statements.isFinished(statement.toString())) {
-        int code = conversation.hear(statement.toString());
+        int code = shellSession.hear(statement.toString());
         if (code != Exit.OK) {
           return code;
         }
         statement.setLength(0);
       }
     }
-    return conversation.hear(statement.toString());
+    return shellSession.hear(statement.toString());
   }
 }

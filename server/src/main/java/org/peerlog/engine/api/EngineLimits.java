@@ -16,7 +16,7 @@ public record EngineLimits(
     int sliceFuel,
     int flushFuel,
     int batchBytes,
-    int parcelBytes,
+    int sealedBatchBytes,
     int fewNodes,
     int spotFuel,
     long queryBytes) {

@@ -10,10 +10,10 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
-import org.peerlog.engine.wire.Trail;
 
 /** One try at a query, along one route, from its first message until its ledger is settled. */
 final class Attempt {
@@ -32,13 +32,13 @@ final class Attempt {
   final Route route;
   final long startedAt;
 
-  private final Office office;
+  private final CoordinatorContext office;
   private final long query;
-  private final Tally tally;
+  private final ResultCollector tally;
   private final byte[] terms;
   private final Ledger ledger = new Ledger();
-  private final SortingOffice sortingOffice = new SortingOffice();
-  private final ArrayDeque<SortingOffice.Sack> leaving = new ArrayDeque<>(0);
+  private final BatchRelay batchRelay = new BatchRelay();
+  private final ArrayDeque<BatchRelay.Sack> leaving = new ArrayDeque<>(0);
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final Set<Missing> missing = new LinkedHashSet<>();
   private long nextId;
@@ -48,7 +48,7 @@ final class Attempt {
   private long movedAt;
   private long checkAt;
 
-  Attempt(Office office, long query, int number, Terms terms, Tally tally) {
+  Attempt(CoordinatorContext office, long query, int number, Terms terms, ResultCollector tally) {
     this.office = office;
     this.query = query;
     this.number = number;
@@ -67,12 +67,14 @@ final class Attempt {
         office.node(), new Message.Produced(id, office.node(), 0, question.origin().id()));
     nodes.add(office.node());
     office.openSite(
-        new Message.Work(query, number, id, terms, Trail.START, millisLeft, new byte[0]), question);
-    for (int node : pinning.briefings().keySet()) {
+        new Message.Work(query, number, id, terms, CriticalPath.START, millisLeft, new byte[0]),
+        question);
+    for (int node : pinning.versionPins().keySet()) {
       nodes.add(node);
       send(
           node,
-          new Message.Briefing(query, number, terms, millisLeft, pinning.briefings().get(node)));
+          new Message.VersionPins(
+              query, number, terms, millisLeft, pinning.versionPins().get(node)));
     }
   }
 
@@ -104,11 +106,11 @@ final class Attempt {
           office.deliver(
               sender,
               new Message.Work(
-                  query, number, message.id(), terms, applied.trail(), 0, applied.batch()));
+                  query, number, message.id(), terms, applied.criticalPath(), 0, applied.batch()));
         }
       }
       tally.deliver(applied.rows(), listener);
-      listener.progress(applied.trail().queuedMillis());
+      listener.progress(applied.criticalPath().queuedMillis());
     }
     for (Ledger.Release release : ledger.takeReleases()) {
       long id = nextId++;
@@ -121,28 +123,28 @@ final class Attempt {
     return true;
   }
 
-  /** A parcel goes on before its report is applied, as it would have if sent directly. */
+  /** A sealed batch goes on before its report is applied, as it would have if sent directly. */
   private void sort(int node, Message.Report report) {
-    long wasDueAt = sortingOffice.dueAt();
-    sortingOffice.receive(node, report.parcels(), report.trail(), office.nowMillis());
-    if (sortingOffice.dueAt() < wasDueAt) {
-      office.wakeAt(query, Math.max(office.nowMillis(), sortingOffice.dueAt()));
+    long wasDueAt = batchRelay.dueAt();
+    batchRelay.receive(node, report.sealedBatches(), report.criticalPath(), office.nowMillis());
+    if (batchRelay.dueAt() < wasDueAt) {
+      office.wakeAt(query, Math.max(office.nowMillis(), batchRelay.dueAt()));
     }
   }
 
   /** A bundle waits for a congested link, or one member could flood the link to another. */
   void sendRoundIfDue(long millisLeft) {
     long now = office.nowMillis();
-    if (sortingOffice.dueAt() <= now) {
-      SortingOffice.Round round = sortingOffice.takeRound(now);
+    if (batchRelay.dueAt() <= now) {
+      BatchRelay.Round round = batchRelay.takeRound(now);
       isWide = round.isWide();
-      for (SortingOffice.Sack sack : round.sacks()) {
+      for (BatchRelay.Sack sack : round.sacks()) {
         leaving.add(sack);
         leavingBytes += sack.bytes;
       }
     }
     for (int left = leaving.size(); left > 0; left--) {
-      SortingOffice.Sack sack = leaving.remove();
+      BatchRelay.Sack sack = leaving.remove();
       nodes.add(sack.node);
       if (office.isCongested(sack.node)) {
         leaving.add(sack);
@@ -152,12 +154,13 @@ final class Attempt {
       byte[] needed = termsFor(sack.node);
       send(
           sack.node,
-          new Message.Bundle(query, number, needed, sack.trail, millisLeft, isWide, sack.parcels));
+          new Message.Bundle(
+              query, number, needed, sack.criticalPath, millisLeft, isWide, sack.sealedBatches));
     }
   }
 
   long memoryBytes() {
-    return ledger.memoryBytes() + sortingOffice.memoryBytes() + leavingBytes;
+    return ledger.memoryBytes() + batchRelay.memoryBytes() + leavingBytes;
   }
 
   private byte[] termsFor(int node) {

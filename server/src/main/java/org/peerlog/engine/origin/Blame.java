@@ -10,11 +10,11 @@ import org.peerlog.engine.api.Missing;
 
 /** Whom an incomplete verdict names, and in what words, for the faults that the origin sees. */
 final class Blame {
-  private final Office office;
+  private final CoordinatorContext office;
   private final long query;
   private final int originPeer;
 
-  Blame(Office office, long query, int originPeer) {
+  Blame(CoordinatorContext office, long query, int originPeer) {
     this.office = office;
     this.query = query;
     this.originPeer = originPeer;

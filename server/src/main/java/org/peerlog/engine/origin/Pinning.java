@@ -17,14 +17,15 @@ import org.peerlog.value.Value;
  * but are repeated in frame after frame. So when earlier attempts have seen many peers, each node
  * is briefed on its own instead.
  *
- * <p>Work may overtake a briefing, and read a later version. No answer depends on that race: the
- * {@link Tally} refuses the report, and the next attempt has every version in its terms.
+ * <p>Work may overtake a version pins, and read a later version. No answer depends on that race:
+ * the {@link ResultCollector} refuses the report, and the next attempt has every version in its
+ * terms.
  *
  * @param inTerms by peer
- * @param briefings by node
+ * @param version pins by node
  */
-record Pinning(Int2ObjectMap<Pin> inTerms, Int2ObjectMap<List<Message.Version>> briefings) {
-  /** So few take less room in all the frames than briefings would. */
+record Pinning(Int2ObjectMap<Pin> inTerms, Int2ObjectMap<List<Message.Version>> versionPins) {
+  /** So few take less room in all the frames than version pins would. */
   private static final int FEW_PEERS = 8;
 
   /**
@@ -52,7 +53,7 @@ record Pinning(Int2ObjectMap<Pin> inTerms, Int2ObjectMap<List<Message.Version>> 
           && seen.size() > FEW_PEERS
           && node != Route.NOWHERE
           && !pinning.inTerms.containsKey(each.peer())) {
-        pinning.briefings.computeIfAbsent(node, _ -> new ArrayList<>()).add(each);
+        pinning.versionPins.computeIfAbsent(node, _ -> new ArrayList<>()).add(each);
       } else {
         pinning.inTerms.put(each.peer(), new Pin.Served(each.version()));
       }

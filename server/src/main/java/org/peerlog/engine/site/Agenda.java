@@ -1,9 +1,9 @@
 package org.peerlog.engine.site;
 
 import java.util.ArrayDeque;
+import org.peerlog.engine.table.DedupSet;
 import org.peerlog.engine.table.LevelCounts;
 import org.peerlog.engine.table.Meter;
-import org.peerlog.engine.table.Sieve;
 import org.peerlog.store.Lookahead;
 
 /**
@@ -11,13 +11,13 @@ import org.peerlog.store.Lookahead;
  * when the fuel runs out, and leaves its rest here, so no query holds a worker for long.
  *
  * <p>Tasks are readied in groups, so that their waits for memory overlap: repeats are sifted out,
- * by one sieve for all the site's peers, and the others' facts are fetched.
+ * by one dedup set for all the site's peers, and the others' facts are fetched.
  */
 final class Agenda {
   private static final int GROUP = 32;
 
   private final Lookahead lookahead;
-  private final Sieve sieve;
+  private final DedupSet dedupSet;
   private final ArrayDeque<Task> waiting = new ArrayDeque<>();
   private final ArrayDeque<Task> ready = new ArrayDeque<>();
   private final LevelCounts queued = new LevelCounts();
@@ -26,7 +26,7 @@ final class Agenda {
 
   Agenda(Lookahead lookahead, Meter meter) {
     this.lookahead = lookahead;
-    this.sieve = new Sieve(meter);
+    this.dedupSet = new DedupSet(meter);
   }
 
   void add(Task task) {
@@ -93,10 +93,10 @@ final class Agenda {
     long sifted = 0;
     for (int i = 0; i < count; i++) {
       Task task = waiting.remove();
-      sifted |= task.identify(sieve) ? 1L << i : 0;
+      sifted |= task.identify(dedupSet) ? 1L << i : 0;
       ready.add(task);
     }
-    long repeated = Long.expand(~sieve.sift(), sifted);
+    long repeated = Long.expand(~dedupSet.sift(), sifted);
     for (int i = 0; i < count; i++) {
       Task task = ready.remove();
       if ((repeated >> i & 1) == 0) {

@@ -5,8 +5,8 @@ import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
+import org.peerlog.plan.Continuation;
 import org.peerlog.plan.Evidence;
-import org.peerlog.plan.Sequel;
 import org.peerlog.plan.Target;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
@@ -55,17 +55,17 @@ abstract sealed class CallTable implements Inbox permits JoinTable, AwaitTable {
 
   /** A seed's tag is even. The odd ones are vertices, which other sites make up. */
   final void send(Subquery subquery, int seed, Value[] arguments) {
-    caller.site.switchboard.call(caller, target.callee(), subquery, 2L * seed, arguments);
+    caller.site.router.call(caller, target.callee(), subquery, 2L * seed, arguments);
   }
 
   final ReturnAddress addressOf(
-      Inbox inbox, boolean traced, boolean awaits, @Nullable Sequel sequel) {
-    long number = caller.site.switchboard.register(inbox);
+      Inbox inbox, boolean traced, boolean awaits, @Nullable Continuation continuation) {
+    long number = caller.site.router.register(inbox);
     if (caller.site.ownReads != null) {
       caller.site.ownReads.registered(caller.plan, number);
     }
     return new ReturnAddress(
-        caller.site.node, caller.visit.peer.id(), number, level, traced, awaits, sequel);
+        caller.site.node, caller.visit.peer.id(), number, level, traced, awaits, continuation);
   }
 
   @Override

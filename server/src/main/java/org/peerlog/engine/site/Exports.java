@@ -55,7 +55,7 @@ final class Exports {
    *
    * @param outsider the caller, unless it may read private relations
    */
-  static @Nullable Plan plan(Visit visit, Goal goal, @Nullable Peer outsider) {
+  static @Nullable Plan plan(PeerContext visit, Goal goal, @Nullable Peer outsider) {
     Plan plan = visit.plan(goal);
     return plan == null
             || outsider == null
@@ -66,7 +66,7 @@ final class Exports {
   }
 
   /** Says why there is no {@link #plan}. */
-  static void refuse(int level, Visit visit, Goal goal, @Nullable Peer outsider) {
+  static void refuse(int level, PeerContext visit, Goal goal, @Nullable Peer outsider) {
     visit.site.outbox.fail(
         level,
         outsider != null && visit.refusal(goal.relation(), outsider) instanceof Missing refusal
@@ -78,15 +78,15 @@ final class Exports {
   }
 
   /**
-   * A sequel shows answers to third peers, so it goes no further than a relation that not all may
-   * read, nor than one that may be a go-between for such a relation.
+   * A continuation shows answers to third peers, so it goes no further than a relation that not all
+   * may read, nor than one that may be a go-between for such a relation.
    *
    * @param isEntry false for a tail call inside one peer, whose answers are its caller's
    */
-  static Subquery admitted(Subquery subquery, Visit visit, Plan plan, boolean isEntry) {
-    return subquery.address().sequel() == null
+  static Subquery admitted(Subquery subquery, PeerContext visit, Plan plan, boolean isEntry) {
+    return subquery.address().continuation() == null
             || (!plan.joinsCalls() && (!isEntry || visit.isPublic(plan)))
         ? subquery
-        : subquery.withoutSequel();
+        : subquery.withoutContinuation();
   }
 }

@@ -15,18 +15,18 @@ final class Filters {
   private Filters() {}
 
   /** A comparison, an assignment or a citation. */
-  static boolean compute(Step step, Visit visit, Plan plan, Value[] frame) {
+  static boolean compute(Step step, PeerContext visit, Plan plan, Value[] frame) {
     if (step instanceof Step.Test test) {
       return test.holds(frame);
     }
-    if (step instanceof Step.Among among) {
+    if (step instanceof Step.InList among) {
       return among.holds(frame);
     }
     if (step instanceof Step.Assign assign) {
       frame[assign.slot()] = assign.value().in(frame);
     } else {
       var cite = (Step.Cite) step;
-      frame[cite.slot()] = Citations.cite(cite, visit, plan, frame);
+      frame[cite.slot()] = ProofSteps.cite(cite, visit, plan, frame);
     }
     return true;
   }

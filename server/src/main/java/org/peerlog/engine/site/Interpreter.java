@@ -19,9 +19,9 @@ import org.peerlog.value.Value;
  */
 final class Interpreter {
   private final Agenda agenda;
-  private final Spot spot;
+  private final InlineEvaluator spot;
 
-  Interpreter(Agenda agenda, Spot spot) {
+  Interpreter(Agenda agenda, InlineEvaluator spot) {
     this.agenda = agenda;
     this.spot = spot;
   }
@@ -42,8 +42,7 @@ final class Interpreter {
             subgoal.table.visit.read(subgoal.table.plan, lookup.index(), lookup.key().in(frame));
         join(branch, lookup.match(), lookup.negated(), page, 0, frame, subgoal);
       } else if (step instanceof Step.Forward forward) {
-        subgoal.table.site.switchboard.forward(
-            (Subgoal.Forwarding) subgoal, forward.target(), frame);
+        subgoal.table.site.router.forward((Subgoal.Forwarding) subgoal, forward.target(), frame);
       } else if (step instanceof Step.Call call) {
         call(branch, call, frame, subgoal);
       } else if (filter(branch, frame, subgoal) instanceof Branch[] onward) {

@@ -6,9 +6,9 @@ import org.peerlog.engine.table.Chains;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
+import org.peerlog.plan.Continuation;
 import org.peerlog.plan.Match;
 import org.peerlog.plan.Plan;
-import org.peerlog.plan.Sequel;
 import org.peerlog.plan.Step;
 import org.peerlog.value.Value;
 
@@ -30,17 +30,17 @@ final class JoinTable extends CallTable {
     this.probeKeys = new RowSet(step.probes(), caller.site.meter);
     Inbox inbox =
         step.refinement() != null
-            ? new Refinery(step.refinement())
+            ? new PushedFilter(step.refinement())
             : isWholeQuery() ? new Outlet(null) : this;
-    Sequel sequel = branch.callSite() == 0 ? Sequel.in(caller.plan) : null;
+    Continuation continuation = branch.callSite() == 0 ? Continuation.in(caller.plan) : null;
     this.subquery =
         new Subquery(
             step.target().callee().goal(),
-            addressOf(inbox, step.target().traced(), false, sequel),
+            addressOf(inbox, step.target().traced(), false, continuation),
             caller.negated,
             false);
-    if (sequel != null) {
-      caller.site.switchboard.register(new Outlet(branch.next()[0]));
+    if (continuation != null) {
+      caller.site.router.register(new Outlet(branch.next()[0]));
     }
   }
 
@@ -124,11 +124,11 @@ final class JoinTable extends CallTable {
    * Stands between the callee and this table. Each raw answer becomes a binding for the {@link
    * Step.Call#refinement}, under the tag that it came with.
    */
-  private final class Refinery implements Inbox {
+  private final class PushedFilter implements Inbox {
     private final SubgoalTable table;
     private final Subquery refine;
 
-    Refinery(Plan refinement) {
+    PushedFilter(Plan refinement) {
       table = caller.visit.table(refinement, caller.negated);
       refine =
           new Subquery(
@@ -160,7 +160,7 @@ final class JoinTable extends CallTable {
    * the origin drops repeated rows anyway.
    */
   private final class Outlet implements Inbox {
-    /** For the columns that a {@link Sequel} added on the way. */
+    /** For the columns that a {@link Continuation} added on the way. */
     private final @Nullable Match second;
 
     private final Branch[] rest;
@@ -168,11 +168,14 @@ final class JoinTable extends CallTable {
     private Value @Nullable [] lastFrame;
 
     /**
-     * @param sequel the query's second step, if the answers have been through that too
+     * @param continuation the query's second step, if the answers have been through that too
      */
-    Outlet(@Nullable Branch sequel) {
-      second = sequel != null && sequel.step() instanceof Step.Call call ? call.match() : null;
-      rest = sequel == null ? branch.next() : sequel.next();
+    Outlet(@Nullable Branch continuation) {
+      second =
+          continuation != null && continuation.step() instanceof Step.Call call
+              ? call.match()
+              : null;
+      rest = continuation == null ? branch.next() : continuation.next();
       width = step.match().width() + (second == null ? 0 : second.width());
     }
 

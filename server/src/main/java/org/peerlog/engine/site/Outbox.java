@@ -13,9 +13,9 @@ import java.util.Set;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchWriter;
+import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.Post;
-import org.peerlog.engine.wire.Trail;
+import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.plan.Operands;
 import org.peerlog.store.Page;
 import org.peerlog.transport.Links;
@@ -45,7 +45,7 @@ final class Outbox {
   private final long siteId;
   private final Int2ObjectMap<Draft> drafts = new Int2ObjectLinkedOpenHashMap<>(4);
   private final LongArrayList consumed = new LongArrayList();
-  private final List<Visit> visits = new ArrayList<>();
+  private final List<PeerContext> visits = new ArrayList<>();
   private final List<Message.Failure> failures = new ArrayList<>();
   private final Set<Message.Failure> everFailed = new HashSet<>();
   private final IntSet usedLinks = new IntLinkedOpenHashSet(4);
@@ -120,7 +120,7 @@ final class Outbox {
     }
   }
 
-  void willReport(Visit visit) {
+  void willReport(PeerContext visit) {
     visits.add(visit);
   }
 
@@ -142,11 +142,11 @@ final class Outbox {
   }
 
   /** Sends the batches, then the report. */
-  void flush(Post post, Trail trail, long millisLeft) {
+  void flush(MessageSink post, CriticalPath criticalPath, long millisLeft) {
     int origin = site.terms.route().originNode();
     List<Message.Produced> produced = new ArrayList<>(drafts.size() + 1);
     byte[] forOrigin = NO_BATCH;
-    List<Message.Parcel> parcels = new ArrayList<>();
+    List<Message.SealedBatch> sealedBatches = new ArrayList<>();
     int roomBytes = isWorthSorting(origin) ? site.limits.batchBytes() : 0;
     long bytes = localBytes;
     for (Draft draft : drafts.values()) {
@@ -162,10 +162,10 @@ final class Outbox {
       byte[] batch = draft.batch.toArray();
       if (node == origin) {
         forOrigin = batch;
-      } else if (batch.length <= Math.min(roomBytes, site.limits.parcelBytes())
-          && post.seals().seal(node, Message.Parcel.context(site.query, id), batch)
+      } else if (batch.length <= Math.min(roomBytes, site.limits.sealedBatchBytes())
+          && post.seals().seal(node, Message.SealedBatch.context(site.query, id), batch)
               instanceof byte[] sealed) {
-        parcels.add(new Message.Parcel(node, id, sealed));
+        sealedBatches.add(new Message.SealedBatch(node, id, sealed));
         roomBytes -= sealed.length;
       } else {
         usedLinks.add(node);
@@ -173,7 +173,13 @@ final class Outbox {
             post.send(
                 node,
                 new Message.Work(
-                    site.query, site.attempt, id, site.termsFor(node), trail, millisLeft, batch));
+                    site.query,
+                    site.attempt,
+                    id,
+                    site.termsFor(node),
+                    criticalPath,
+                    millisLeft,
+                    batch));
       }
     }
     long[] done = consumed.toLongArray();
@@ -194,7 +200,7 @@ final class Outbox {
             site.attempt,
             siteId,
             reports++,
-            trail,
+            criticalPath,
             done,
             produced,
             site.waits.levels(),
@@ -203,7 +209,7 @@ final class Outbox {
             peerPairs.size(),
             bytes,
             forOrigin,
-            parcels,
+            sealedBatches,
             answer);
     post.send(origin, report);
     reset();

@@ -18,12 +18,12 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Headers;
 import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.Post;
+import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
-import org.peerlog.engine.wire.Trail;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Lookahead;
@@ -54,9 +54,9 @@ public final class Site {
   final Headers headers = new Headers();
   final Agenda agenda;
   final Waits waits = new Waits();
-  final Spot spot;
+  final InlineEvaluator spot;
   final Interpreter interpreter;
-  final Switchboard switchboard;
+  final CallRouter router;
   final Outbox outbox;
 
   /** Only at the origin. */
@@ -65,18 +65,18 @@ public final class Site {
   /** Only at the origin, and unless its owner asks. */
   @Nullable OwnReads ownReads;
 
-  private final Surroundings surroundings;
+  private final SiteContext context;
   private final byte[] encodedTerms;
 
   /** Nodes that have sent work, and so have the terms. Kept only if those have pins. */
   private final IntSet informed = new IntOpenHashSet(0);
 
-  private final Int2ObjectMap<Visit> visits = new Int2ObjectLinkedOpenHashMap<>(4);
+  private final Int2ObjectMap<PeerContext> visits = new Int2ObjectLinkedOpenHashMap<>(4);
   private final LongSet seen = new LongOpenHashSet(4);
   private final ArrayDeque<Arrival> inbox = new ArrayDeque<>(4);
   private int lastPeer;
   private int lastSender;
-  private Trail trail = Trail.START;
+  private CriticalPath criticalPath = CriticalPath.START;
   private long vertices;
   private int kinds;
   private long flushAt;
@@ -92,16 +92,16 @@ public final class Site {
    * @param id fresh and random
    * @throws MalformedException if the terms are
    */
-  public Site(Surroundings surroundings, Lookahead lookahead, Message.Work first, long id) {
+  public Site(SiteContext context, Lookahead lookahead, Message.Work first, long id) {
     agenda = new Agenda(lookahead, meter);
-    this.surroundings = surroundings;
+    this.context = context;
     query = first.query();
     attempt = first.attempt();
-    node = surroundings.node();
-    limits = surroundings.limits();
+    node = context.node();
+    limits = context.limits();
     encodedTerms = first.terms();
     terms = Terms.decode(encodedTerms);
-    directory = surroundings.directory().get();
+    directory = context.directory().get();
     Route route = terms.route();
     if (!(directory.peer(route.originPeer()) instanceof Peer known
         && known.livesOn(route.originNode()))) {
@@ -110,9 +110,9 @@ public final class Site {
     origin = known;
     lastPeer = origin.id();
     lastSender = node;
-    spot = new Spot(agenda, limits.spotFuel());
+    spot = new InlineEvaluator(agenda, limits.spotFuel());
     interpreter = new Interpreter(agenda, spot);
-    switchboard = new Switchboard(this, id);
+    router = new CallRouter(this, id);
     outbox = new Outbox(this, id);
     flushAt = limits.flushFuel();
     meter.charge(TERMS_EXPANSION * encodedTerms.length);
@@ -123,7 +123,7 @@ public final class Site {
     agenda.add(
         0,
         () -> {
-          Visit visit = visit(origin.id(), 0);
+          PeerContext visit = visit(origin.id(), 0);
           if (visit != null) {
             boolean isOwner = question.asker().isOwner();
             Planner planner =
@@ -181,9 +181,9 @@ public final class Site {
    *
    * @throws TroubleException if the attempt can't go on
    */
-  public void work(Post post, long now, long millisLeft) {
+  public void work(MessageSink post, long now, long millisLeft) {
     if (now > pausedAt) {
-      trail = trail.after(now - pausedAt);
+      criticalPath = criticalPath.after(now - pausedAt);
     }
     pausedAt = Long.MAX_VALUE;
     agenda.refuel(limits.sliceFuel());
@@ -200,7 +200,7 @@ public final class Site {
     }
     if (!hasWork() || agenda.spent() >= flushAt) {
       flushAt = agenda.spent() + limits.flushFuel();
-      outbox.flush(post, trail, millisLeft);
+      outbox.flush(post, criticalPath, millisLeft);
     }
   }
 
@@ -236,7 +236,7 @@ public final class Site {
 
   /** Tells each peer's owner what this attempt took. */
   public void close() {
-    for (Visit visit : visits.values()) {
+    for (PeerContext visit : visits.values()) {
       visit.forEachTable(
           table -> {
             if (table.bindingsFromOthers > 0 || table.tuplesToOthers > 0) {
@@ -255,7 +255,7 @@ public final class Site {
   }
 
   private void disclose(Peer peer, String relation, long bindings, long tuples) {
-    surroundings
+    context
         .disclosures()
         .record(
             new Disclosures.Disclosure(
@@ -266,26 +266,26 @@ public final class Site {
    * Pins the peer's version, if this is the first call to reach it. Null if the version asked for
    * is gone.
    */
-  @Nullable Visit visit(int peerId, int level) {
+  @Nullable PeerContext visit(int peerId, int level) {
     lastPeer = peerId;
-    Visit visit = visits.get(peerId);
+    PeerContext visit = visits.get(peerId);
     if (visit != null) {
       return visit;
     }
     Peer peer = directory.peer(peerId);
     if (peer == null) {
-      throw new TroubleException(Message.Trouble.Cause.COPY_UNAVAILABLE, peerId);
+      throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peerId);
     }
-    switch (surroundings.snapshots().open(peer, terms.pinOf(peer))) {
+    switch (context.snapshots().open(peer, terms.pinOf(peer))) {
       case Reading.Ready(Snapshot snapshot) -> {
-        visit = new Visit(this, peer, snapshot, surroundings.planners().apply(snapshot.program()));
+        visit = new PeerContext(this, peer, snapshot, context.planners().apply(snapshot.program()));
         visits.put(peerId, visit);
       }
       case Reading.VersionGone(String detail) ->
           outbox.fail(
               level, new Missing(peer.name().toString(), Missing.Reason.VERSION_GONE, detail));
       case Reading.Unavailable _ ->
-          throw new TroubleException(Message.Trouble.Cause.COPY_UNAVAILABLE, peerId);
+          throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peerId);
     }
     return visit;
   }
@@ -299,7 +299,7 @@ public final class Site {
     return (vertices++ * (Codec.MAX_NODE + 1) + node) * 2 + 1;
   }
 
-  /** A kind of row that is new to the agenda's sieve. */
+  /** A kind of row that is new to the agenda's dedup set. */
   int nextKind() {
     return kinds++;
   }
@@ -310,8 +310,8 @@ public final class Site {
     flushAt = 0;
   }
 
-  TroubleException tooBig() {
-    return new TroubleException(Message.Trouble.Cause.TOO_BIG, lastPeer);
+  FaultException tooBig() {
+    return new FaultException(Message.Fault.Cause.TOO_BIG, lastPeer);
   }
 
   /** A call's return address and tag may lead back here, and are only checked when answered. */
@@ -322,7 +322,7 @@ public final class Site {
       if (lastSender == node) {
         throw e;
       }
-      throw new TroubleException(Message.Trouble.Cause.LINK_LOST, lastSender);
+      throw new FaultException(Message.Fault.Cause.LINK_LOST, lastSender);
     }
   }
 
@@ -341,13 +341,13 @@ public final class Site {
     try {
       switch (arrival.message) {
         case Message.Work work -> {
-          trail = trail.longest(work.trail().next(now - arrival.at));
-          switchboard.receive(arrival.sender, work.batch());
+          criticalPath = criticalPath.longest(work.criticalPath().next(now - arrival.at));
+          router.receive(arrival.sender, work.batch());
         }
         case Message.Release release -> waits.release(release.level(), release.throughReport());
       }
     } catch (MalformedException _) {
-      throw new TroubleException(Message.Trouble.Cause.LINK_LOST, arrival.sender);
+      throw new FaultException(Message.Fault.Cause.LINK_LOST, arrival.sender);
     }
   }
 }

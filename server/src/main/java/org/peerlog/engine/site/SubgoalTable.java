@@ -5,13 +5,13 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.table.DedupSet;
 import org.peerlog.engine.table.RowSet;
-import org.peerlog.engine.table.Sieve;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
-import org.peerlog.plan.Lead;
 import org.peerlog.plan.Plan;
+import org.peerlog.plan.PrefetchHint;
 import org.peerlog.plan.Step;
 import org.peerlog.store.Lookahead;
 import org.peerlog.store.Page;
@@ -23,7 +23,7 @@ import org.peerlog.value.Value;
  * <p>Invariant: a binding is evaluated at most once, or where the goal forwards, at most once for
  * each return address. This is what stops a subquery from circling a supply loop forever. Forwarded
  * bindings are remembered by the {@link Agenda}, and a self-contained goal's may be worked out
- * again by the {@link Spot}.
+ * again by the {@link InlineEvaluator}.
  */
 final class SubgoalTable {
   private static final int TABLE_BYTES = 256;
@@ -33,7 +33,7 @@ final class SubgoalTable {
   private static final long BARREN = 0;
 
   final Site site;
-  final Visit visit;
+  final PeerContext visit;
   final Plan plan;
   final LongList negated;
   final int level;
@@ -41,7 +41,7 @@ final class SubgoalTable {
   /** The visit's table before this one. */
   final @Nullable SubgoalTable older;
 
-  /** Sets its bindings apart from other tables' in the agenda's sieve. */
+  /** Sets its bindings apart from other tables' in the agenda's dedup set. */
   private final int kind;
 
   // Made when first needed: most tables see only a binding or two, and only one way.
@@ -60,7 +60,7 @@ final class SubgoalTable {
 
   private record Traces(RowSet bindings, LongArrayList vertices) {}
 
-  SubgoalTable(Visit visit, Plan plan, LongList negated, @Nullable SubgoalTable older) {
+  SubgoalTable(PeerContext visit, Plan plan, LongList negated, @Nullable SubgoalTable older) {
     this.site = visit.site;
     this.visit = visit;
     this.plan = plan;
@@ -95,17 +95,17 @@ final class SubgoalTable {
     }
 
     @Override
-    boolean identify(Sieve sieve) {
+    boolean identify(DedupSet dedupSet) {
       if (!isOnTheWay || address.traced()) {
         return false;
       }
-      sieve.put(kind, address.key(tag), binding, plan.bindingWidth());
+      dedupSet.put(kind, address.key(tag), binding, plan.bindingWidth());
       return true;
     }
 
     @Override
     void announce(Lookahead lookahead) {
-      for (Lead lead : plan.leads()) {
+      for (PrefetchHint lead : plan.leads()) {
         lookahead.expect(visit.snapshot, lead.index(), binding[lead.column()]);
       }
     }
@@ -133,7 +133,7 @@ final class SubgoalTable {
     }
     long vertex = vertices.getLong(RowSet.numberOf(added));
     if (vertex != BARREN) {
-      site.switchboard.edge(visit, address, tag, vertex);
+      site.router.edge(visit, address, tag, vertex);
     }
   }
 
@@ -148,7 +148,7 @@ final class SubgoalTable {
         answer(address, tag, answers.cells(), row * plan.answerWidth());
       }
       if (saysComplete) {
-        site.switchboard.complete(visit, address, tag);
+        site.router.complete(visit, address, tag);
       }
       return answers.rows() > 0;
     }
@@ -178,7 +178,7 @@ final class SubgoalTable {
     if (discloses(address)) {
       tuplesToOthers++;
     }
-    site.switchboard.answer(visit, address, tag, cells, from, plan.answerWidth());
+    site.router.answer(visit, address, tag, cells, from, plan.answerWidth());
   }
 
   /** Whether what goes there is for another peer, or for an auditor. */

@@ -1,6 +1,6 @@
 package org.peerlog.engine.site;
 
-import org.peerlog.engine.table.Sieve;
+import org.peerlog.engine.table.DedupSet;
 import org.peerlog.store.Lookahead;
 
 /** One entry of an {@link Agenda}, which readies several together before it runs any. */
@@ -14,9 +14,9 @@ abstract class Task {
 
   /**
    * If it is to be dropped should it repeat an earlier task, puts what it would have in common with
-   * that one in the sieve, and returns true.
+   * that one in the dedup set, and returns true.
    */
-  boolean identify(Sieve sieve) {
+  boolean identify(DedupSet dedupSet) {
     return false;
   }
 

@@ -11,8 +11,8 @@ public interface Batch {
   void call(Subquery subquery, int caller, int callee, long tag, Value[] binding);
 
   /**
-   * An answer on its way to the return address, by way of the peer that its sequel is for. The
-   * receiver may keep the array.
+   * An answer on its way to the return address, by way of the peer that its continuation is for.
+   * The receiver may keep the array.
    */
   void offer(ReturnAddress address, int callee, long tag, Value[] answer);
 

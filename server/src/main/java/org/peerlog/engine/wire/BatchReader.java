@@ -9,7 +9,7 @@ import org.peerlog.value.Value;
 
 /** Unpacks what {@link BatchWriter} packed. */
 public final class BatchReader {
-  /** A first answer and its sequel's, each as wide as a binding pattern can be. */
+  /** A first answer and its continuation's, each as wide as a binding pattern can be. */
   private static final int WIDEST_ANSWER = 2 * (Byte.MAX_VALUE + 1);
 
   private final Headers headers;
@@ -60,11 +60,11 @@ public final class BatchReader {
         case BatchWriter.COMPLETE -> receiver.complete(site + subject, in.getVarint());
         case BatchWriter.OFFER -> {
           offered = subject == 0 ? offered : headers.addresses.read(in);
-          if (offered == null || offered.sequel() == null) {
+          if (offered == null || offered.continuation() == null) {
             throw new MalformedException("an offer of no sequel");
           }
           receiver.offer(
-              offered, in.getInt(), tag(in, offered), copy(in, offered.sequel().width()));
+              offered, in.getInt(), tag(in, offered), copy(in, offered.continuation().width()));
         }
         default -> throw new MalformedException("unknown kind of entry");
       }

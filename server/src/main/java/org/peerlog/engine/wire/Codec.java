@@ -32,7 +32,7 @@ public final class Codec {
   private static final int BRIEFING = 10;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
-  private static final List<Message.Trouble.Cause> CAUSES = List.of(Message.Trouble.Cause.values());
+  private static final List<Message.Fault.Cause> CAUSES = List.of(Message.Fault.Cause.values());
 
   private final ByteWriter out = new ByteWriter(4096);
 
@@ -56,8 +56,8 @@ public final class Codec {
           out.putByte(WORK)
               .putLong(work.id())
               .putBytes(work.terms())
-              .putVarint(work.trail().hops())
-              .putVarint(work.trail().queuedMillis())
+              .putVarint(work.criticalPath().hops())
+              .putVarint(work.criticalPath().queuedMillis())
               .putVarint(work.millisLeft())
               .putBytes(work.batch());
       case Message.Release release ->
@@ -68,19 +68,21 @@ public final class Codec {
       case Message.Bundle bundle -> {
         out.putByte(BUNDLE)
             .putBytes(bundle.terms())
-            .putVarint(bundle.trail().hops())
-            .putVarint(bundle.trail().queuedMillis())
+            .putVarint(bundle.criticalPath().hops())
+            .putVarint(bundle.criticalPath().queuedMillis())
             .putVarint(bundle.millisLeft())
             .putByte(bundle.isWide() ? 1 : 0);
-        encodeParcels(bundle.parcels());
+        encodeSealedBatches(bundle.sealedBatches());
       }
-      case Message.Briefing briefing -> {
-        out.putByte(BRIEFING).putBytes(briefing.terms()).putVarint(briefing.millisLeft());
-        out.putVarint(briefing.versions().size());
-        briefing.versions().forEach(each -> out.putVarint(each.peer()).putVarint(each.version()));
+      case Message.VersionPins versionPins -> {
+        out.putByte(BRIEFING).putBytes(versionPins.terms()).putVarint(versionPins.millisLeft());
+        out.putVarint(versionPins.versions().size());
+        versionPins
+            .versions()
+            .forEach(each -> out.putVarint(each.peer()).putVarint(each.version()));
       }
       case Message.Report report -> encodeReport(report);
-      case Message.Trouble trouble ->
+      case Message.Fault trouble ->
           out.putByte(TROUBLE)
               .putVarint(CAUSES.indexOf(trouble.cause()))
               .putVarint(trouble.subject());
@@ -100,7 +102,7 @@ public final class Codec {
   }
 
   /**
-   * @param heldUpMillis how long the frame queued on its way, which is added to its trail
+   * @param heldUpMillis how long the frame queued on its way, which is added to its critical path
    */
   public static Message decode(byte[] frame, long heldUpMillis) {
     var in = new ByteReader(frame);
@@ -113,7 +115,7 @@ public final class Codec {
               attempt,
               in.getLong(),
               in.getBytes(),
-              trail(in, heldUpMillis),
+              criticalPath(in, heldUpMillis),
               in.getInt(),
               in.getBytes());
       case RELEASE ->
@@ -123,12 +125,12 @@ public final class Codec {
               query,
               attempt,
               in.getBytes(),
-              trail(in, heldUpMillis),
+              criticalPath(in, heldUpMillis),
               in.getInt(),
               in.getInt(1) == 1,
-              parcels(in));
+              sealedBatches(in));
       case BRIEFING ->
-          new Message.Briefing(
+          new Message.VersionPins(
               query,
               attempt,
               in.getBytes(),
@@ -136,8 +138,8 @@ public final class Codec {
               list(in, () -> new Message.Version(in.getInt(), in.getVarint())));
       case REPORT -> decodeReport(query, attempt, in, heldUpMillis);
       case TROUBLE -> {
-        Message.Trouble.Cause cause = CAUSES.get(in.getInt(CAUSES.size() - 1));
-        yield new Message.Trouble(
+        Message.Fault.Cause cause = CAUSES.get(in.getInt(CAUSES.size() - 1));
+        yield new Message.Fault(
             query, attempt, cause, in.getInt(cause.isAboutNode() ? MAX_NODE : Integer.MAX_VALUE));
       }
       case CHECK -> new Message.Check(query, attempt);
@@ -152,8 +154,8 @@ public final class Codec {
     out.putByte(REPORT)
         .putLong(report.site())
         .putVarint(report.sequence())
-        .putVarint(report.trail().hops())
-        .putVarint(report.trail().queuedMillis());
+        .putVarint(report.criticalPath().hops())
+        .putVarint(report.criticalPath().queuedMillis());
     out.putVarint(report.consumed().length);
     for (long id : report.consumed()) {
       out.putLong(id);
@@ -185,13 +187,13 @@ public final class Codec {
           .putString(missing.detail());
     }
     out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
-    encodeParcels(report.parcels());
+    encodeSealedBatches(report.sealedBatches());
   }
 
-  private void encodeParcels(List<Message.Parcel> parcels) {
-    out.putVarint(parcels.size());
-    for (Message.Parcel parcel : parcels) {
-      out.putVarint(parcel.node()).putLong(parcel.id()).putBytes(parcel.sealed());
+  private void encodeSealedBatches(List<Message.SealedBatch> sealedBatches) {
+    out.putVarint(sealedBatches.size());
+    for (Message.SealedBatch sealedBatch : sealedBatches) {
+      out.putVarint(sealedBatch.node()).putLong(sealedBatch.id()).putBytes(sealedBatch.sealed());
     }
   }
 
@@ -199,7 +201,7 @@ public final class Codec {
       long query, int attempt, ByteReader in, long heldUpMillis) {
     long site = in.getLong();
     int sequence = in.getInt();
-    Trail trail = trail(in, heldUpMillis);
+    CriticalPath criticalPath = criticalPath(in, heldUpMillis);
     var consumed = new long[in.getCount()];
     for (int i = 0; i < consumed.length; i++) {
       consumed[i] = in.getLong();
@@ -234,7 +236,7 @@ public final class Codec {
         attempt,
         site,
         sequence,
-        trail,
+        criticalPath,
         consumed,
         produced,
         waiting,
@@ -243,12 +245,13 @@ public final class Codec {
         in.getVarint(),
         in.getVarint(),
         in.getBytes(),
-        parcels(in),
+        sealedBatches(in),
         Page.EMPTY);
   }
 
-  private static List<Message.Parcel> parcels(ByteReader in) {
-    return list(in, () -> new Message.Parcel(in.getInt(MAX_NODE), in.getLong(), in.getBytes()));
+  private static List<Message.SealedBatch> sealedBatches(ByteReader in) {
+    return list(
+        in, () -> new Message.SealedBatch(in.getInt(MAX_NODE), in.getLong(), in.getBytes()));
   }
 
   private static <T> List<T> list(ByteReader in, Supplier<T> item) {
@@ -259,7 +262,7 @@ public final class Codec {
     return items;
   }
 
-  private static Trail trail(ByteReader in, long heldUpMillis) {
-    return new Trail(in.getInt(Integer.MAX_VALUE / 2), in.getInt() + heldUpMillis);
+  private static CriticalPath criticalPath(ByteReader in, long heldUpMillis) {
+    return new CriticalPath(in.getInt(Integer.MAX_VALUE / 2), in.getInt() + heldUpMillis);
   }
 }

@@ -4,9 +4,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.peerlog.plan.Adornment;
+import org.peerlog.plan.Continuation;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
-import org.peerlog.plan.Sequel;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -21,9 +21,10 @@ public final class Headers {
   private static final int HAS_SEQUEL = 4;
   private static final List<Evidence> EVIDENCE = List.of(Evidence.values());
 
-  final Phrasebook<ReturnAddress> addresses =
-      new Phrasebook<>(Headers::writeAddress, Headers::readAddress);
-  final Phrasebook<Subquery> subqueries = new Phrasebook<>(this::writeSubquery, this::readSubquery);
+  final HeaderCache<ReturnAddress> addresses =
+      new HeaderCache<>(Headers::writeAddress, Headers::readAddress);
+  final HeaderCache<Subquery> subqueries =
+      new HeaderCache<>(this::writeSubquery, this::readSubquery);
 
   private void writeSubquery(Subquery subquery, ByteWriter out) {
     out.putString(subquery.goal().relation());
@@ -41,7 +42,7 @@ public final class Headers {
             in.getString(), Adornment.readFrom(in), EVIDENCE.get(in.getInt(EVIDENCE.size() - 1)));
     boolean forwarded = in.getByte() != 0;
     ReturnAddress address = addresses.read(in);
-    if (address.sequel() != null && address.sequel().width() != goal.answerWidth()) {
+    if (address.continuation() != null && address.continuation().width() != goal.answerWidth()) {
       throw new MalformedException("a sequel of the wrong width");
     }
     LongList negated = address.level() == 0 ? LongList.of() : new LongArrayList();
@@ -59,9 +60,9 @@ public final class Headers {
     out.putByte(
         (address.traced() ? TRACED : 0)
             | (address.awaits() ? AWAITS : 0)
-            | (address.sequel() != null ? HAS_SEQUEL : 0));
-    if (address.sequel() != null) {
-      address.sequel().writeTo(out);
+            | (address.continuation() != null ? HAS_SEQUEL : 0));
+    if (address.continuation() != null) {
+      address.continuation().writeTo(out);
     }
   }
 
@@ -78,6 +79,6 @@ public final class Headers {
         level,
         (flags & TRACED) != 0,
         (flags & AWAITS) != 0,
-        (flags & HAS_SEQUEL) != 0 ? Sequel.readFrom(in) : null);
+        (flags & HAS_SEQUEL) != 0 ? Continuation.readFrom(in) : null);
   }
 }

@@ -27,33 +27,39 @@ public sealed interface Message {
    * @param batch written by {@link BatchWriter}
    */
   record Work(
-      long query, int attempt, long id, byte[] terms, Trail trail, long millisLeft, byte[] batch)
+      long query,
+      int attempt,
+      long id,
+      byte[] terms,
+      CriticalPath criticalPath,
+      long millisLeft,
+      byte[] batch)
       implements Ledgered {}
 
   /**
-   * From the origin: the parcels that it has gathered for one node, each standing for a {@link
-   * Work}.
+   * From the origin: the sealed batches that it has gathered for one node, each standing for a
+   * {@link Work}.
    *
-   * @param isWide whether the origin expects to save frames by sorting the parcels that these lead
-   *     to
+   * @param isWide whether the origin expects to save frames by sorting the sealed batches that
+   *     these lead to
    */
   record Bundle(
       long query,
       int attempt,
       byte[] terms,
-      Trail trail,
+      CriticalPath criticalPath,
       long millisLeft,
       boolean isWide,
-      List<Parcel> parcels)
+      List<SealedBatch> sealedBatches)
       implements Message {
-    /** What an opened parcel stands for. */
+    /** What an opened sealed batch stands for. */
     public Work work(long id, byte[] batch) {
-      return new Work(query, attempt, id, terms, trail, millisLeft, batch);
+      return new Work(query, attempt, id, terms, criticalPath, millisLeft, batch);
     }
   }
 
   /** From the origin, as a later attempt starts: the versions that were seen of your peers. */
-  record Briefing(long query, int attempt, byte[] terms, long millisLeft, List<Version> versions)
+  record VersionPins(long query, int attempt, byte[] terms, long millisLeft, List<Version> versions)
       implements Message {}
 
   /**
@@ -68,7 +74,7 @@ public sealed interface Message {
    * @param site a fresh id for the site's tables; two from one node mean that tables were lost
    * @param waiting the levels at which the site now has negations or aggregates waiting
    * @param batch the message that {@code produced} lists for the origin's node, if there is one
-   * @param parcels those of the produced messages that the origin is to pass on
+   * @param sealed batches those of the produced messages that the origin is to pass on
    * @param rows of the answer. Only the origin's own site has any, so they never cross the wire.
    */
   record Report(
@@ -76,7 +82,7 @@ public sealed interface Message {
       int attempt,
       long site,
       int sequence,
-      Trail trail,
+      CriticalPath criticalPath,
       long[] consumed,
       List<Produced> produced,
       int[] waiting,
@@ -85,15 +91,15 @@ public sealed interface Message {
       long messages,
       long bytes,
       byte[] batch,
-      List<Parcel> parcels,
+      List<SealedBatch> sealedBatches,
       Page rows)
       implements Message {
     /** Roughly, and but for the rows, which never wait. */
     public long memoryBytes() {
       long entries = (long) consumed.length + produced.size() + waiting.length + peers.size();
       long total = ENTRY_BYTES * (1 + entries) + batch.length;
-      for (Parcel parcel : parcels) {
-        total += parcel.memoryBytes();
+      for (SealedBatch sealedBatch : sealedBatches) {
+        total += sealedBatch.memoryBytes();
       }
       for (Failure failure : failures) {
         total += ENTRY_BYTES + failure.missing.peer().length() + failure.missing.detail().length();
@@ -103,7 +109,7 @@ public sealed interface Message {
   }
 
   /** To the origin: the site has met a fault. But for a silent link, it has dropped its tables. */
-  record Trouble(long query, int attempt, Cause cause, int subject) implements Message {
+  record Fault(long query, int attempt, Cause cause, int subject) implements Message {
     public enum Cause {
       /** Frames to or from the subject, a node, were lost or garbled. */
       LINK_LOST,
@@ -147,7 +153,7 @@ public sealed interface Message {
    *
    * @param node the addressee on the way to the origin, and the sender on the way from it
    */
-  record Parcel(int node, long id, byte[] sealed) {
+  record SealedBatch(int node, long id, byte[] sealed) {
     /**
      * Binds a seal to one message of one query. An origin can get round that by its choice of ids,
      * so replies name their site too: see {@link ReturnAddress#inbox}.

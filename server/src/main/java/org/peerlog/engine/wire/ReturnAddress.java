@@ -1,20 +1,20 @@
 package org.peerlog.engine.wire;
 
 import org.jspecify.annotations.Nullable;
-import org.peerlog.plan.Sequel;
+import org.peerlog.plan.Continuation;
 
 /**
  * The call table that a subquery's answers go to. Each answer carries a tag that only that table
  * can read.
  *
  * @param inbox the table's number at its site, up to {@link #MAX_INBOX}, and in the bits above,
- *     that site's id. An origin holds on to the parcels that it passes on, and must not be able to
- *     replay one to another site, whose table of that number might answer the origin.
+ *     that site's id. An origin holds on to the sealed batches that it passes on, and must not be
+ *     able to replay one to another site, whose table of that number might answer the origin.
  * @param level how many negations and aggregates lie above the call
  * @param traced see {@link org.peerlog.plan.Target#traced}
  * @param awaits whether the caller would like to hear that a binding is complete
- * @param sequel what the caller will do next with each answer, if the peer that it names may do
- *     that instead
+ * @param continuation what the caller will do next with each answer, if the peer that it names may
+ *     do that instead
  */
 public record ReturnAddress(
     int node,
@@ -23,7 +23,7 @@ public record ReturnAddress(
     int level,
     boolean traced,
     boolean awaits,
-    @Nullable Sequel sequel) {
+    @Nullable Continuation continuation) {
   public static final int MAX_INBOX = (1 << 20) - 1;
 
   /** Untraced tags are below this, and it stands for all traced ones. */
@@ -34,13 +34,13 @@ public record ReturnAddress(
     return (long) node << 48 | (inbox & MAX_INBOX) << 28 | (traced ? TAG_LIMIT : tag);
   }
 
-  /** Where an answer goes once its sequel has been taken. */
-  public long sequelInbox() {
+  /** Where an answer goes once its continuation has been taken. */
+  public long continuationInbox() {
     return inbox + 1;
   }
 
-  public ReturnAddress withoutSequel() {
-    return sequel == null
+  public ReturnAddress withoutContinuation() {
+    return continuation == null
         ? this
         : new ReturnAddress(node, peer, inbox, level, traced, awaits, null);
   }

@@ -11,9 +11,9 @@ import org.peerlog.plan.Goal;
  * @param forwarded whether the sender is passing on somebody else's return address
  */
 public record Subquery(Goal goal, ReturnAddress address, LongList negated, boolean forwarded) {
-  public Subquery withoutSequel() {
-    return address.sequel() == null
+  public Subquery withoutContinuation() {
+    return address.continuation() == null
         ? this
-        : new Subquery(goal, address.withoutSequel(), negated, forwarded);
+        : new Subquery(goal, address.withoutContinuation(), negated, forwarded);
   }
 }

@@ -9,7 +9,7 @@ import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Json;
-import org.peerlog.replication.State;
+import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
 
 /** How a peer's copies stand. */
@@ -40,7 +40,7 @@ public final class StatusRoutes {
     Status.Partner partner = status.partner();
     if (partner == null) {
       other.put("state", "out_of_touch");
-    } else if (partner.state() == State.STOPPED) {
+    } else if (partner.state() == CopyState.STOPPED) {
       other.put("state", partner.state().label());
     } else {
       other.put("state", partner.state().label()).put("version", partner.storedVersion());
@@ -53,7 +53,7 @@ public final class StatusRoutes {
   private ObjectNode thisCopy(Call call, Status status) {
     boolean lacksTokens = status.serving() && !keyrings.isCurrent(call.peer());
     ObjectNode copy = place(call.peer(), thisNode);
-    copy.put("state", (lacksTokens ? State.CATCHING_UP : status.state()).label());
+    copy.put("state", (lacksTokens ? CopyState.CATCHING_UP : status.state()).label());
     copy.put("version", status.version()).put("paired", status.paired());
     // A reason may name the disk's files, which are no business of an auditor's.
     return call.isOwner() && !status.reason().isEmpty()

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The worker turns rows into JSON while they are hot in its cache, and wakes the event loop only
  * when a part is full, when rows have waited {@link #LINGER_MILLIS}, or at the verdict. So a quick
- * query costs one hand-over and one write. Nothing is written while the query is on probation,
- * since a 200 could not be taken back.
+ * query costs one hand-over and one write. Nothing is written while the query is on provisional
+ * admission, since a 200 could not be taken back.
  *
  * <p>Invariant: the engine's verdict is sent only after every row before it. If any row is dropped,
  * the client gets an incomplete verdict or none.

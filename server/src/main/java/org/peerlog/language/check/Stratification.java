@@ -19,7 +19,7 @@ import org.peerlog.language.error.InvalidException;
  * be longer than the stack is deep.
  */
 public final class Stratification {
-  private record Visit(String relation, Iterator<Use> uses) {}
+  private record PeerContext(String relation, Iterator<Use> uses) {}
 
   private final Map<String, List<Use>> uses = new LinkedHashMap<>();
   private final Map<String, List<String>> users = new HashMap<>();
@@ -81,11 +81,11 @@ public final class Stratification {
   private List<String> finishOrder() {
     List<String> finished = new ArrayList<>();
     Map<String, List<Use>> unvisited = new HashMap<>(uses);
-    Deque<Visit> path = new ArrayDeque<>();
+    Deque<PeerContext> path = new ArrayDeque<>();
     for (String root : uses.keySet()) {
       enter(root, unvisited, path);
       while (!path.isEmpty()) {
-        Visit visit = path.element();
+        PeerContext visit = path.element();
         if (visit.uses().hasNext()) {
           enter(visit.uses().next().atom().relation(), unvisited, path);
         } else {
@@ -96,10 +96,11 @@ public final class Stratification {
     return finished;
   }
 
-  private static void enter(String relation, Map<String, List<Use>> unvisited, Deque<Visit> path) {
+  private static void enter(
+      String relation, Map<String, List<Use>> unvisited, Deque<PeerContext> path) {
     List<Use> next = unvisited.remove(relation);
     if (next != null) {
-      path.push(new Visit(relation, next.iterator()));
+      path.push(new PeerContext(relation, next.iterator()));
     }
   }
 }

@@ -25,10 +25,12 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.value.Value;
 
-/** Puts the {@link Lobby} between clients and workers, under a lock and on the real clock. */
+/**
+ * Puts the {@link AdmissionQueue} between clients and workers, under a lock and on the real clock.
+ */
 public final class Admissions implements Queries {
   /** How often to call {@link #tick}. */
-  public static final long TICK_MILLIS = Lobby.TICK_MILLIS;
+  public static final long TICK_MILLIS = AdmissionQueue.TICK_MILLIS;
 
   /** Where admitted queries run. */
   public interface Engines {
@@ -36,7 +38,7 @@ public final class Admissions implements Queries {
     void submit(long query, Consumer<Engine> event);
   }
 
-  private final Lobby lobby;
+  private final AdmissionQueue admissionQueue;
   private final Engines engines;
   private final LongSupplier clockMillis;
   private final BooleanSupplier hasMemory;
@@ -56,7 +58,7 @@ public final class Admissions implements Queries {
       LongSupplier clockMillis,
       BooleanSupplier hasMemory,
       MeterRegistry metrics) {
-    this.lobby = new Lobby(initialWindow, clockMillis.getAsLong());
+    this.admissionQueue = new AdmissionQueue(initialWindow, clockMillis.getAsLong());
     this.engines = engines;
     this.clockMillis = clockMillis;
     this.hasMemory = hasMemory;
@@ -72,10 +74,10 @@ public final class Admissions implements Queries {
         Timer.builder("peerlog.query.queue.delay")
             .description("Time in queues, along a query's longest chain of messages")
             .register(metrics);
-    Gauge.builder("peerlog.query.waiting", lobby::waiting)
+    Gauge.builder("peerlog.query.waiting", admissionQueue::waiting)
         .description("Queries not yet admitted or refused")
         .register(metrics);
-    Gauge.builder("peerlog.query.window", lobby::windowSize)
+    Gauge.builder("peerlog.query.window", admissionQueue::windowSize)
         .description("How many queries this origin lets run at once")
         .register(metrics);
   }
@@ -86,7 +88,7 @@ public final class Admissions implements Queries {
     var decision = new Run(question, admission);
     update(
         now ->
-            lobby.arrive(
+            admissionQueue.arrive(
                 List.of(question.origin().id(), question.asker().name()),
                 question.timeLeft().toMillis(),
                 decision,
@@ -98,7 +100,7 @@ public final class Admissions implements Queries {
    * @param passing how many queries have tables on this node
    */
   public void tick(long passing) {
-    update(now -> lobby.tick(passing, now));
+    update(now -> admissionQueue.tick(passing, now));
   }
 
   private void update(LongConsumer event) {
@@ -106,8 +108,8 @@ public final class Admissions implements Queries {
     synchronized (this) {
       long now = clockMillis.getAsLong();
       event.accept(now);
-      if (lobby.waiting() > 0 && hasMemory.getAsBoolean()) {
-        lobby.admit(now);
+      if (admissionQueue.waiting() > 0 && hasMemory.getAsBoolean()) {
+        admissionQueue.admit(now);
       }
       announcements = decided;
       decided = new ArrayList<>();
@@ -124,7 +126,7 @@ public final class Admissions implements Queries {
     private volatile @Nullable Ticket ticket;
     private volatile @Nullable Client client;
 
-    /** How probation ended, which may be before there is a client to tell. */
+    /** How provisional admission ended, which may be before there is a client to tell. */
     private final CompletableFuture<Boolean> isConfirmed = new CompletableFuture<>();
 
     Run(Question question, CompletableFuture<Admission> admission) {
@@ -208,15 +210,15 @@ public final class Admissions implements Queries {
     public void verdict(Verdict verdict) {
       if (!verdict.isComplete()) {
         // The tick that would have refused it may itself be late.
-        update(now -> lobby.review(requireNonNull(ticket), now));
+        update(now -> admissionQueue.review(requireNonNull(ticket), now));
       }
       requireNonNull(client).verdict(verdict);
       queued.record(verdict.stats().queuedMillis(), TimeUnit.MILLISECONDS);
-      update(now -> lobby.finish(requireNonNull(ticket), now));
+      update(now -> admissionQueue.finish(requireNonNull(ticket), now));
     }
 
     private void leave() {
-      update(_ -> lobby.leave(requireNonNull(ticket)));
+      update(_ -> admissionQueue.leave(requireNonNull(ticket)));
     }
   }
 }

@@ -1,6 +1,9 @@
 package org.peerlog.node.admission;
 
-/** One query's way through the {@link Lobby}. Guarded as that is, but for {@link #progress}. */
+/**
+ * One query's way through the {@link AdmissionQueue}. Guarded as that is, but for {@link
+ * #progress}.
+ */
 final class Ticket {
   final Object auditor;
   final long arrivedAt;
@@ -25,7 +28,7 @@ final class Ticket {
 
   /** A query hears {@code refuse}, or else {@code admit} and then at most one of the two. */
   interface Decision {
-    /** It may run, on {@link Probation}. */
+    /** It may run, on {@link ProvisionalAdmission}. */
     void admit(Ticket ticket);
 
     /** It will not be refused now. */

@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
-import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.node.admission.Admissions;
 import org.peerlog.transport.Links;
@@ -44,10 +44,10 @@ final class Worker implements EngineHost {
   /**
    * @param afterTick runs on this worker's thread
    */
-  Worker(int number, Surroundings surroundings, Links links, Consumer<Worker> afterTick) {
+  Worker(int number, SiteContext context, Links links, Consumer<Worker> afterTick) {
     this.links = links;
     this.afterTick = afterTick;
-    this.engine = new Engine(surroundings, this);
+    this.engine = new Engine(context, this);
     this.thread =
         Thread.ofPlatform()
             .name("query-" + number)
@@ -132,7 +132,7 @@ final class Worker implements EngineHost {
 
   @Override
   public void send(int node, byte[] frame) {
-    links.send(node, Transit.stamp(frame, clockMillis()));
+    links.send(node, OneWayDelay.stamp(frame, clockMillis()));
   }
 
   @Override
@@ -155,7 +155,7 @@ final class Worker implements EngineHost {
   }
 
   @Override
-  public void gaveUp(int originNode, Message.Trouble trouble) {
+  public void gaveUp(int originNode, Message.Fault trouble) {
     log.info(
         "query {} from node {}: gave up attempt {} here, since {} {}",
         HexFormat.of().toHexDigits(trouble.query()),

@@ -17,7 +17,7 @@ import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Snapshots;
-import org.peerlog.engine.site.Surroundings;
+import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.language.Program;
 import org.peerlog.node.admission.Admissions;
@@ -37,7 +37,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private final List<Worker> workers = new ArrayList<>();
   private final long memoryBytes;
   private final FrameQuota quota;
-  private final Transit transit = new Transit();
+  private final OneWayDelay transit = new OneWayDelay();
   private final Counter malformed;
   private final Counter bundles;
 
@@ -61,8 +61,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     quota = new FrameQuota(Math.max(2L * Links.MAX_FRAME_BYTES, memoryBytes / 2));
     LoadingCache<Program, Planner> planners =
         Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Planner::new);
-    var surroundings =
-        new Surroundings(
+    var context =
+        new SiteContext(
             node,
             directory,
             snapshots,
@@ -70,7 +70,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             disclosures,
             EngineLimits.usual(settings.fewNodes(), memoryBytes / 4 * 3));
     for (int i = 0; i < settings.threads(); i++) {
-      workers.add(new Worker(i, surroundings, links, this::afterTick));
+      workers.add(new Worker(i, context, links, this::afterTick));
     }
     admissions =
         new Admissions(
@@ -84,7 +84,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
         Counter.builder("peerlog.query.bundles")
             .description("Frames of sealed batches that an origin has sorted for this node")
             .register(metrics);
-    Gauge.builder("peerlog.query.running", () -> total(Engine.Footprint::inquiries))
+    Gauge.builder("peerlog.query.running", () -> total(Engine.Footprint::coordinators))
         .description("Queries asked at this node")
         .register(metrics);
     Gauge.builder("peerlog.query.sites", () -> total(Engine.Footprint::sites))
@@ -103,7 +103,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void received(int node, byte[] stamped) {
-    Transit.Arrival arrival;
+    OneWayDelay.Arrival arrival;
     try {
       arrival = transit.open(node, stamped, Worker.clockMillis());
     } catch (MalformedException e) {

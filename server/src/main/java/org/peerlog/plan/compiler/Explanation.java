@@ -113,7 +113,7 @@ public record Explanation(String plan, List<String> warnings) {
     private String words(Step step) {
       return switch (step) {
         case Step.Lookup lookup -> (lookup.negated() ? "find nothing in a " : "") + access(lookup);
-        case Step.Test _, Step.Among _ -> "compare";
+        case Step.Test _, Step.InList _ -> "compare";
         case Step.Assign _ -> "compute";
         case Step.Cite _ -> "note the proof";
         case Step.Emit _ -> "answer";

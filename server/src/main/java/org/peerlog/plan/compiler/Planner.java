@@ -108,14 +108,14 @@ public final class Planner {
     }
     Plan.Steps tree = StepTree.of(rules, adornment.given());
     return new Plan(
-        Common.of(goal),
+        StepInterner.of(goal),
         context.source(),
         scope.isSelfContained(relation),
         relation.export() instanceof Export.Public,
         rules.stream().filter(steps -> steps.getLast().step() instanceof Step.Forward).count()
             < calls(relation),
         tree,
-        Leads.of(tree.roots(), adornment.given()));
+        PrefetchHints.of(tree.roots(), adornment.given()));
   }
 
   private long calls(Relation relation) {
@@ -158,7 +158,7 @@ public final class Planner {
     var adornment = new Adornment(columns);
     var steps = new RuleCompiler(context, head, adornment).body(body);
     return new Plan(
-        Common.of(new Goal(context.relation(), adornment, context.evidence())),
+        StepInterner.of(new Goal(context.relation(), adornment, context.evidence())),
         context.source(),
         context.scope().isSelfContained(body),
         false,

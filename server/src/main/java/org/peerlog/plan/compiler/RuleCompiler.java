@@ -132,7 +132,7 @@ final class RuleCompiler {
             && context.scope().list(atom) instanceof Set<Value> constants
             && atom.arguments().getFirst() instanceof Term term
             && slots.isBound(term)
-        ? new Step.Among(new Operands(List.of(slots.operand(term))), constants, negated)
+        ? new Step.InList(new Operands(List.of(slots.operand(term))), constants, negated)
         : null;
   }
 
@@ -322,7 +322,7 @@ final class RuleCompiler {
         columns[i] = wanted.contains(i) ? (byte) wanted.indexOf(i) : Adornment.IGNORED;
       }
     }
-    var goal = Common.of(new Goal(atom.relation(), new Adornment(columns), evidence));
+    var goal = StepInterner.of(new Goal(atom.relation(), new Adornment(columns), evidence));
     boolean isOfQuery =
         context.source().isQueryText()
             && Scope.isLocal(atom)
@@ -339,7 +339,7 @@ final class RuleCompiler {
     List<Operand> arguments = Stream.concat(binding.stream(), Stream.of(peer)).toList();
     return new Target(
         callee,
-        Common.of(new Operands(arguments)),
+        StepInterner.of(new Operands(arguments)),
         !arguments.stream().allMatch(slots::isFixed),
         local);
   }
@@ -363,7 +363,7 @@ final class RuleCompiler {
   }
 
   private void add(Step step) {
-    steps.add(new StepTree.Placed(Common.step(step), slotsPlaced, slots.count()));
+    steps.add(new StepTree.Placed(StepInterner.step(step), slotsPlaced, slots.count()));
     slotsPlaced = slots.count();
   }
 }

@@ -79,7 +79,7 @@ final class Slots {
       }
       columns.add(operand(term));
     }
-    return Common.of(new Match(new Operands(columns), firstNew));
+    return StepInterner.of(new Match(new Operands(columns), firstNew));
   }
 
   Operand peerOf(Literal.Atom atom) {

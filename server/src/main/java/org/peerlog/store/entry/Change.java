@@ -16,7 +16,7 @@ public sealed interface Change {
   record Rules(Program program) implements Change {}
 
   /** Removals come before additions. */
-  record Facts(List<Rows> parts) implements Change {}
+  record Facts(List<FactRows> parts) implements Change {}
 
   default byte[] encode() {
     return switch (this) {
@@ -24,7 +24,7 @@ public sealed interface Change {
           new ByteWriter(64).putByte(RULES).putString(program.source()).toArray();
       case Facts(var parts) -> {
         int bytes = 0;
-        for (Rows part : parts) {
+        for (FactRows part : parts) {
           bytes += 64 + part.bytes();
         }
         var out = new ByteWriter(bytes);
@@ -62,9 +62,9 @@ public sealed interface Change {
   }
 
   private static Facts decodeFacts(byte[] payload, ByteReader in, Program program) {
-    List<Rows> parts = new ArrayList<>();
+    List<FactRows> parts = new ArrayList<>();
     for (int left = in.getCount(); left > 0; left--) {
-      parts.add(Rows.decode(payload, in, program));
+      parts.add(FactRows.decode(payload, in, program));
     }
     return new Facts(parts);
   }

@@ -90,14 +90,15 @@ public final class Preparer {
     if (facts.ifVersion().isPresent() && facts.ifVersion().getAsLong() != version) {
       throw new ConflictException(facts.ifVersion().getAsLong(), version);
     }
-    List<Rows> parts = new ArrayList<>();
+    List<FactRows> parts = new ArrayList<>();
     facts.remove().forEach((name, rows) -> parts.add(checkRows(program, name, false, rows)));
     facts.add().forEach((name, rows) -> parts.add(checkRows(program, name, true, rows)));
     return new Change.Facts(parts);
   }
 
-  private static Rows checkRows(Program program, String name, boolean added, List<Value[]> rows) {
-    Declaration declaration = Rows.declaration(program, name);
+  private static FactRows checkRows(
+      Program program, String name, boolean added, List<Value[]> rows) {
+    Declaration declaration = FactRows.declaration(program, name);
     if (declaration == null) {
       throw invalid(
           "undeclared_relation",
@@ -133,14 +134,15 @@ public final class Preparer {
         cells.putValue(row[i]);
       }
     }
-    return Rows.of(name, added, columns.isEmpty() ? Math.min(1, number) : number, cells);
+    return FactRows.of(name, added, columns.isEmpty() ? Math.min(1, number) : number, cells);
   }
 
   private Change checkRules(Program next, Program program, Snapshot synced) {
     for (Relation relation : program.relations()) {
       Declaration old = relation.declaration();
-      Declaration replacement = Rows.declaration(next, relation.name());
-      if (old == null || (replacement != null && Rows.types(old).equals(Rows.types(replacement)))) {
+      Declaration replacement = FactRows.declaration(next, relation.name());
+      if (old == null
+          || (replacement != null && FactRows.types(old).equals(FactRows.types(replacement)))) {
         continue;
       }
       if (hasFacts(relation.name(), synced)) {
@@ -160,7 +162,7 @@ public final class Preparer {
     if (unsynced.containsValue(true)) {
       return true;
     }
-    Declaration stored = Rows.declaration(synced.program(), name);
+    Declaration stored = FactRows.declaration(synced.program(), name);
     if (stored == null) {
       return false;
     }
@@ -187,12 +189,12 @@ public final class Preparer {
       if (!(entry.change() instanceof Change.Facts(var parts))) {
         continue;
       }
-      for (Rows rows : parts) {
+      for (FactRows rows : parts) {
         if (rows.relation().equals(name)) {
           int arity = requireNonNull(entry.program().relation(name)).arity();
           ByteReader cells = rows.cells();
           for (int row = 0; row < rows.count(); row++) {
-            facts.put(Rows.nextRow(cells, arity), rows.added());
+            facts.put(FactRows.nextRow(cells, arity), rows.added());
           }
         }
       }

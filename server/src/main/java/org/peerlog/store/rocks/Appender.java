@@ -20,12 +20,12 @@ import org.peerlog.store.rocks.database.StoreFolder;
 final class Appender {
   private record Staged(List<Entry> entries, List<Change> changes, CommitLog.Unsynced commit) {}
 
-  private final State state;
+  private final StoreState state;
   private final @Nullable Lease lease;
   private @Nullable Staged staged;
 
   /** First applies what the commit log has for the state, and a crash kept from its database. */
-  Appender(State state, StoreFolder folder, @Nullable CommitLog log) throws IOException {
+  Appender(StoreState state, StoreFolder folder, @Nullable CommitLog log) throws IOException {
     this.state = state;
     if (log != null) {
       List<Entry> lost = Lease.unapplied(log, folder, state.progress().lastVersion());
@@ -36,7 +36,7 @@ final class Appender {
     this.lease = log == null ? null : Lease.renew(log, folder);
   }
 
-  State state() {
+  StoreState state() {
     return state;
   }
 

@@ -5,13 +5,13 @@ import org.peerlog.language.ast.Index;
 import org.peerlog.store.Lookahead;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.cache.table.Prefetcher;
-import org.peerlog.store.rocks.cached.Pack;
+import org.peerlog.store.rocks.cached.HashIndex;
 import org.peerlog.value.Value;
 
 /** Looks ahead in the packs that are on the heap. What is only on disk is left there. */
 final class CacheLookahead implements Lookahead {
   private final Prefetcher prefetcher = new Prefetcher();
-  private @Nullable Pack lastPack;
+  private @Nullable HashIndex lastPack;
   private @Nullable Value lastLead;
 
   @Override
@@ -19,7 +19,7 @@ final class CacheLookahead implements Lookahead {
   public void expect(Snapshot snapshot, Index index, Value lead) {
     // One key's facts lie together, whatever their relations.
     if (snapshot instanceof RocksSnapshot rocks
-        && rocks.packOf(index) instanceof Pack pack
+        && rocks.packOf(index) instanceof HashIndex pack
         && (pack != lastPack || lead != lastLead)) {
       pack.expect(lead, prefetcher);
       lastPack = pack;

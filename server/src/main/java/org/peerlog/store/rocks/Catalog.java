@@ -2,9 +2,9 @@ package org.peerlog.store.rocks;
 
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import org.peerlog.store.entry.Rows;
+import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.FactWriter;
 import org.peerlog.store.rocks.facts.Scan;
 import org.peerlog.store.rocks.facts.StoredIndex;
@@ -50,11 +50,11 @@ final class Catalog {
   private Schema read(long version) {
     return database.iterate(
         iterator -> {
-          iterator.seekForPrev(Keys.SCHEMA.at(version));
-          if (!Database.isAt(iterator, Keys.SCHEMA.prefix())) {
+          iterator.seekForPrev(MetadataKeys.SCHEMA.at(version));
+          if (!Database.isAt(iterator, MetadataKeys.SCHEMA.prefix())) {
             return Schema.EMPTY;
           }
-          long installed = Keys.version(iterator.key());
+          long installed = MetadataKeys.version(iterator.key());
           Schema known = parsed.get(installed);
           return known != null ? known : remember(Schema.decode(installed, iterator.value()));
         });
@@ -73,7 +73,7 @@ final class Catalog {
    * refers to their ids, so a crash leaves only litter, which the next call clears.
    */
   void buildIndexes(Schema next) {
-    database.clear(Keys.space(newest.nextId()), Keys.space(Integer.MAX_VALUE));
+    database.clear(MetadataKeys.space(newest.nextId()), MetadataKeys.space(Integer.MAX_VALUE));
     for (StoredIndex index : next.indexes()) {
       if (index.id() >= newest.nextId()) {
         newest.indexes(index.relation()).stream()
@@ -85,7 +85,7 @@ final class Catalog {
   }
 
   private void copy(StoredIndex source, StoredIndex target, long version) {
-    byte[] prefix = Keys.space(source.id());
+    byte[] prefix = MetadataKeys.space(source.id());
     var cells = new ByteWriter(4096);
     long seed = 0;
     for (byte[] from = prefix; from != null; ) {
@@ -100,7 +100,7 @@ final class Catalog {
         from = scan.resume();
       }
       var writer = new FactWriter(database, 0, seed++);
-      writer.add(target, Rows.of(target.relation(), true, count, cells), version);
+      writer.add(target, FactRows.of(target.relation(), true, count, cells), version);
       database.writeUnsynced(writer::writeTo);
     }
   }

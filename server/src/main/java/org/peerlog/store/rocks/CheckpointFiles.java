@@ -16,7 +16,7 @@ record CheckpointFiles(Path scratch, long version, List<Path> files) implements 
   static final String CONTENTS = "CONTENTS";
 
   /** No write may run meanwhile. */
-  static CheckpointFiles of(State state, Path scratch) throws IOException {
+  static CheckpointFiles of(StoreState state, Path scratch) throws IOException {
     Path folder = scratch.resolve("checkpoint");
     long version =
         state

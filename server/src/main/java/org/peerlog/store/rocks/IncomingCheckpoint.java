@@ -75,7 +75,7 @@ final class IncomingCheckpoint implements Installation {
           database.call(
               db -> {
                 db.verifyChecksum();
-                return new State(database, null, 0).progress().lastVersion();
+                return new StoreState(database, null, 0).progress().lastVersion();
               });
       if (!contents.equals(files + "version " + version + "\n")) {
         throw new MalformedException("the checkpoint is not of the version that it claims");

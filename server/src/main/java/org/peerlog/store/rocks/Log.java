@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.peerlog.store.Entry;
-import org.peerlog.store.rocks.database.Batch;
+import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.rocksdb.RocksIterator;
 
 /** The recent entries, for a partner that is behind; and the epoch of every version there was. */
@@ -22,7 +22,7 @@ final class Log {
   Log(Database database) {
     this.database = database;
     this.familyId = database.logFamily().getID();
-    epochs.putAll(database.numbers(Keys.EPOCH));
+    epochs.putAll(database.numbers(MetadataKeys.EPOCH));
   }
 
   long epochAt(long version) {
@@ -31,17 +31,18 @@ final class Log {
   }
 
   /** If the batch is not written the store stops, so the epochs need no undoing. */
-  void append(Batch batch, Entry entry) {
-    batch.putIn(familyId, Keys.ENTRY.at(entry.version()), entry.payload());
+  void append(AtomicWrite batch, Entry entry) {
+    batch.putIn(familyId, MetadataKeys.ENTRY.at(entry.version()), entry.payload());
     if (entry.epoch() != epochAt(entry.version())) {
-      batch.put(Keys.EPOCH.at(entry.version()), Database.number(entry.epoch()));
+      batch.put(MetadataKeys.EPOCH.at(entry.version()), Database.number(entry.epoch()));
       epochs.put(entry.version(), entry.epoch());
     }
   }
 
-  void trim(Batch batch, long fromVersion, long untilVersion) {
+  void trim(AtomicWrite batch, long fromVersion, long untilVersion) {
     if (fromVersion < untilVersion) {
-      batch.deleteRangeIn(familyId, Keys.ENTRY.at(fromVersion), Keys.ENTRY.at(untilVersion));
+      batch.deleteRangeIn(
+          familyId, MetadataKeys.ENTRY.at(fromVersion), MetadataKeys.ENTRY.at(untilVersion));
     }
   }
 
@@ -50,12 +51,12 @@ final class Log {
         db -> {
           List<Entry> entries = new ArrayList<>();
           try (RocksIterator iterator = db.newIterator(database.logFamily())) {
-            iterator.seek(Keys.ENTRY.at(fromVersion));
+            iterator.seek(MetadataKeys.ENTRY.at(fromVersion));
             long bytes = 0;
             for (long version = fromVersion;
                 version <= lastVersion
                     && bytes <= maxBytes
-                    && Database.isAt(iterator, Keys.ENTRY.at(version));
+                    && Database.isAt(iterator, MetadataKeys.ENTRY.at(version));
                 version++, iterator.next()) {
               entries.add(new Entry(version, epochAt(version), iterator.value()));
               bytes += entries.getLast().payload().length;

@@ -3,7 +3,7 @@ package org.peerlog.store.rocks;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.Scan;
 import org.peerlog.store.rocks.facts.StoredIndex;
 
@@ -16,7 +16,7 @@ final class RelationSizes {
 
   private RelationSizes() {}
 
-  static Map<String, Long> of(State state) {
+  static Map<String, Long> of(StoreState state) {
     long version = state.progress().lastVersion();
     Map<String, Long> sizes = new LinkedHashMap<>();
     for (StoredIndex index : state.catalog().at(version).indexes()) {
@@ -26,7 +26,7 @@ final class RelationSizes {
   }
 
   private static long count(Database database, StoredIndex index, long version) {
-    byte[] start = Keys.space(index.id());
+    byte[] start = MetadataKeys.space(index.id());
     byte[] from = start;
     long facts = 0;
     for (int page = 0; page < MOST_PAGES; page++) {
@@ -39,6 +39,8 @@ final class RelationSizes {
     }
     double counted = Math.max(1, database.bytesBetween(start, from));
     return (long)
-        (facts * Math.max(1, database.bytesBetween(start, Keys.space(index.id() + 1)) / counted));
+        (facts
+            * Math.max(
+                1, database.bytesBetween(start, MetadataKeys.space(index.id() + 1)) / counted));
   }
 }

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.store.rocks.database.Batch;
+import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.FactWriter;
 import org.peerlog.store.rocks.facts.StoredIndex;
@@ -34,11 +34,11 @@ final class Retention {
   /** In a smaller store, the room that a sweep frees is not worth a rewrite. */
   private static final long WORTH_MERGING_BYTES = 16 << 20;
 
-  private final State state;
+  private final StoreState state;
   private final Database database;
   private final Lock writing;
 
-  Retention(State state, Lock writing) {
+  Retention(StoreState state, Lock writing) {
     this.state = state;
     this.database = state.database();
     this.writing = writing;
@@ -48,11 +48,12 @@ final class Retention {
    * @param keptVersion stays readable however old its successor is
    */
   void pass(long nowMillis, Duration retention, long keptVersion) {
-    NavigableMap<Long, Long> marks = database.numbers(Keys.MARK);
+    NavigableMap<Long, Long> marks = database.numbers(MetadataKeys.MARK);
     Progress progress = state.progress();
     long last = progress.lastVersion();
     if (last > progress.oldestVersion() && !marks.containsKey(last)) {
-      database.writeUnsynced(batch -> batch.put(Keys.MARK.at(last), Database.number(nowMillis)));
+      database.writeUnsynced(
+          batch -> batch.put(MetadataKeys.MARK.at(last), Database.number(nowMillis)));
     }
     long expiry = nowMillis - retention.toMillis();
     long overdue = expiry - retention.toMillis() / SWEEPS_PER_RETENTION;
@@ -83,21 +84,22 @@ final class Retention {
     // Ids rise, so the indexes that no retained schema has are the gaps in the oldest one's.
     int unused = 1;
     for (int id : schema.indexes().stream().mapToInt(StoredIndex::id).sorted().toArray()) {
-      database.clear(Keys.space(unused), Keys.space(id));
+      database.clear(MetadataKeys.space(unused), MetadataKeys.space(id));
       unused = id + 1;
     }
-    database.clear(Keys.space(unused), Keys.space(schema.nextId()));
-    database.clear(Keys.SCHEMA.at(0), Keys.SCHEMA.at(schema.version()));
+    database.clear(MetadataKeys.space(unused), MetadataKeys.space(schema.nextId()));
+    database.clear(MetadataKeys.SCHEMA.at(0), MetadataKeys.SCHEMA.at(schema.version()));
     for (StoredIndex index : schema.indexes()) {
-      for (byte[] from = Keys.space(index.id()); from != null; ) {
+      for (byte[] from = MetadataKeys.space(index.id()); from != null; ) {
         from = sweep(index, from, oldest);
       }
     }
-    if (database.bytesBetween(Keys.space(1), Keys.space(Integer.MAX_VALUE)) > WORTH_MERGING_BYTES) {
+    if (database.bytesBetween(MetadataKeys.space(1), MetadataKeys.space(Integer.MAX_VALUE))
+        > WORTH_MERGING_BYTES) {
       database.compactions().mergeAll();
     }
     // Last, so that a sweep that was interrupted is repeated.
-    database.clear(Keys.MARK.at(0), Keys.MARK.at(oldest + 1));
+    database.clear(MetadataKeys.MARK.at(0), MetadataKeys.MARK.at(oldest + 1));
   }
 
   /** Sweeps one slice, and returns where the next starts. */
@@ -108,17 +110,17 @@ final class Retention {
           iterator -> {
             iterator.seek(from);
             database.writeUnsynced(batch -> sweepSlice(iterator, batch, index, oldest));
-            return Database.isAt(iterator, Keys.space(index.id())) ? iterator.key() : null;
+            return Database.isAt(iterator, MetadataKeys.space(index.id())) ? iterator.key() : null;
           });
     } finally {
       writing.unlock();
     }
   }
 
-  private void sweepSlice(RocksIterator iterator, Batch batch, StoredIndex index, long oldest)
+  private void sweepSlice(RocksIterator iterator, AtomicWrite batch, StoredIndex index, long oldest)
       throws RocksDBException {
     var writer = new FactWriter(database, oldest, 0);
-    byte[] space = Keys.space(index.id());
+    byte[] space = MetadataKeys.space(index.id());
     for (int bytes = 0; bytes < SLICE_BYTES && Database.isAt(iterator, space); ) {
       byte[] key = iterator.key();
       bytes += key.length;
@@ -137,7 +139,7 @@ final class Retention {
    * Its bucket has been rewritten, so all of this fact's events up to the oldest version are here.
    * Later ones may be in the bucket, so those are left alone. Returns how many events it passed.
    */
-  private static int sweepSpilledFact(RocksIterator iterator, Batch batch, long oldest)
+  private static int sweepSpilledFact(RocksIterator iterator, AtomicWrite batch, long oldest)
       throws RocksDBException {
     byte[] fact = iterator.key();
     List<byte[]> expired = new ArrayList<>();

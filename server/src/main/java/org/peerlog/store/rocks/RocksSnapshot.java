@@ -7,7 +7,7 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.cache.Cached;
-import org.peerlog.store.rocks.cached.Pack;
+import org.peerlog.store.rocks.cached.HashIndex;
 import org.peerlog.store.rocks.cached.ReadCache;
 import org.peerlog.store.rocks.cached.ScanCache;
 import org.peerlog.store.rocks.cached.ScannedPage;
@@ -19,8 +19,8 @@ import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.Value;
 
 /**
- * Reads one version. A lookup is served from a {@link Pack}, or else from the image of its bucket;
- * what neither can give (a whole relation, or a key with many facts) is scanned.
+ * Reads one version. A lookup is served from a {@link HashIndex}, or else from the image of its
+ * bucket; what neither can give (a whole relation, or a key with many facts) is scanned.
  *
  * <p>Invariant: a page is returned only if the version was still retained <i>after</i> it was read.
  * Nothing pins a version, so that is what keeps compaction from making a page wrong.
@@ -29,24 +29,24 @@ final class RocksSnapshot implements Snapshot, ScanCache.Source {
   /** A scan that is longer than this would only push other facts out of the cache. */
   private static final int MOST_CACHED_PAGES = 256;
 
-  private static final Pack[] NO_PACKS = {};
+  private static final HashIndex[] NO_PACKS = {};
 
-  private final State state;
+  private final StoreState state;
   private final @Nullable ReadCache cache;
   private final long version;
   private final Schema schema;
   private final Program currentProgram;
 
   /** By index id, as they were when last looked at. */
-  private @Nullable Pack[] packs;
+  private @Nullable HashIndex[] packs;
 
-  RocksSnapshot(State state, long version, Schema schema, Program currentProgram) {
+  RocksSnapshot(StoreState state, long version, Schema schema, Program currentProgram) {
     this.state = state;
     this.cache = state.cache();
     this.version = version;
     this.schema = schema;
     this.currentProgram = currentProgram;
-    this.packs = cache == null ? NO_PACKS : cache.packer().offered();
+    this.packs = cache == null ? NO_PACKS : cache.indexBuilder().offered();
   }
 
   @Override
@@ -84,17 +84,17 @@ final class RocksSnapshot implements Snapshot, ScanCache.Source {
     return scan(stored, prefix, prefix, 0);
   }
 
-  @Nullable Pack packOf(Index index) {
+  @Nullable HashIndex packOf(Index index) {
     return packOf(schema.index(index.ordinal()));
   }
 
-  private @Nullable Pack packOf(StoredIndex index) {
+  private @Nullable HashIndex packOf(StoredIndex index) {
     return index.id() < packs.length ? packs[index.id()] : null;
   }
 
   /** Null if it takes a scan. */
   private @Nullable Page lookUp(StoredIndex index, Value[] key) {
-    Page page = packOf(index) instanceof Pack pack ? pack.read(index, key, version) : null;
+    Page page = packOf(index) instanceof HashIndex pack ? pack.read(index, key, version) : null;
     return page != null ? page : lookUpInBucket(index, key);
   }
 
@@ -106,7 +106,8 @@ final class RocksSnapshot implements Snapshot, ScanCache.Source {
           BucketImage.of(bucket, state.database().get(bucket), index, 1 << slot, version);
       return read(new Cached(image, 0), slot, index, key);
     }
-    packs = cache.packer().offered(); // A long query gains from packs that were built meanwhile.
+    packs =
+        cache.indexBuilder().offered(); // A long query gains from packs that were built meanwhile.
     return read(cache.buckets().image(index, bucket, version), slot, index, key);
   }
 

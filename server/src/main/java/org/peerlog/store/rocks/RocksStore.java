@@ -28,7 +28,7 @@ import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 
-/** One copy's folder and the {@link State} in it; and the turns that its writers take. */
+/** One copy's folder and the {@link StoreState} in it; and the turns that its writers take. */
 final class RocksStore implements Store {
   private interface Turn {
     void take() throws IOException;
@@ -48,7 +48,7 @@ final class RocksStore implements Store {
   /** Also its own lock, which is taken after {@link #writing}. */
   private final Preparer preparer = new Preparer();
 
-  private volatile State state;
+  private volatile StoreState state;
   private volatile Appender appender;
   private volatile byte[] metadata;
 
@@ -85,7 +85,7 @@ final class RocksStore implements Store {
     var database = new Database(path, tuning, health);
     try {
       ReadCache cache = caches == null ? null : caches.open(database, folder.scratch());
-      return new Appender(new State(database, cache, settings.logBytes()), folder, commitLog);
+      return new Appender(new StoreState(database, cache, settings.logBytes()), folder, commitLog);
     } catch (IOException e) {
       database.close();
       throw e;
@@ -102,7 +102,7 @@ final class RocksStore implements Store {
 
   @Override
   public long epochAt(long version) {
-    State current = state;
+    StoreState current = state;
     long last = current.progress().lastVersion();
     check(version <= last, "asked for the epoch of version %s, at %s", version, last);
     return current.log().epochAt(version);
@@ -111,7 +111,7 @@ final class RocksStore implements Store {
   @Override
   public Entry prepare(Write write, long epoch) {
     synchronized (preparer) {
-      State current = state;
+      StoreState current = state;
       current.database().checkOpen();
       long version = current.progress().lastVersion();
       try {
@@ -166,7 +166,7 @@ final class RocksStore implements Store {
 
   @Override
   public List<Entry> readLog(long fromVersion, int maxBytes) {
-    State current = state;
+    StoreState current = state;
     return current.log().read(fromVersion, current.progress().lastVersion(), maxBytes);
   }
 
@@ -231,7 +231,7 @@ final class RocksStore implements Store {
 
   @Override
   public Reading snapshot(long version, long newestVersion) {
-    State current = state;
+    StoreState current = state;
     if (Math.max(version, newestVersion) > current.progress().lastVersion()) {
       return new Reading.Unavailable();
     }

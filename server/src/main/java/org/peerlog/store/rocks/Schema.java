@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
+import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.entry.Programs;
-import org.peerlog.store.entry.Rows;
 import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -81,8 +81,8 @@ final class Schema {
   }
 
   private static StoredIndex stored(Program program, Index index, int id) {
-    var declaration = requireNonNull(Rows.declaration(program, index.relation()));
-    return new StoredIndex(id, index.relation(), index.columns(), Rows.types(declaration));
+    var declaration = requireNonNull(FactRows.declaration(program, index.relation()));
+    return new StoredIndex(id, index.relation(), index.columns(), FactRows.types(declaration));
   }
 
   /** The version that installed it. */

@@ -2,7 +2,7 @@
  * Stores kept in RocksDB. Start at {@link org.peerlog.store.rocks.RocksStores}.
  *
  * <ul>
- *   <li>A copy: {@code RocksStore} owns a folder, and the {@code State} open in it.
+ *   <li>A copy: {@code RocksStore} owns a folder, and the {@code StoreState} open in it.
  *   <li>A state is a {@code Log} of entries, a {@code Catalog} of rules, and {@code facts}, all in
  *       one {@code database}.
  *   <li>An {@code Appender} makes entries durable: small ones in the node's {@code commit} log.

@@ -8,8 +8,8 @@ import org.peerlog.directory.NodeAddress;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.netty.handshake.Candidate;
-import org.peerlog.transport.netty.handshake.Credence;
 import org.peerlog.transport.netty.handshake.Dialler;
+import org.peerlog.transport.netty.handshake.NodeIdentity;
 import org.peerlog.transport.netty.socket.Connection;
 import org.peerlog.transport.netty.socket.Frame;
 import org.peerlog.transport.netty.socket.IoThread;
@@ -215,7 +215,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     neededSince = null;
     fresh.begin();
     if (chosen.sharedSerial() != folder.get().serial()
-        || chosen.credence().serial() != folder.get().serial()) {
+        || chosen.nodeIdentity().serial() != folder.get().serial()) {
       checkAgainstDirectory();
     }
     if (session == null) {
@@ -239,7 +239,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
       return;
     }
     try {
-      Credence.check(folder, current.credence().certificate(), lane());
+      NodeIdentity.check(folder, current.nodeIdentity().certificate(), lane());
       if (lane() == Lane.QUERY) {
         current.announceDirectory();
       }

@@ -111,7 +111,7 @@ public final class Mesh implements AutoCloseable {
   }
 
   private void admit(Candidate candidate) {
-    lane(candidate.credence().lane()).link(candidate.credence().node()).take(candidate);
+    lane(candidate.nodeIdentity().lane()).link(candidate.nodeIdentity().node()).take(candidate);
   }
 
   private void reviewLinks() {

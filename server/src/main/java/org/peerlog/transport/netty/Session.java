@@ -5,8 +5,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.netty.handshake.Candidate;
-import org.peerlog.transport.netty.handshake.Credence;
 import org.peerlog.transport.netty.handshake.Gossip;
+import org.peerlog.transport.netty.handshake.NodeIdentity;
 import org.peerlog.transport.netty.socket.Connection;
 import org.peerlog.transport.netty.socket.Frame;
 import org.peerlog.transport.netty.socket.IoThread;
@@ -63,8 +63,8 @@ final class Session implements Connection.Owner, IoThread.Watched {
     return connection;
   }
 
-  Credence credence() {
-    return chosen.credence();
+  NodeIdentity nodeIdentity() {
+    return chosen.nodeIdentity();
   }
 
   void announceDirectory() {

@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A discrete-event model of a consortium, with a real {@link Lobby} at each node. An audit is a
- * dozen rounds, each spread over nodes by their popularity, and for a third of audits a long thin
- * loop as well. Cores serve their tasks in turn, a slice at a time. Times are in milliseconds.
+ * A discrete-event model of a consortium, with a real {@link AdmissionQueue} at each node. An audit
+ * is a dozen rounds, each spread over nodes by their popularity, and for a third of audits a long
+ * thin loop as well. Cores serve their tasks in turn, a slice at a time. Times are in milliseconds.
  */
 final class Consortium {
   private static final int PEERS = 400;
@@ -31,7 +31,7 @@ final class Consortium {
 
   private final SplittableRandom random;
   private final Shape shape;
-  private final Lobby[] lobbies;
+  private final AdmissionQueue[] lobbies;
   private final Cores[] cores;
   private final int[] passing;
   private final double[] origins = cumulative(PEERS, rank -> Math.pow(rank + 1, -0.88));
@@ -58,13 +58,13 @@ final class Consortium {
   Consortium(Shape shape, long seed) {
     this.shape = shape;
     random = new SplittableRandom(seed);
-    lobbies = new Lobby[shape.nodes];
+    lobbies = new AdmissionQueue[shape.nodes];
     cores = new Cores[shape.nodes];
     passing = new int[shape.nodes];
     boolean isShared = shape.nodes < PEERS;
     var machine = new Cores(shape.nodes);
     Arrays.setAll(cores, node -> isShared ? machine : new Cores(node < 12 ? 4 : 1));
-    Arrays.setAll(lobbies, node -> new Lobby(2 * (isShared ? 2 : cores[node].idle), 0));
+    Arrays.setAll(lobbies, node -> new AdmissionQueue(2 * (isShared ? 2 : cores[node].idle), 0));
     double busiestShare = isShared ? 1.0 / shape.nodes : suppliers[12] - suppliers[11];
     millisPerRow = 1000 / (shape.capacity * busiestShare * (MEAN_ROWS + OVERHEAD_ROWS));
     tick();

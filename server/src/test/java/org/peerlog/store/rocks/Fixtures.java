@@ -20,7 +20,7 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Write;
-import org.peerlog.store.entry.Rows;
+import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.Value;
 
 /** Short ways to write to a store and read it back. */
@@ -74,7 +74,7 @@ final class Fixtures {
   }
 
   static List<Index> indexes(Snapshot snapshot, String relation) {
-    return requireNonNull(Rows.declaration(snapshot.program(), relation)).indexes();
+    return requireNonNull(FactRows.declaration(snapshot.program(), relation)).indexes();
   }
 
   static List<List<Value>> read(Snapshot snapshot, String relation, Object... key) {

@@ -28,7 +28,7 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Write;
-import org.peerlog.store.rocks.cached.Pack;
+import org.peerlog.store.rocks.cached.HashIndex;
 import org.peerlog.value.Value;
 
 /**
@@ -57,10 +57,10 @@ class PackedReadsTest {
         for (int i = 0; i < 2; i++) {
           readers.add(threads.submit(() -> keepChecking(store, done)));
         }
-        Pack last = null;
+        HashIndex last = null;
         for (int packs = 0; packs < 8 && readers.stream().noneMatch(Future::isDone); ) {
           writeNext(store);
-          if (packOf(store) instanceof Pack pack && !pack.equals(last)) {
+          if (packOf(store) instanceof HashIndex pack && !pack.equals(last)) {
             last = pack;
             packs++;
           }
@@ -93,7 +93,7 @@ class PackedReadsTest {
     try (RocksStores stores = stores(NO_HEAP)) {
       Store store = loaded(stores.open(folder));
       awaitPack(store);
-      Pack damaged = packOf(store);
+      HashIndex damaged = packOf(store);
       try (Stream<Path> files = Files.list(folder.resolve("scratch"))) {
         for (Path file : files.toList()) {
           Files.write(file, new byte[(int) Files.size(file)]);
@@ -185,7 +185,7 @@ class PackedReadsTest {
     }
   }
 
-  private static @Nullable Pack packOf(Store store) {
+  private static @Nullable HashIndex packOf(Store store) {
     var snapshot = (RocksSnapshot) Fixtures.latest(store);
     return snapshot.packOf(Fixtures.indexes(snapshot, "r").getFirst());
   }

@@ -33,7 +33,7 @@ import org.peerlog.store.Store;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.value.MalformedException;
@@ -238,7 +238,9 @@ class RocksStoreTest {
           database.iterate(
               iterator -> {
                 int count = 0;
-                for (iterator.seek(Keys.space(1)); Database.isValid(iterator); iterator.next()) {
+                for (iterator.seek(MetadataKeys.space(1));
+                    Database.isValid(iterator);
+                    iterator.next()) {
                   count++;
                 }
                 return count;

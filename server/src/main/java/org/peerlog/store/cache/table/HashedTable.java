@@ -22,9 +22,9 @@ import org.peerlog.value.ByteReader;
 public final class HashedTable implements AutoCloseable {
   private final Partition[] partitions;
   private final @Nullable BinFile file;
-  private final Room room;
+  private final HeapBudget room;
 
-  HashedTable(Partition[] partitions, @Nullable BinFile file, Room room) {
+  HashedTable(Partition[] partitions, @Nullable BinFile file, HeapBudget room) {
     this.partitions = partitions;
     this.file = file;
     this.room = room;

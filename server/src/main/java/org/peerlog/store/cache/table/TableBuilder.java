@@ -12,7 +12,7 @@ import org.peerlog.value.ByteWriter;
 
 /**
  * Makes a {@link HashedTable} of any size in little memory. Cells arrive in any order, and are
- * dealt onto a {@link Pile} for each partition; then each pile is sorted in turn.
+ * dealt onto a {@link SpillPartition} for each partition; then each pile is sorted in turn.
  */
 public final class TableBuilder implements AutoCloseable {
   private static final int PARTITION_BYTES = 2 << 20;
@@ -25,10 +25,10 @@ public final class TableBuilder implements AutoCloseable {
   /** On the heap a bin is about one key. In the file it is larger, to keep the directory small. */
   private static final int FILE_BIN_BYTES = 256;
 
-  private final Room room;
+  private final HeapBudget room;
   private final Path folder;
   private final String name = "table-" + UUID.randomUUID();
-  private final Pile[] piles;
+  private final SpillPartition[] piles;
   private final List<Partition> partitions = new ArrayList<>();
   private @Nullable BinFile file;
   private int bufferedBytes;
@@ -37,12 +37,13 @@ public final class TableBuilder implements AutoCloseable {
   /**
    * @param folder for the files, if any are needed
    */
-  public TableBuilder(long expectedBytes, Room room, Path folder) {
+  public TableBuilder(long expectedBytes, HeapBudget room, Path folder) {
     this.room = room;
     this.folder = folder;
     this.piles =
-        new Pile[Math.clamp(Math.ceilDiv(expectedBytes, PARTITION_BYTES), 1, MOST_PARTITIONS)];
-    Arrays.setAll(piles, _ -> new Pile());
+        new SpillPartition
+            [Math.clamp(Math.ceilDiv(expectedBytes, PARTITION_BYTES), 1, MOST_PARTITIONS)];
+    Arrays.setAll(piles, _ -> new SpillPartition());
   }
 
   /** A key and a column may be given only once together. */
@@ -65,7 +66,7 @@ public final class TableBuilder implements AutoCloseable {
    */
   public HashedTable build(Runnable checkWanted) throws IOException {
     var out = new ByteWriter(piles[0].bytes());
-    for (Pile pile : piles) {
+    for (SpillPartition pile : piles) {
       checkWanted.run();
       out.clear();
       partitions.add(layOut(pile, out));
@@ -76,9 +77,9 @@ public final class TableBuilder implements AutoCloseable {
     return handOver();
   }
 
-  private Partition layOut(Pile pile, ByteWriter out) throws IOException {
+  private Partition layOut(SpillPartition pile, ByteWriter out) throws IOException {
     int bytes = pile.bytes();
-    Pile.Sorted sorted = pile.sort();
+    SpillPartition.Sorted sorted = pile.sort();
     boolean onHeap = bytes <= room.freeBytes();
     int bins = Math.max(1, onHeap ? sorted.keys() : bytes / FILE_BIN_BYTES);
     var starts = new int[bins + 1];

@@ -13,7 +13,8 @@ import org.peerlog.store.rocks.facts.StoredIndex;
 
 /**
  * The buckets that were read lately, each as a {@link BucketImage} in the node's {@link FactCache}.
- * It serves what no {@link Pack} can: indexes that are seldom read, and keys that have changed.
+ * It serves what no {@link HashIndex} can: indexes that are seldom read, and keys that have
+ * changed.
  */
 public final class BucketCache {
   /** An image also serves this many versions before its first reader's, for slower queries. */
@@ -21,15 +22,15 @@ public final class BucketCache {
 
   private final Database database;
   private final FactCache.Region region;
-  private final Packer packer;
+  private final HashIndexBuilder indexBuilder;
 
   /** Their ids. */
   private final Set<Integer> indexesRead = ConcurrentHashMap.newKeySet();
 
-  BucketCache(Database database, FactCache shared, Packer packer) {
+  BucketCache(Database database, FactCache shared, HashIndexBuilder indexBuilder) {
     this.database = database;
     this.region = shared.newRegion();
-    this.packer = packer;
+    this.indexBuilder = indexBuilder;
   }
 
   public Cached image(StoredIndex index, byte[] bucket, long version) {
@@ -44,7 +45,7 @@ public final class BucketCache {
     byte[] image =
         BucketImage.of(bucket, database.get(bucket), index, BucketImage.ALL_SLOTS, floor);
     region.put(bucket, image, ticket);
-    packer.missed(index);
+    indexBuilder.missed(index);
     return new Cached(image, 0);
   }
 

@@ -5,7 +5,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.peerlog.store.cache.FactCache;
-import org.peerlog.store.cache.table.Room;
+import org.peerlog.store.cache.table.HeapBudget;
 import org.peerlog.store.rocks.database.Database;
 
 /** The memory and the threads that the caches of all a node's copies share. */
@@ -14,7 +14,7 @@ public final class NodeCaches implements AutoCloseable {
   private static final long SMALL_PACK_BYTES = 32 << 20;
 
   private final FactCache facts;
-  private final Room room;
+  private final HeapBudget room;
   private final ExecutorService prompt =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("store-packer").daemon().factory());
@@ -23,18 +23,19 @@ public final class NodeCaches implements AutoCloseable {
 
   public NodeCaches(long heapBytes) {
     facts = new FactCache(heapBytes / 4);
-    room = new Room(heapBytes - heapBytes / 4);
+    room = new HeapBudget(heapBytes - heapBytes / 4);
   }
 
   /**
    * @param scratch for files, which are litter once the process has ended
    */
   public ReadCache open(Database database, Path scratch) {
-    var packer = new Packer(database, this, scratch);
-    return new ReadCache(packer, new BucketCache(database, facts, packer), new ScanCache(facts));
+    var indexBuilder = new HashIndexBuilder(database, this, scratch);
+    return new ReadCache(
+        indexBuilder, new BucketCache(database, facts, indexBuilder), new ScanCache(facts));
   }
 
-  Room room() {
+  HeapBudget room() {
     return room;
   }
 

@@ -5,14 +5,14 @@ import java.util.Map;
 import org.peerlog.store.rocks.facts.StoredIndex;
 
 /** All the caches of one database, in the order in which a read tries them. */
-public record ReadCache(Packer packer, BucketCache buckets, ScanCache scans) {
+public record ReadCache(HashIndexBuilder indexBuilder, BucketCache buckets, ScanCache scans) {
   /**
    * To be called before any read, and then once new rules are on disk and before they are shown.
    *
    * @param version the last that the database has
    */
   public void ruled(List<StoredIndex> indexes, long version) {
-    packer.ruled(indexes, version);
+    indexBuilder.ruled(indexes, version);
     scans.ruled(indexes, version);
   }
 
@@ -23,13 +23,13 @@ public record ReadCache(Packer packer, BucketCache buckets, ScanCache scans) {
    * @param version the last of those that wrote them
    */
   public void written(Map<StoredIndex, List<byte[]>> slots, long version) {
-    packer.written(slots, version);
+    indexBuilder.written(slots, version);
     slots.forEach(buckets::written);
     scans.written(slots, version);
   }
 
   /** To be called once the database is closed. */
   public void close() {
-    packer.close();
+    indexBuilder.close();
   }
 }

@@ -11,7 +11,7 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.cache.Cached;
 import org.peerlog.store.cache.FactCache;
 import org.peerlog.store.cache.Hashes;
-import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.ByteReader;
@@ -114,10 +114,11 @@ public final class ScanCache {
       byte @Nullable [] until) {
     Map<Value, Page> changed = new LinkedHashMap<>();
     for (byte[] slot : slots) {
-      if (Keys.startsWith(from, slot) || (until != null && Keys.startsWith(until, slot))) {
+      if (MetadataKeys.startsWith(from, slot)
+          || (until != null && MetadataKeys.startsWith(until, slot))) {
         return null;
       }
-      if (Keys.startsWith(slot, prefix)
+      if (MetadataKeys.startsWith(slot, prefix)
           && Arrays.compareUnsigned(from, slot) < 0
           && (until == null || Arrays.compareUnsigned(slot, until) < 0)) {
         Page page =

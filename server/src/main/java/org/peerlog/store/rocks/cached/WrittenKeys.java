@@ -5,8 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The keys that have been written since a {@link Pack}'s version: a Bloom filter, in which all the
- * bits for one leading value are in one word. Safe for any thread.
+ * The keys that have been written since a {@link HashIndex}'s version: a Bloom filter, in which all
+ * the bits for one leading value are in one word. Safe for any thread.
  */
 final class WrittenKeys {
   private static final int KEYS_PER_WORD = 4;

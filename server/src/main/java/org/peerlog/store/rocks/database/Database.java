@@ -37,7 +37,7 @@ public final class Database implements AutoCloseable {
   }
 
   public interface Changes {
-    void writeTo(Batch batch) throws RocksDBException;
+    void writeTo(AtomicWrite batch) throws RocksDBException;
   }
 
   /** About what a write buffer spends on a record, besides its bytes. */
@@ -141,7 +141,7 @@ public final class Database implements AutoCloseable {
   }
 
   public static boolean isAt(RocksIterator iterator, byte[] prefix) throws RocksDBException {
-    return isValid(iterator) && Keys.startsWith(iterator.key(), prefix);
+    return isValid(iterator) && MetadataKeys.startsWith(iterator.key(), prefix);
   }
 
   public static byte[] number(long number) {
@@ -149,12 +149,13 @@ public final class Database implements AutoCloseable {
   }
 
   /** All the records of a kind whose values are a {@link #number}, by version. */
-  public NavigableMap<Long, Long> numbers(Keys kind) {
+  public NavigableMap<Long, Long> numbers(MetadataKeys kind) {
     return iterate(
         iterator -> {
           NavigableMap<Long, Long> numbers = new TreeMap<>();
           for (iterator.seek(kind.prefix()); isAt(iterator, kind.prefix()); iterator.next()) {
-            numbers.put(Keys.version(iterator.key()), ByteBuffer.wrap(iterator.value()).getLong());
+            numbers.put(
+                MetadataKeys.version(iterator.key()), ByteBuffer.wrap(iterator.value()).getLong());
           }
           return numbers;
         });
@@ -183,7 +184,7 @@ public final class Database implements AutoCloseable {
     long bytes =
         call(
             db -> {
-              var batch = new Batch();
+              var batch = new AtomicWrite();
               changes.writeTo(batch);
               try (WriteBatch whole = batch.toNative()) {
                 db.write(options, whole);

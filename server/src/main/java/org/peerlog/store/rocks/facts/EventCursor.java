@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
@@ -27,7 +27,7 @@ final class EventCursor {
     this.index = index;
     this.prefix = prefix;
     this.from = from;
-    if (from.length == Keys.SPACE_BYTES) {
+    if (from.length == MetadataKeys.SPACE_BYTES) {
       iterator.seek(from);
     } else {
       byte[] bucket = Arrays.copyOf(from, Events.bucketLength(from));
@@ -65,7 +65,7 @@ final class EventCursor {
   private int unpack(byte[] bucketKey, int slots) {
     var bucket = new Bucket(iterator.value());
     for (byte[] event : bucket.events(bucketKey, index, slots)) {
-      if (Keys.startsWith(event, prefix) && Events.ORDER.compare(event, from) >= 0) {
+      if (MetadataKeys.startsWith(event, prefix) && Events.ORDER.compare(event, from) >= 0) {
         unpacked.add(event);
       }
     }
@@ -74,6 +74,6 @@ final class EventCursor {
 
   private void readKey() throws RocksDBException {
     byte[] found = Database.isValid(iterator) ? iterator.key() : null;
-    key = found != null && Keys.startsWith(found, prefix) ? found : null;
+    key = found != null && MetadataKeys.startsWith(found, prefix) ? found : null;
   }
 }

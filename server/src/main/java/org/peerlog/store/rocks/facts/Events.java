@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Int;
@@ -40,7 +40,7 @@ public final class Events {
   /** A leading value starts with a varint: this for an integer, or its text's length plus one. */
   private static final int INT_TAG = 0;
 
-  private static final int LEAD = Keys.SPACE_BYTES;
+  private static final int LEAD = MetadataKeys.SPACE_BYTES;
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   static final VarHandle LONGS =
@@ -84,7 +84,7 @@ public final class Events {
   /** What the events of the facts that match a key start with. */
   public static byte[] prefix(int indexId, Value[] key) {
     if (key.length == 0) {
-      return Keys.space(indexId);
+      return MetadataKeys.space(indexId);
     }
     byte[] bucket = bucket(indexId, key[0], 0);
     var out = new ByteWriter(64).putRaw(bucket, 0, bucket.length).putByte(slot(key[0]));

@@ -6,10 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.peerlog.store.entry.Rows;
-import org.peerlog.store.rocks.database.Batch;
+import org.peerlog.store.entry.FactRows;
+import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.ByteWriter;
 
 /**
@@ -56,11 +56,11 @@ public final class FactWriter {
     this.random = new SplittableRandom(seed);
   }
 
-  public void add(StoredIndex index, Rows rows, long version) {
+  public void add(StoredIndex index, FactRows rows, long version) {
     index.addEvents(rows, version, events.computeIfAbsent(index, _ -> new ArrayList<>()));
   }
 
-  public void writeTo(Batch batch) {
+  public void writeTo(AtomicWrite batch) {
     for (var each : events.entrySet()) {
       byte[][] sorted = EventSorter.sorted(each.getValue());
       int leastBytes = SMALL_WRITE_BYTES / Math.max(1, sorted.length);
@@ -71,7 +71,7 @@ public final class FactWriter {
         byte[] key = Arrays.copyOf(sorted[i], Events.bucketLength(sorted[i]));
         int bytes = 0;
         distinct.clear();
-        for (; i < sorted.length && Keys.startsWith(sorted[i], key); i++) {
+        for (; i < sorted.length && MetadataKeys.startsWith(sorted[i], key); i++) {
           byte[] event = sorted[i];
           if (distinct.isEmpty() || event[key.length] != distinct.getLast()[key.length]) {
             slots.add(event);
@@ -117,7 +117,7 @@ public final class FactWriter {
    * @return whether it had spilled slots
    */
   public boolean rewrite(
-      Batch batch, StoredIndex index, byte[] key, byte[] stored, List<byte[]> more) {
+      AtomicWrite batch, StoredIndex index, byte[] key, byte[] stored, List<byte[]> more) {
     var bucket = new Bucket(stored);
     List<byte[]> all = bucket.events(key, index, BucketImage.ALL_SLOTS);
     all.addAll(more);
@@ -142,7 +142,7 @@ public final class FactWriter {
   }
 
   /** Packs a bucket's events, but for those of large slots, which go to the batch one by one. */
-  private ByteWriter pack(Batch batch, byte[] key, List<byte[]> events, int spilledBefore) {
+  private ByteWriter pack(AtomicWrite batch, byte[] key, List<byte[]> events, int spilledBefore) {
     packed.clear();
     int spilled = spilledBefore;
     for (int from = 0, to = 0; from < events.size(); from = to) {

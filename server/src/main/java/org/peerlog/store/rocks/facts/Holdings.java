@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.Keys;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Value;
@@ -50,7 +50,7 @@ public final class Holdings {
       throws IOException {
     var holdings = new Holdings(index, version, sink);
     try {
-      for (byte[] next = Keys.space(index.id()); next != null; ) {
+      for (byte[] next = MetadataKeys.space(index.id()); next != null; ) {
         byte[] from = next;
         next = database.<byte @Nullable []>iterateOnce(it -> holdings.walkSlice(it, from));
       }
@@ -61,11 +61,11 @@ public final class Holdings {
 
   /** Returns where the next slice starts. */
   private byte @Nullable [] walkSlice(RocksIterator iterator, byte[] from) throws RocksDBException {
-    byte[] space = Keys.space(index.id());
+    byte[] space = MetadataKeys.space(index.id());
     iterator.seek(from);
     for (int buckets = 0; Database.isValid(iterator); buckets++) {
       byte[] key = iterator.key();
-      if (!Keys.startsWith(key, space)) {
+      if (!MetadataKeys.startsWith(key, space)) {
         break;
       }
       if (buckets == SLICE_BUCKETS) {

@@ -2,7 +2,7 @@ package org.peerlog.store.rocks.facts;
 
 import java.util.Arrays;
 import java.util.List;
-import org.peerlog.store.entry.Rows;
+import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
@@ -51,7 +51,7 @@ public final class StoredIndex {
   }
 
   /** Adds this index's event for each row. */
-  void addEvents(Rows rows, long version, List<byte[]> events) {
+  void addEvents(FactRows rows, long version, List<byte[]> events) {
     long stamp = Events.stamp(version, rows.added());
     ByteReader cells = rows.cells();
     var starts = new int[columns.length + 1];

@@ -9,4 +9,4 @@ import org.peerlog.transport.netty.socket.Connection;
  * @param sharedSerial of the directory that both ends had after the greeting
  */
 public record Candidate(
-    Connection connection, Credence credence, boolean dialled, long sharedSerial) {}
+    Connection connection, NodeIdentity nodeIdentity, boolean dialled, long sharedSerial) {}

@@ -63,8 +63,8 @@ public final class Handshaker {
   private final Consumer<Candidate> admitted;
   private final long patienceNanos;
   private final long suspicionNanos;
-  private final SequencedSet<Greeting> visitors = new LinkedHashSet<>();
-  private final Map<Greeting, PublicKey> awaitedDirectories = new HashMap<>();
+  private final SequencedSet<Handshake> visitors = new LinkedHashSet<>();
+  private final Map<Handshake, PublicKey> awaitedDirectories = new HashMap<>();
   private volatile Tls tls;
   private long quietUntil = System.nanoTime();
 
@@ -156,11 +156,11 @@ public final class Handshaker {
         SslHandler handler =
             (dialler == null ? tls.server() : tls.client()).newHandler(channel.alloc());
         handler.setHandshakeTimeoutMillis(0);
-        var greeting = new Greeting(Handshaker.this, channel, handler, dialler);
-        greeting.begin();
+        var handshake = new Handshake(Handshaker.this, channel, handler, dialler);
+        handshake.begin();
         if (dialler == null) {
           makeRoom();
-          visitors.add(greeting);
+          visitors.add(handshake);
         }
       }
     };
@@ -169,42 +169,42 @@ public final class Handshaker {
   /** Turning away the newest instead would let a few idle sockets lock every member out. */
   private void makeRoom() {
     if (visitors.size() >= MAX_VISITORS) {
-      Greeting oldest =
+      Handshake oldest =
           visitors.stream().filter(v -> !v.isCertified()).findFirst().orElse(visitors.getFirst());
       visitors.remove(oldest);
       oldest.connection().refuse(new TrustException("too many handshakes are under way"));
     }
   }
 
-  void awaitDirectory(Greeting greeting, X509Certificate from) {
+  void awaitDirectory(Handshake handshake, X509Certificate from) {
     PublicKey key = from.getPublicKey();
     if (Collections.frequency(awaitedDirectories.values(), key) >= MAX_AWAITED_DIRECTORIES) {
       throw new TrustException("too many directories are on their way from one node");
     }
-    awaitedDirectories.put(greeting, key);
+    awaitedDirectories.put(handshake, key);
   }
 
-  void admit(Greeting greeting, Candidate candidate) {
-    forget(greeting);
+  void admit(Handshake handshake, Candidate candidate) {
+    forget(handshake);
     metrics.handshakes().increment();
     admitted.accept(candidate);
   }
 
-  void leave(Greeting greeting, String why, boolean turnedAway) {
-    forget(greeting);
+  void leave(Handshake handshake, String why, boolean turnedAway) {
+    forget(handshake);
     if (turnedAway) {
       metrics.refusals().increment();
       if (System.nanoTime() - quietUntil >= 0) {
         quietUntil = System.nanoTime() + LOG_GAP_NANOS;
-        Channel channel = greeting.connection().channel();
+        Channel channel = handshake.connection().channel();
         LOG.warn("No link with {}: {}", channel.remoteAddress(), why);
       }
     }
   }
 
-  private void forget(Greeting greeting) {
-    visitors.remove(greeting);
-    awaitedDirectories.remove(greeting);
+  private void forget(Handshake handshake) {
+    visitors.remove(handshake);
+    awaitedDirectories.remove(handshake);
   }
 
   public NodeFolder folder() {

@@ -26,7 +26,7 @@ class HashedTableTest {
   @ParameterizedTest(name = "{0} MiB of heap")
   @ValueSource(longs = {0, 10, 100})
   void everyValueIsFoundAndNothingElse(long mebibytes, @TempDir Path folder) throws IOException {
-    var room = new Room(mebibytes << 20);
+    var room = new HeapBudget(mebibytes << 20);
     try (TableBuilder builder = filled(KEYS, room, folder);
         HashedTable table = builder.build(() -> {})) {
       assertThat(table.fileBytes() > 0).isEqualTo(mebibytes < 100);
@@ -47,7 +47,7 @@ class HashedTableTest {
 
   @Test
   void aBuildThatIsCalledOffLeavesNothing(@TempDir Path folder) throws IOException {
-    var room = new Room(6 << 20);
+    var room = new HeapBudget(6 << 20);
     var turns = new int[1];
     try (TableBuilder builder = filled(KEYS, room, folder)) {
       assertThat(folder).isNotEmptyDirectory();
@@ -65,7 +65,7 @@ class HashedTableTest {
 
   @Test
   void aDamagedFileIsAnErrorAndNeverAnAbsence(@TempDir Path folder) throws IOException {
-    try (TableBuilder builder = filled(100, new Room(0), folder);
+    try (TableBuilder builder = filled(100, new HeapBudget(0), folder);
         HashedTable table = builder.build(() -> {});
         Stream<Path> files = Files.list(folder)) {
       Files.write(files.findFirst().orElseThrow(), new byte[(int) table.fileBytes()]);
@@ -73,7 +73,7 @@ class HashedTableTest {
     }
   }
 
-  private static TableBuilder filled(int keys, Room room, Path folder) throws IOException {
+  private static TableBuilder filled(int keys, HeapBudget room, Path folder) throws IOException {
     var builder = new TableBuilder(30L * keys, room, folder);
     for (int column = 0; column < COLUMNS; column++) {
       for (int key = 0; key < keys; key++) {

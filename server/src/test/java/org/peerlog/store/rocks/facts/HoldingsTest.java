@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.store.Page;
-import org.peerlog.store.entry.Rows;
+import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.NativeLibrary;
 import org.peerlog.store.rocks.database.StoreHealth;
@@ -43,7 +43,7 @@ class HoldingsTest {
   private void write(Database database, long version, boolean added, String key, String rest) {
     var cells = new ByteWriter(8).putValue(Value.of(key)).putValue(Value.of(rest));
     var writer = new FactWriter(database, 0, version);
-    writer.add(index, Rows.of("r", added, 1, cells), version);
+    writer.add(index, FactRows.of("r", added, 1, cells), version);
     database.writeUnsynced(writer::writeTo);
   }
 

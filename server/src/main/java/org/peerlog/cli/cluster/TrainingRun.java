@@ -1,0 +1,142 @@
+package org.peerlog.cli.cluster;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.client.Changes;
+import org.peerlog.client.Cluster;
+import org.peerlog.client.PeerClient;
+import org.peerlog.keelworks.Ask;
+import org.peerlog.keelworks.Audits;
+import org.peerlog.keelworks.Facts;
+import org.peerlog.keelworks.Guard;
+import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Relation;
+import org.peerlog.keelworks.Writes;
+import org.peerlog.keelworks.graph.Scale;
+import org.peerlog.membership.ClusterInit;
+import org.peerlog.node.Node;
+
+/**
+ * A node's life in brief, for the JVM to learn from: a small consortium in this process starts, is
+ * loaded, and answers all kinds of question while its members write. Only classes and profiles of
+ * methods are kept, so no answer depends on it.
+ */
+final class TrainingRun {
+  private static final int NODES = 3;
+  private static final Scale SCALE = new Scale(12, 200_000);
+  private static final int CLIENTS = 4;
+  private static final int QUESTIONS = 800;
+  private static final int QUESTIONS_PER_GUARD = 40;
+
+  /** A slow machine learns less, and takes no longer. */
+  private static final Duration LONGEST_ASKING = Duration.ofSeconds(12);
+
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final Keelworks world;
+  private final Cluster cluster;
+  private final Writes writes;
+
+  private TrainingRun(Keelworks world, Cluster cluster) {
+    this.world = world;
+    this.cluster = cluster;
+    this.writes = new Writes(world);
+  }
+
+  static void run(Path folder) throws IOException, InterruptedException {
+    var world = new Keelworks(0, SCALE);
+    new ClusterInit(folder, world.peers(), ClusterInit.loopback(NODES), DemoConsortium.freePorts())
+        .run();
+    List<Node> nodes = new ArrayList<>();
+    try (Cluster cluster = Cluster.read(folder)) {
+      cluster.nodes().forEach(node -> nodes.add(Node.start(node.folder(), null)));
+      var rehearsal = new TrainingRun(world, cluster);
+      rehearsal.awaitServing();
+      together(SCALE.peers(), rehearsal::load);
+      long endNanos = System.nanoTime() + LONGEST_ASKING.toNanos();
+      together(CLIENTS, client -> rehearsal.ask(client, endNanos));
+    } finally {
+      nodes.forEach(Node::close);
+    }
+  }
+
+  private void awaitServing() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    for (Cluster.Peer peer : cluster.peers()) {
+      while (ClusterStatus.firstNotServing(cluster, peer).isPresent()) {
+        if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+          throw new Failure(Exit.FAILED, "the nodes did not come to serve " + peer.name());
+        }
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  private void load(int peer) throws IOException {
+    PeerClient owner = owner(peer);
+    owner.installRules(world.practice(peer).rules());
+    for (Relation relation : Facts.relations(world, peer)) {
+      var csv = new ByteArrayOutputStream();
+      Facts.write(world, peer, relation, csv);
+      owner.load(relation.id(), () -> new ByteArrayInputStream(csv.toByteArray()));
+    }
+  }
+
+  private void ask(int client, long endNanos) throws IOException {
+    var audits = new Audits(world, Audits.Subjects.ZIPF, client);
+    Guard[] guards = Guard.values();
+    for (int n = client; n < QUESTIONS && System.nanoTime() - endNanos < 0; n += CLIENTS) {
+      Ask ask =
+          n % QUESTIONS_PER_GUARD == 0
+              ? guards[n / QUESTIONS_PER_GUARD % guards.length].ask(world, Audits.LOWEST_TIER, n)
+              : audits.next();
+      var _ = owner(ask.origin()).ask(ask.text(world));
+
+      int writer = n % SCALE.peers();
+      Writes.Write write = writes.write(writer, n / SCALE.peers());
+      var changes = new Changes();
+      write.remove().forEach(fact -> changes.remove(fact.relation().id(), fact.values().toArray()));
+      write.add().forEach(fact -> changes.add(fact.relation().id(), fact.values().toArray()));
+      owner(writer).write(changes);
+    }
+  }
+
+  private PeerClient owner(int peer) {
+    return cluster.owner(world.peers().get(peer));
+  }
+
+  private interface Part {
+    void play(int number) throws IOException;
+  }
+
+  private static void together(int count, Part part) throws IOException, InterruptedException {
+    List<Callable<Integer>> tasks = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      int number = i;
+      tasks.add(
+          () -> {
+            part.play(number);
+            return number;
+          });
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(CLIENTS)) {
+      for (Future<Integer> task : threads.invokeAll(tasks)) {
+        task.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(String.valueOf(e.getCause()), e);
+    }
+  }
+}

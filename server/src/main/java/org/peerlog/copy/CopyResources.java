@@ -1,0 +1,18 @@
+package org.peerlog.copy;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import org.peerlog.replication.ReplicationLimits;
+import org.peerlog.store.Stores;
+import org.peerlog.transport.Links;
+
+/** What the copies on one node share. */
+record CopyResources(
+    int node,
+    Stores stores,
+    Links links,
+    Executor pool,
+    GroupCommitQueue groupCommitQueue,
+    ScheduledExecutorService timer,
+    CopyMeters meters,
+    ReplicationLimits limits) {}

@@ -1,0 +1,137 @@
+package org.peerlog.engine.origin;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.table.DedupSet;
+import org.peerlog.engine.table.Meter;
+import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.store.Page;
+import org.peerlog.value.Value;
+
+/** What a query has come to so far, over all its attempts: rows, versions and costs. */
+final class ResultCollector {
+  private final Meter meter = new Meter();
+  private final DedupSet rows = new DedupSet(meter);
+  private final int columns;
+  private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
+  private long messages;
+  private long bytes;
+  private CriticalPath criticalPath = CriticalPath.START;
+
+  private static final class Share {
+    final long version;
+    long factsRead;
+    long tuplesShipped;
+
+    Share(long version) {
+      this.version = version;
+    }
+  }
+
+  ResultCollector(int columns) {
+    this.columns = columns;
+  }
+
+  /** Returns false if the report rests on another version of some peer than earlier ones did. */
+  boolean add(Message.Report report) {
+    for (Message.PeerWork work : report.peers()) {
+      Share share = shares.get(work.peer());
+      if (share == null) {
+        share = new Share(work.version());
+        shares.put(work.peer(), share);
+      }
+      if (share.version != work.version()) {
+        return false;
+      }
+      share.factsRead += work.factsRead();
+      share.tuplesShipped += work.tuplesShipped();
+    }
+    messages += report.messages();
+    bytes += report.bytes();
+    criticalPath = criticalPath.longest(report.criticalPath());
+    return true;
+  }
+
+  /**
+   * A message to or from the origin. One that stayed on its node has no bytes, and is not counted.
+   */
+  void addFrame(int frameBytes) {
+    messages += frameBytes > 0 ? 1 : 0;
+    bytes += frameBytes;
+  }
+
+  /** Gives the listener those rows that it has not had. */
+  void deliver(Page found, AnswerListener listener) {
+    var fresh = new Value[found.rows() * columns];
+    int count = 0;
+    for (int first = 0; first < found.rows(); first += DedupSet.MOST_WAITING) {
+      for (int row = first; row < Math.min(found.rows(), first + DedupSet.MOST_WAITING); row++) {
+        rows.put(found.cells(), row * columns, columns);
+      }
+      for (long bits = rows.sift(); bits != 0; bits &= bits - 1) {
+        int row = first + Long.numberOfTrailingZeros(bits);
+        System.arraycopy(found.cells(), row * columns, fresh, count++ * columns, columns);
+      }
+    }
+    if (count > 0) {
+      listener.rows(fresh, count);
+    }
+  }
+
+  /** A later attempt must see the versions that the rows already sent rest on. */
+  List<Message.Version> versions() {
+    List<Message.Version> versions = new ArrayList<>(shares.size());
+    shares
+        .int2ObjectEntrySet()
+        .forEach(
+            entry ->
+                versions.add(new Message.Version(entry.getIntKey(), entry.getValue().version)));
+    return versions;
+  }
+
+  long memoryBytes() {
+    return meter.bytes();
+  }
+
+  Verdict verdict(
+      List<Missing> missing, IntFunction<String> nameOf, int attempts, long elapsedMillis) {
+    Map<String, Long> versions = new LinkedHashMap<>();
+    Map<String, Verdict.Work> work = new LinkedHashMap<>();
+    long factsRead = 0;
+    long tuplesShipped = 0;
+    for (Int2ObjectMap.Entry<Share> entry : shares.int2ObjectEntrySet()) {
+      String name = nameOf.apply(entry.getIntKey());
+      Share share = entry.getValue();
+      versions.put(name, share.version);
+      work.put(name, new Verdict.Work(share.factsRead, share.tuplesShipped));
+      factsRead += share.factsRead;
+      tuplesShipped += share.tuplesShipped;
+    }
+    return new Verdict(
+        missing,
+        versions,
+        new Verdict.Stats(
+            rows.size(),
+            shares.size(),
+            messages,
+            bytes,
+            factsRead,
+            tuplesShipped,
+            criticalPath.hops(),
+            attempts,
+            Math.min(
+                criticalPath.queuedMillis(),
+                elapsedMillis), // Others measured it, and admission trusts it.
+            elapsedMillis),
+        work);
+  }
+}

@@ -1,0 +1,83 @@
+package org.peerlog.engine.origin;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.peerlog.engine.wire.Route;
+
+/** What one query's attempts have run into, and so which copies its next attempt should use. */
+final class RoutePlanner {
+  private static final int FAILURES_TO_GIVE_UP = 4;
+
+  private final int originNode;
+  private final int originPeer;
+  private final NodeHealth health;
+  private final LongSet unavailable = new LongOpenHashSet(0);
+
+  /** How often each link between two other nodes has failed. */
+  private final Map<Cut, Integer> cuts = new LinkedHashMap<>();
+
+  private record Cut(int reporter, int silent) {}
+
+  RoutePlanner(int originNode, int originPeer, NodeHealth health) {
+    this.originNode = originNode;
+    this.originPeer = originPeer;
+    this.health = health;
+  }
+
+  /** Returns whether that is news. */
+  boolean copyUnavailable(int peer, int node, long now) {
+    health.shun(
+        node, now); // It has probably just started, and its other copies are no further along.
+    return unavailable.add(Route.copy(peer, node));
+  }
+
+  void linkLost(int reporter, int silent, long now) {
+    Cut cut = cutBetween(reporter, silent);
+    cuts.merge(cut, 1, Integer::sum);
+    health.shun(cut.silent, now);
+  }
+
+  /** Whether that link can be gone round without giving up an end, which suspicion may not do. */
+  boolean hasWayRound(int reporter, int silent) {
+    return cuts.getOrDefault(cutBetween(reporter, silent), 0) + 1 < FAILURES_TO_GIVE_UP;
+  }
+
+  /** Gives another chance to all that is not known to be down. */
+  void forgive() {
+    unavailable.clear();
+    cuts.clear();
+  }
+
+  /**
+   * Goes round a cut by one end's other copies, then by the other's, then by both. If it is met
+   * even so, one end is given up.
+   */
+  Route route(long now) {
+    IntSet down = health.down(now);
+    IntSet shunned = cuts.isEmpty() ? health.shunned(now) : new IntOpenHashSet();
+    cuts.forEach(
+        (cut, failures) -> {
+          if (failures != 2) {
+            (failures >= FAILURES_TO_GIVE_UP ? down : shunned).add(cut.silent);
+          }
+          if (failures == 2 || failures == 3) {
+            shunned.add(cut.reporter);
+          }
+        });
+    down.remove(originNode);
+    shunned.remove(originNode);
+    return new Route(
+        originNode, originPeer, down, health.suspects(), shunned, new LongOpenHashSet(unavailable));
+  }
+
+  private Cut cutBetween(int reporter, int silent) {
+    var reversed = new Cut(silent, reporter);
+    return cuts.containsKey(reversed) || silent == originNode
+        ? reversed
+        : new Cut(reporter, silent);
+  }
+}

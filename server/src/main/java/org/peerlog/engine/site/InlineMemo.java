@@ -1,0 +1,48 @@
+package org.peerlog.engine.site;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.table.Meter;
+import org.peerlog.engine.table.RowSet;
+import org.peerlog.store.Page;
+import org.peerlog.value.Value;
+
+/**
+ * The finished answers of a self-contained goal that has proved dear at one peer. They are the same
+ * at every level.
+ */
+final class InlineMemo {
+  private static final int MEMO_BYTES = 160;
+  private static final int CELL_BYTES = 32;
+
+  private final Meter meter;
+  private final RowSet bindings;
+  private final List<@Nullable Page> answers = new ArrayList<>();
+
+  /** Whether some binding could not be finished on the spot, so that no other need try. */
+  boolean isTooSlow;
+
+  InlineMemo(int bindingWidth, Meter meter) {
+    this.meter = meter;
+    this.bindings = new RowSet(bindingWidth, meter);
+    meter.charge(MEMO_BYTES);
+  }
+
+  @Nullable Page get(Value[] frame) {
+    return answers.get(numberOf(frame));
+  }
+
+  void put(Value[] frame, Page found) {
+    answers.set(numberOf(frame), found);
+    meter.charge((long) CELL_BYTES * (1 + found.cells().length));
+  }
+
+  private int numberOf(Value[] frame) {
+    int added = bindings.add(0, frame, 1);
+    if (RowSet.isNew(added)) {
+      answers.add(null);
+    }
+    return RowSet.numberOf(added);
+  }
+}

@@ -1,0 +1,23 @@
+package org.peerlog.http;
+
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpMethod;
+import org.peerlog.access.Role;
+import org.peerlog.http.exchange.Call;
+
+/** One operation on a peer, and what it asks of the caller and of the copy. */
+record ApiRoute(HttpMethod method, String path, Role role, Needs needs, Action action) {
+  enum Needs {
+    /** The copy may be in any state. */
+    NOTHING,
+    /** It has met its partner since it started, so it knows of every revocation. */
+    CURRENT_TOKENS,
+    /** That, and it is the primary. */
+    PRIMARY
+  }
+
+  interface Action {
+    /** Replies, or else throws or fails with the reason to refuse. */
+    Future<?> serve(Call call);
+  }
+}

@@ -1,0 +1,73 @@
+package org.peerlog.node;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.peerlog.config.ConfigException;
+import org.peerlog.config.TextFiles;
+
+/**
+ * One process's hold on a data folder, and the {@code pid} file that says whose it is. The system
+ * frees the lock however the process ends, so a stale file never keeps a node from starting.
+ */
+final class DataFolderLock implements AutoCloseable {
+  private final FileChannel lock;
+  private final Path pidFile;
+  private boolean isAnnounced;
+
+  private DataFolderLock(FileChannel lock, Path pidFile) {
+    this.lock = lock;
+    this.pidFile = pidFile;
+  }
+
+  static DataFolderLock take(Path data, Path pidFile) {
+    try {
+      if (!Files.isDirectory(data)) {
+        Files.createDirectories(data);
+        Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
+      }
+      var lock =
+          FileChannel.open(
+              data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      if (!tryLock(lock)) {
+        lock.close();
+        throw new ConfigException(
+            "%s is in use by another node. Stop that one (see %s), or choose another folder with --data."
+                .formatted(data, pidFile));
+      }
+      return new DataFolderLock(lock, pidFile);
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot keep data in %s (%s). Check its permissions, or choose another folder with --data."
+              .formatted(data, e),
+          e);
+    }
+  }
+
+  /** Call it once the ports are ours, so that a second start never overwrites the first one's. */
+  void announce() {
+    TextFiles.replace(pidFile, ProcessHandle.current().pid() + "\n");
+    isAnnounced = true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock) {
+      if (isAnnounced) {
+        Files.deleteIfExists(pidFile);
+      }
+    }
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException heldByThisProcess) {
+      return false;
+    }
+  }
+}

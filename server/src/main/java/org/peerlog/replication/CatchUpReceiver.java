@@ -1,0 +1,107 @@
+package org.peerlog.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.replication.ReplicationMessage.Confirm;
+import org.peerlog.replication.ReplicationMessage.Piece;
+import org.peerlog.store.Entry;
+import org.peerlog.store.Installation;
+import org.peerlog.store.Store;
+import org.peerlog.value.MalformedException;
+
+/**
+ * The receiving side of one reconciliation. Entries that arrive together share one sync. A gap, or
+ * anything that the store refuses, is a {@link MalformedException}.
+ *
+ * <p>Invariant: the store changes only by whole entries or a whole checkpoint, so a catch-up may be
+ * cut off anywhere.
+ */
+final class CatchUpReceiver implements AutoCloseable {
+  private static final int MIB = 1 << 20;
+
+  private final Store store;
+  private final List<Entry> unsynced = new ArrayList<>();
+  private @Nullable Installation installation;
+  private long pieces;
+  private long pieceBytes;
+  private long taken;
+  private long confirmed;
+
+  CatchUpReceiver(Store store) {
+    this.store = store;
+  }
+
+  void take(List<Entry> entries) {
+    for (Entry entry : entries) {
+      long expected = store.lastVersion() + unsynced.size() + 1;
+      if (entry.version() != expected || installation != null) {
+        throw new MalformedException(
+            "version %d arrived in place of %d".formatted(entry.version(), expected));
+      }
+      unsynced.add(entry);
+    }
+    taken++;
+  }
+
+  void take(Piece piece) {
+    if (piece.index() != pieces || !unsynced.isEmpty()) {
+      throw new MalformedException(
+          "piece %d of a checkpoint arrived in place of %d".formatted(piece.index(), pieces));
+    }
+    if (installation == null) {
+      installation = store.install();
+    }
+    byte[] bytes = piece.part().bytes();
+    installation.write(piece.part().file(), bytes, 0, bytes.length);
+    pieceBytes += bytes.length;
+    pieces++;
+    taken++;
+  }
+
+  /**
+   * @param beforeReplacing runs once the checkpoint is known to have arrived whole
+   */
+  void install(long piecesSent, Runnable beforeReplacing) {
+    if (installation == null || piecesSent != pieces) {
+      throw new MalformedException(
+          "%d of a checkpoint's %d pieces arrived".formatted(pieces, piecesSent));
+    }
+    beforeReplacing.run();
+    installation.commit();
+    close();
+    taken++;
+  }
+
+  List<Entry> unsynced() {
+    return List.copyOf(unsynced);
+  }
+
+  /** Syncs what has arrived. Null if nothing has since the last call. */
+  @Nullable Confirm sync() {
+    if (!unsynced.isEmpty()) {
+      store.append(unsynced());
+      unsynced.clear();
+    }
+    if (taken == confirmed) {
+      return null;
+    }
+    confirmed = taken;
+    return new Confirm(taken, Position.endOf(store));
+  }
+
+  String describe() {
+    return installation == null
+        ? "matching its log with its partner's"
+        : "receiving a checkpoint from its partner, %d MiB so far".formatted(pieceBytes / MIB);
+  }
+
+  @Override
+  public void close() {
+    Installation closing = installation;
+    installation = null;
+    if (closing != null) {
+      closing.close();
+    }
+  }
+}

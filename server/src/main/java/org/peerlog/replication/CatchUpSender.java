@@ -1,0 +1,73 @@
+package org.peerlog.replication;
+
+import static org.peerlog.value.Invariants.check;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Entry;
+import org.peerlog.store.Store;
+
+/**
+ * The sending side of a catch-up: the entries that the partner lacks if the log still has them, or
+ * else a checkpoint. Nothing is written meanwhile, since writes need both copies.
+ *
+ * <p>Invariant: only a few frames are unconfirmed, so memory is bounded at both ends.
+ */
+final class CatchUpSender implements AutoCloseable {
+  private final Store store;
+  private final ReplicatorHost host;
+  private final ReplicationLimits limits;
+  private final @Nullable Transfer checkpoint;
+  private long nextVersion;
+  private long sent;
+  private boolean finished;
+
+  CatchUpSender(Store store, ReplicatorHost host, ReplicationLimits limits, Position partnersEnd) {
+    this.store = store;
+    this.host = host;
+    this.limits = limits;
+    nextVersion = partnersEnd.version() + 1;
+    boolean logWillDo = partnersEnd.isIn(store) && nextVersion >= store.firstLoggedVersion();
+    checkpoint = logWillDo ? null : host.checkpoint();
+    finished = logWillDo && nextVersion > store.lastVersion();
+  }
+
+  /** Sends as much as there is room for, given how many frames the partner has taken. */
+  void pour(long taken, Consumer<ReplicationMessage> partner) {
+    int room = host.isCongested() ? 1 : limits.catchUpFrames();
+    while (!finished && sent - Math.min(taken, sent) < room) {
+      partner.accept(checkpoint == null ? nextEntries() : nextPiece(checkpoint));
+      sent++;
+    }
+  }
+
+  private ReplicationMessage nextEntries() {
+    List<Entry> entries = store.readLog(nextVersion, limits.frameBytes());
+    check(!entries.isEmpty(), "the log lost version %d during a catch-up", nextVersion);
+    nextVersion += entries.size();
+    finished = nextVersion > store.lastVersion();
+    return new ReplicationMessage.Entries(entries);
+  }
+
+  private ReplicationMessage nextPiece(Transfer from) {
+    Transfer.Part part = from.next(limits.frameBytes());
+    finished = part == null;
+    return part == null
+        ? new ReplicationMessage.Install(sent)
+        : new ReplicationMessage.Piece(sent, part);
+  }
+
+  String describe() {
+    return checkpoint == null
+        ? "sending the log to its partner"
+        : "sending a checkpoint to its partner";
+  }
+
+  @Override
+  public void close() {
+    if (checkpoint != null) {
+      checkpoint.close();
+    }
+  }
+}

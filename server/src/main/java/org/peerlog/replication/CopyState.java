@@ -1,0 +1,20 @@
+package org.peerlog.replication;
+
+import java.util.Locale;
+
+/** Whether a copy may answer queries, and if not, why. */
+public enum CopyState {
+  /** Started, and has not met its partner: its disk may be old or empty. */
+  WAITING_FOR_PARTNER,
+  /** Has met its partner, but their logs do not match yet. */
+  CATCHING_UP,
+  /** Holds every acknowledged write. It stays so when its partner goes down. */
+  SERVING,
+  /** Its disk failed. Only a restart brings it back. */
+  STOPPED;
+
+  /** As clients see it. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,68 @@
+package org.peerlog.replication;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Store;
+
+/** All that a copy knows of one reconciliation. Dropping it drops whatever was under way. */
+final class Reconciliation implements AutoCloseable {
+  enum Phase {
+    /** The primary has said hello. */
+    CALLING,
+    /** Both have described their logs, and one may be catching up. */
+    MATCHING,
+    /** The primary has saved the epoch. */
+    OPENING,
+    /** This copy knows that both have saved it. */
+    OPEN
+  }
+
+  final long id;
+  final CatchUpReceiver catchUpReceiver;
+  Phase phase;
+  long epoch;
+  boolean partnerServing;
+  Position partnersEnd = new Position(0, 0);
+
+  /** Set at the copy whose log is kept. */
+  @Nullable CatchUpSender feed;
+
+  Reconciliation(long id, Phase phase, Store store) {
+    this.id = id;
+    this.phase = phase;
+    this.catchUpReceiver = new CatchUpReceiver(store);
+  }
+
+  void match(LogSummary partner, long promisedEpoch) {
+    phase = Phase.MATCHING;
+    epoch = promisedEpoch;
+    partnerServing = partner.serving();
+    partnersEnd = partner.end();
+  }
+
+  /** Whether this copy's log may still be changed to match its partner's. */
+  boolean isReceiving() {
+    return phase == Phase.MATCHING && feed == null;
+  }
+
+  Status.@Nullable Partner partner() {
+    CopyState state =
+        partnerServing || phase == Phase.OPEN ? CopyState.SERVING : CopyState.CATCHING_UP;
+    return phase == Phase.CALLING ? null : new Status.Partner(state, partnersEnd.version());
+  }
+
+  String describe() {
+    return feed == null ? catchUpReceiver.describe() : feed.describe();
+  }
+
+  /** Lets go of the catch-up's files. */
+  @Override
+  public void close() {
+    CatchUpSender closing = feed;
+    feed = null;
+    try (catchUpReceiver) {
+      if (closing != null) {
+        closing.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package org.peerlog.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.replication.ReplicationMessage.Confirm;
+import org.peerlog.replication.ReplicationMessage.Entries;
+import org.peerlog.replication.ReplicationMessage.Fetch;
+import org.peerlog.replication.ReplicationMessage.Hello;
+import org.peerlog.replication.ReplicationMessage.Install;
+import org.peerlog.replication.ReplicationMessage.Knock;
+import org.peerlog.replication.ReplicationMessage.Leave;
+import org.peerlog.replication.ReplicationMessage.Open;
+import org.peerlog.replication.ReplicationMessage.Opened;
+import org.peerlog.replication.ReplicationMessage.Piece;
+import org.peerlog.replication.ReplicationMessage.Welcome;
+import org.peerlog.store.Entry;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+
+/**
+ * A message on the wire: the peer's id, the reconciliation's id, a tag, then the message's fields.
+ */
+record ReplicationFrame(int peer, long reconciliation, ReplicationMessage message) {
+  private static final int KNOCK = 1;
+  private static final int HELLO = 2;
+  private static final int WELCOME = 3;
+  private static final int FETCH = 4;
+  private static final int ENTRIES = 5;
+  private static final int PIECE = 6;
+  private static final int INSTALL = 7;
+  private static final int CONFIRM = 8;
+  private static final int OPEN = 9;
+  private static final int OPENED = 10;
+  private static final int LEAVE = 11;
+
+  /** Leaves room to count on from any version or epoch that a partner names. */
+  private static final long LARGEST_NUMBER = Long.MAX_VALUE / 2;
+
+  private static final int HEADER_BYTES = 64;
+
+  byte[] encode() {
+    var out = new ByteWriter(capacity()).putVarint(peer).putLong(reconciliation);
+    ByteWriter whole =
+        switch (message) {
+          case Knock _ -> out.putByte(KNOCK);
+          case Hello(LogSummary standing, long highestEpoch) ->
+              put(out.putByte(HELLO), standing).putVarint(highestEpoch);
+          case Welcome(LogSummary standing, boolean holdsYours, long epoch) ->
+              put(put(out.putByte(WELCOME), standing), holdsYours).putVarint(epoch);
+          case Fetch(Position end) -> put(out.putByte(FETCH), end);
+          case Entries(List<Entry> entries) -> put(out.putByte(ENTRIES), entries);
+          case Piece(long index, Transfer.Part part) ->
+              out.putByte(PIECE).putVarint(index).putString(part.file()).putBytes(part.bytes());
+          case Install(long pieces) -> out.putByte(INSTALL).putVarint(pieces);
+          case Confirm(long taken, Position end) -> put(out.putByte(CONFIRM).putVarint(taken), end);
+          case Open(long epoch, Position end) -> put(out.putByte(OPEN).putVarint(epoch), end);
+          case Opened _ -> out.putByte(OPENED);
+          case Leave(boolean stopped, String reason) ->
+              put(out.putByte(LEAVE), stopped).putString(reason);
+        };
+    return whole.toArray();
+  }
+
+  /**
+   * @throws MalformedException if the bytes are anything but one whole frame
+   */
+  static ReplicationFrame decode(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    var frame = new ReplicationFrame(in.getInt(), in.getLong(), message(in));
+    if (in.remaining() > 0) {
+      throw new MalformedException("bytes follow the message");
+    }
+    return frame;
+  }
+
+  private static ReplicationMessage message(ByteReader in) {
+    int tag = in.getByte();
+    return switch (tag) {
+      case KNOCK -> new Knock();
+      case HELLO -> new Hello(standing(in), number(in));
+      case WELCOME -> new Welcome(standing(in), flag(in), number(in));
+      case FETCH -> new Fetch(position(in));
+      case ENTRIES -> new Entries(entries(in));
+      case PIECE -> new Piece(number(in), new Transfer.Part(in.getString(), in.getBytes()));
+      case INSTALL -> new Install(number(in));
+      case CONFIRM -> new Confirm(number(in), position(in));
+      case OPEN -> new Open(number(in), position(in));
+      case OPENED -> new Opened();
+      case LEAVE -> new Leave(flag(in), in.getString());
+      default -> throw new MalformedException("no message has the tag " + tag);
+    };
+  }
+
+  private int capacity() {
+    int bytes = HEADER_BYTES;
+    if (message instanceof Entries(List<Entry> entries)) {
+      for (Entry entry : entries) {
+        bytes += HEADER_BYTES + entry.payload().length;
+      }
+    }
+    return bytes;
+  }
+
+  private static ByteWriter put(ByteWriter out, boolean flag) {
+    return out.putByte(flag ? 1 : 0);
+  }
+
+  private static ByteWriter put(ByteWriter out, Position position) {
+    return out.putVarint(position.version()).putVarint(position.epoch());
+  }
+
+  private static ByteWriter put(ByteWriter out, LogSummary standing) {
+    put(out, standing.serving()).putVarint(standing.readable());
+    return put(out.putVarint(standing.opened()).putVarint(standing.firstEpoch()), standing.end());
+  }
+
+  private static ByteWriter put(ByteWriter out, List<Entry> entries) {
+    out.putVarint(entries.size());
+    for (Entry entry : entries) {
+      out.putVarint(entry.version()).putVarint(entry.epoch()).putBytes(entry.payload());
+    }
+    return out;
+  }
+
+  private static boolean flag(ByteReader in) {
+    return in.getInt(1) == 1;
+  }
+
+  private static long number(ByteReader in) {
+    long number = in.getVarint();
+    if (number < 0 || number > LARGEST_NUMBER) {
+      throw new MalformedException(number + " is out of range");
+    }
+    return number;
+  }
+
+  private static Position position(ByteReader in) {
+    return new Position(number(in), number(in));
+  }
+
+  private static LogSummary standing(ByteReader in) {
+    return new LogSummary(flag(in), number(in), number(in), number(in), position(in));
+  }
+
+  private static List<Entry> entries(ByteReader in) {
+    var entries = new ArrayList<Entry>();
+    for (int left = in.getCount(); left > 0; left--) {
+      entries.add(new Entry(number(in), number(in), in.getBytes()));
+    }
+    return entries;
+  }
+}

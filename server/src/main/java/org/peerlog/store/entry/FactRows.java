@@ -1,0 +1,109 @@
+package org.peerlog.store.entry;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Type;
+import org.peerlog.value.Value;
+
+/**
+ * The facts that one change adds to a relation, or removes from it. They stay as bytes all the way
+ * to the disk: a bulk load builds no values.
+ */
+public final class FactRows {
+  private final String relation;
+  private final boolean added;
+  private final int count;
+  private final byte[] array;
+  private final int from;
+  private final int to;
+
+  private FactRows(String relation, boolean added, int count, byte[] array, int from, int to) {
+    this.relation = relation;
+    this.added = added;
+    this.count = count;
+    this.array = array;
+    this.from = from;
+    this.to = to;
+  }
+
+  /** The cells are the rows one after another, each in declared column order. */
+  public static FactRows of(String relation, boolean added, int count, ByteWriter cells) {
+    return new FactRows(relation, added, count, cells.array(), 0, cells.size());
+  }
+
+  static FactRows decode(byte[] payload, ByteReader in, Program program) {
+    String relation = in.getString();
+    Declaration declaration = declaration(program, relation);
+    if (declaration == null) {
+      throw new MalformedException("a log entry has facts of the undeclared " + relation);
+    }
+    boolean added = in.getByte() == 1;
+    var types = new Type[declaration.columns().size()];
+    for (int column = 0; column < types.length; column++) {
+      types[column] = declaration.columns().get(column).type();
+    }
+    int count = in.getInt(Math.max(1, in.remaining()));
+    int from = in.position();
+    for (int row = 0; row < count; row++) {
+      for (Type type : types) {
+        if (in.skipValue() != type) {
+          throw new MalformedException("a log entry has a fact that does not fit " + relation);
+        }
+      }
+    }
+    return new FactRows(relation, added, count, payload, from, in.position());
+  }
+
+  /** Null unless the relation is a stored one. */
+  public static @Nullable Declaration declaration(Program program, String name) {
+    Relation relation = program.relation(name);
+    return relation == null ? null : relation.declaration();
+  }
+
+  public static List<Type> types(Declaration declaration) {
+    return declaration.columns().stream().map(Declaration.Column::type).toList();
+  }
+
+  public String relation() {
+    return relation;
+  }
+
+  public boolean added() {
+    return added;
+  }
+
+  public int count() {
+    return count;
+  }
+
+  public ByteReader cells() {
+    return new ByteReader(array, from, to);
+  }
+
+  /** The array that {@link #cells} reads. */
+  public byte[] array() {
+    return array;
+  }
+
+  int bytes() {
+    return to - from;
+  }
+
+  void encode(ByteWriter out) {
+    out.putString(relation).putByte(added ? 1 : 0).putVarint(count).putRaw(array, from, bytes());
+  }
+
+  static List<Value> nextRow(ByteReader cells, int arity) {
+    var row = new Value[arity];
+    for (int column = 0; column < arity; column++) {
+      row[column] = cells.getValue();
+    }
+    return List.of(row);
+  }
+}

@@ -1,0 +1,205 @@
+package org.peerlog.store.rocks;
+
+import static org.peerlog.value.Invariants.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Program;
+import org.peerlog.store.Entry;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.UnreadableException;
+import org.peerlog.store.entry.Change;
+import org.peerlog.store.entry.FactRows;
+import org.peerlog.store.rocks.cached.ReadCache;
+import org.peerlog.store.rocks.database.AtomicWrite;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.MetadataKeys;
+import org.peerlog.store.rocks.facts.FactWriter;
+import org.peerlog.store.rocks.facts.StoredIndex;
+
+/**
+ * What one database holds: a log, and what it adds up to. Installing a checkpoint replaces a
+ * store's state by another. One thread at a time changes it, while any may read.
+ *
+ * <p>Invariant: an entry, its effects and the new {@link Progress} reach the disk in one atomic
+ * write, and its version is shown only once the entry is durable and the cache has been
+ * invalidated.
+ */
+final class StoreState {
+  /** About what the log spends on an entry, besides its payload. */
+  private static final int ENTRY_OVERHEAD = 24;
+
+  private final Database database;
+  private final @Nullable ReadCache cache;
+  private final long logBudgetBytes;
+  private final Log log;
+  private final Catalog catalog;
+  private volatile Progress progress;
+  private volatile long logKeptAfter = Long.MAX_VALUE;
+
+  /** A copy of the progress's, which every read checks; this one is seldom written. */
+  private volatile long oldestVersion;
+
+  StoreState(Database database, @Nullable ReadCache cache, long logBudgetBytes) {
+    this.database = database;
+    this.cache = cache;
+    this.logBudgetBytes = logBudgetBytes;
+    this.log = new Log(database);
+    this.catalog = new Catalog(database);
+    byte[] saved = database.get(MetadataKeys.PROGRESS.prefix());
+    this.progress = saved == null ? Progress.NONE : Progress.decode(saved);
+    this.oldestVersion = progress.oldestVersion();
+    if (cache != null) {
+      cache.ruled(catalog.newest().indexes(), progress.lastVersion());
+    }
+  }
+
+  Database database() {
+    return database;
+  }
+
+  @Nullable ReadCache cache() {
+    return cache;
+  }
+
+  Log log() {
+    return log;
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  Progress progress() {
+    return progress;
+  }
+
+  Snapshot snapshot(long version, long newestVersion) {
+    Schema schema = catalog.at(version);
+    Program current = (version == newestVersion ? schema : catalog.at(newestVersion)).program();
+    return new RocksSnapshot(this, version, schema, current);
+  }
+
+  void checkReadable(long version) {
+    database.checkOpen();
+    if (version < oldestVersion) {
+      throw new UnreadableException("version " + version + " has been compacted away", null);
+    }
+  }
+
+  /**
+   * @param changes what {@link #decode} made of the entries
+   * @param isDurable whether they are facts that the commit log has synced, and so need no sync
+   */
+  void append(List<Entry> entries, List<Change> changes, boolean isDurable) {
+    for (int from = 0, to = 0; from < entries.size(); from = to) {
+      if (changes.get(from) instanceof Change.Rules(var program)) {
+        appendRules(entries.get(to++), program);
+      } else {
+        var writer = new FactWriter(database, oldestVersion, entries.get(from).version());
+        for (; to < entries.size() && changes.get(to) instanceof Change.Facts(var parts); to++) {
+          for (FactRows rows : parts) {
+            for (StoredIndex index : catalog.newest().indexes(rows.relation())) {
+              writer.add(index, rows, entries.get(to).version());
+            }
+          }
+        }
+        appendFacts(entries.subList(from, to), writer, isDurable);
+      }
+    }
+  }
+
+  /** Decodes them all first, so that a malformed one changes nothing. */
+  List<Change> decode(List<Entry> entries) {
+    List<Change> changes = new ArrayList<>();
+    Program program = catalog.newest().program();
+    long version = progress.lastVersion();
+    for (Entry entry : entries) {
+      check(entry.version() == version + 1, "appending %s after %s", entry.version(), version);
+      version++;
+      changes.add(Change.decode(entry.payload(), program));
+      if (changes.getLast() instanceof Change.Rules(var next)) {
+        program = next;
+      }
+    }
+    return changes;
+  }
+
+  private void appendRules(Entry entry, Program program) {
+    Schema schema = catalog.newest().followedBy(program, entry.version());
+    catalog.buildIndexes(schema);
+    Progress next =
+        commit(
+            List.of(entry),
+            batch -> batch.put(MetadataKeys.SCHEMA.at(entry.version()), schema.encode()),
+            false);
+    catalog.installed(schema);
+    if (cache != null) {
+      cache.ruled(schema.indexes(), entry.version());
+    }
+    progress = next;
+  }
+
+  private void appendFacts(List<Entry> entries, FactWriter writer, boolean isDurable) {
+    Progress next = commit(entries, writer::writeTo, isDurable);
+    if (cache != null) {
+      cache.written(writer.touched(), next.lastVersion());
+    }
+    progress = next;
+  }
+
+  private Progress commit(List<Entry> entries, Database.Changes effects, boolean isDurable) {
+    long bytes = 0;
+    for (Entry entry : entries) {
+      bytes += ENTRY_OVERHEAD + entry.payload().length;
+    }
+    Progress next = progress.appended(entries.size(), bytes, logBudgetBytes, logKeptAfter);
+    Database.Changes changes =
+        batch -> {
+          effects.writeTo(batch);
+          for (Entry entry : entries) {
+            log.append(batch, entry);
+          }
+          record(batch, next);
+        };
+    if (isDurable) {
+      database.writeUnsynced(changes);
+    } else {
+      database.write(changes);
+    }
+    return next;
+  }
+
+  void close() {
+    database.close();
+    if (cache != null) {
+      cache.close();
+    }
+  }
+
+  void keepLogAfter(long version) {
+    logKeptAfter = version;
+  }
+
+  void trimLog(long throughVersion) {
+    Progress next = progress.trimmed(throughVersion);
+    if (!next.equals(progress)) {
+      database.write(batch -> record(batch, next));
+      progress = next;
+    }
+  }
+
+  /** Gives up the versions before one. Only after this may their events be dropped. */
+  void retainFrom(long version) {
+    Progress next = progress.retaining(version);
+    database.write(batch -> record(batch, next));
+    oldestVersion = version;
+    progress = next;
+  }
+
+  private void record(AtomicWrite batch, Progress next) {
+    log.trim(batch, progress.firstLogged(), next.firstLogged());
+    batch.put(MetadataKeys.PROGRESS.prefix(), next.encode());
+  }
+}

@@ -1,0 +1,74 @@
+package org.peerlog.store.rocks.database;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.peerlog.value.ByteWriter;
+import org.rocksdb.WriteBatch;
+
+/**
+ * One atomic write, built in RocksDB's serialized form and handed over in one call: a native call
+ * for each record was a tenth of a bulk load. That form is also RocksDB's log format, which every
+ * release must read.
+ */
+public final class AtomicWrite {
+  // Kinds of record, in the column family of facts.
+  private static final int DELETE = 0x0;
+
+  private static final int PUT = 0x1;
+  private static final int MERGE = 0x2;
+  private static final int DELETE_RANGE = 0xF;
+
+  // The same, followed by the id of another column family.
+  private static final int PUT_IN = 0x5;
+
+  private static final int DELETE_RANGE_IN = 0xE;
+
+  /** Starts with a sequence number, which RocksDB fills in, and the count. */
+  private final ByteWriter out = new ByteWriter(1024).putLong(0).putRaw(new byte[4], 0, 4);
+
+  private int count;
+
+  public void put(byte[] key, byte[] value) {
+    start(PUT).putBytes(key).putBytes(value);
+  }
+
+  /** Appends to the key's value. */
+  public void merge(byte[] key, ByteWriter more) {
+    start(MERGE).putBytes(key).putVarint(more.size()).putRaw(more.array(), 0, more.size());
+  }
+
+  public void delete(byte[] key) {
+    start(DELETE).putBytes(key);
+  }
+
+  void deleteRange(byte[] from, byte[] until) {
+    start(DELETE_RANGE).putBytes(from).putBytes(until);
+  }
+
+  public void putIn(int family, byte[] key, byte[] value) {
+    start(PUT_IN).putVarint(family).putBytes(key).putBytes(value);
+  }
+
+  public void deleteRangeIn(int family, byte[] from, byte[] until) {
+    start(DELETE_RANGE_IN).putVarint(family).putBytes(from).putBytes(until);
+  }
+
+  public int count() {
+    return count;
+  }
+
+  int bytes() {
+    return out.size();
+  }
+
+  WriteBatch toNative() {
+    byte[] bytes = out.toArray();
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, count);
+    return new WriteBatch(bytes);
+  }
+
+  private ByteWriter start(int kind) {
+    count++;
+    return out.putByte(kind);
+  }
+}

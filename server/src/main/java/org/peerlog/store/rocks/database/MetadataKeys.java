@@ -1,0 +1,50 @@
+package org.peerlog.store.rocks.database;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The keys of everything but facts. Every key starts with a four-byte space: 0 for these records,
+ * or else the id of an index, whose keys {@code Events} describes.
+ */
+public enum MetadataKeys {
+  /** The one {@code Progress} record. */
+  PROGRESS('p'),
+  /** By the version of an epoch's first entry: that epoch. */
+  EPOCH('e'),
+  /** By the version that installed it: a {@code Schema}. */
+  SCHEMA('s'),
+  /** By version: a time at which it had been written. */
+  MARK('m'),
+  /** By version: an entry. These alone are in the log's column family. */
+  ENTRY('l');
+
+  public static final int SPACE_BYTES = Integer.BYTES;
+
+  private final byte letter;
+
+  MetadataKeys(char letter) {
+    this.letter = (byte) letter;
+  }
+
+  public byte[] prefix() {
+    return new byte[] {0, 0, 0, 0, letter};
+  }
+
+  public byte[] at(long version) {
+    return ByteBuffer.allocate(SPACE_BYTES + 1 + Long.BYTES).put(prefix()).putLong(version).array();
+  }
+
+  public static long version(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(SPACE_BYTES + 1);
+  }
+
+  public static byte[] space(int indexId) {
+    return ByteBuffer.allocate(SPACE_BYTES).putInt(indexId).array();
+  }
+
+  public static boolean startsWith(byte[] key, byte[] prefix) {
+    return key.length >= prefix.length
+        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  }
+}

@@ -1,0 +1,323 @@
+package org.peerlog.node.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Admission in virtual time, before a bottleneck that serves one query at a time. It holds what
+ * clients see, and none of the constants.
+ */
+class AdmissionQueueTest {
+  private static final long DEADLINE = 10_000;
+  private static final long SERVICE_MILLIS = 20;
+
+  private final AdmissionQueue admissionQueue = new AdmissionQueue(4, 0);
+  private final List<Client> clients = new ArrayList<>();
+  private final List<Client> running = new ArrayList<>();
+  private long now;
+  private long busyUntil;
+
+  /** How long the bottleneck takes over each query. */
+  private long serviceMillis = SERVICE_MILLIS;
+
+  private final class Client implements Ticket.Decision {
+    final long askedAt = now;
+    final long deadline;
+    final long distance;
+    final List<Ticket> tickets = new ArrayList<>();
+    int refusals;
+    int confirmations;
+    boolean isCancelled;
+    long decidedAt;
+    long queued;
+    long endsAt;
+
+    Client(long millisLeft, long distance) {
+      this.deadline = now + millisLeft;
+      this.distance = distance;
+    }
+
+    @Override
+    public void admit(Ticket ticket) {
+      tickets.add(ticket);
+      decidedAt = now;
+      queued = Math.max(0, busyUntil - now);
+      busyUntil = now + queued + serviceMillis;
+      endsAt = busyUntil + distance;
+      running.add(this);
+    }
+
+    @Override
+    public void confirm() {
+      confirmations++;
+    }
+
+    @Override
+    public void refuse() {
+      refusals++;
+      decidedAt = now;
+    }
+
+    @Override
+    public String toString() {
+      return "asked at %d, decided at %d, queued for %d".formatted(askedAt, decidedAt, queued);
+    }
+
+    boolean wasAdmitted() {
+      return !tickets.isEmpty();
+    }
+
+    /** Admitted, and not refused later. */
+    boolean wasServed() {
+      return wasAdmitted() && refusals == 0;
+    }
+  }
+
+  @Test
+  void lightLoadIsNeverRefusedOrKeptWaiting() {
+    offer(10, 30_000);
+    assertThat(clients)
+        .allMatch(client -> client.wasServed() && client.decidedAt == client.askedAt);
+  }
+
+  @Test
+  void aBurstThatCanBeServedInTimeWaitsItsTurnAndIsNotRefused() {
+    for (int i = 0; i < 100; i++) {
+      ask(i, DEADLINE, 0);
+    }
+    pass(DEADLINE);
+    assertThat(clients).allMatch(client -> client.wasServed() && client.endsAt <= client.deadline);
+  }
+
+  @Test
+  void aBurstFromThousandsOfAuditorsMakesNoAdmittedQueryLate() {
+    for (int i = 0; i < 2000; i++) {
+      ask(i, DEADLINE, 0);
+    }
+    pass(DEADLINE);
+    assertThat(clients)
+        .filteredOn(Client::wasAdmitted)
+        .isNotEmpty()
+        .allMatch(client -> client.endsAt <= client.deadline);
+  }
+
+  @Test
+  void underLastingOverloadTheExcessIsRefusedAndNoAdmittedQueryIsLate() {
+    offer(250, 60_000);
+    pass(DEADLINE);
+    assertThat(clients).allMatch(client -> client.tickets.size() + client.refusals == 1);
+    assertThat(clients)
+        .filteredOn(Client::wasAdmitted)
+        .allMatch(client -> client.endsAt <= client.deadline)
+        .as("the bottleneck is kept busy")
+        .hasSizeGreaterThan((int) (0.8 * 60_000 / SERVICE_MILLIS));
+    assertThat(clients)
+        .as("once the load is known to last, a refusal is prompt")
+        .filteredOn(client -> client.askedAt > 2 * DEADLINE)
+        .allMatch(client -> client.decidedAt - client.askedAt < DEADLINE / 10);
+  }
+
+  @Test
+  void aBottleneckThatSlowsDownIsSentLessUntilQueriesAreInTimeAgain() {
+    offer(250, 20_000);
+    serviceMillis = 25 * SERVICE_MILLIS;
+    offer(250, 100_000);
+    assertThat(clients)
+        .filteredOn(client -> client.wasAdmitted() && client.askedAt > 80_000)
+        .isNotEmpty()
+        .allMatch(client -> client.endsAt <= client.deadline);
+  }
+
+  @Test
+  void onceAnOverloadIsOverNobodyIsRefused() {
+    serviceMillis = 25 * SERVICE_MILLIS;
+    offer(250, 30_000);
+    serviceMillis = SERVICE_MILLIS;
+    pass(60_000);
+    clients.clear();
+    offer(25, 20_000);
+    pass(DEADLINE);
+    assertThat(clients).allMatch(Client::wasServed);
+  }
+
+  @Test
+  void oneAuditorsFloodDoesNotStarveAnother() {
+    for (int i = 0; i < 20_000; i++) {
+      ask("greedy", DEADLINE, 0);
+    }
+    Client modest = ask("modest", DEADLINE, 0);
+    pass(DEADLINE / 10);
+    assertThat(modest.wasServed()).isTrue();
+    assertThat(admissionQueue.waiting()).as("the queue is bounded").isLessThan(19_000);
+  }
+
+  @Test
+  void othersLongQueriesDoNotShutAnAuditorOutOfACalmNode() {
+    for (int i = 0; i < 50; i++) {
+      ask("patient", 60 * DEADLINE, 50 * DEADLINE);
+    }
+    pass(1000);
+    assertThat(ask("quick", DEADLINE, 0).wasServed()).isTrue();
+  }
+
+  @Test
+  void distanceIsNotMistakenForLoad() {
+    serviceMillis = 0;
+    for (int i = 0; i < 3000; i++) {
+      ask("far", DEADLINE, 1000);
+      pass(20);
+    }
+    pass(DEADLINE);
+    assertThat(clients)
+        .filteredOn(client -> client.askedAt > 3 * DEADLINE)
+        .allMatch(Client::wasServed);
+  }
+
+  @Test
+  void everyQueryIsDecidedOnceAndInTimeWhateverComesAndGoes() {
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 20_000; i++) {
+      ask(random.nextInt(30), random.nextLong(100, DEADLINE), random.nextLong(200));
+      if (random.nextInt(20) == 0 && !running.isEmpty()) {
+        // It is cancelled, and its verdict comes all the same.
+        Client client = running.get(random.nextInt(running.size()));
+        client.isCancelled = true;
+        admissionQueue.leave(client.tickets.getFirst());
+      }
+      pass(random.nextInt(100) == 0 ? 500 : random.nextInt(3));
+    }
+    pass(6 * DEADLINE);
+    assertThat(clients)
+        .allMatch(
+            client ->
+                client.tickets.size() <= 1
+                    && client.tickets.size() + client.refusals >= 1
+                    && client.confirmations + client.refusals <= 1
+                    && client.decidedAt <= client.deadline);
+    assertThat(clients)
+        .as("a query is refused after it has begun only if it would be late, or nearly")
+        .filteredOn(client -> client.wasAdmitted() && !client.wasServed())
+        .allMatch(
+            client ->
+                client.endsAt
+                    >= client.deadline - Math.max(25, (client.deadline - client.askedAt) / 20));
+    assertThat(clients)
+        .as("none is still undecided at its deadline")
+        .filteredOn(
+            client -> client.wasServed() && !client.isCancelled && client.endsAt > client.deadline)
+        .allMatch(client -> client.confirmations == 1);
+    assertThat(admissionQueue.waiting()).isZero();
+  }
+
+  @Test
+  void oneStragglerDoesNotCloseAWideWindow() {
+    serviceMillis = 0;
+    for (int i = 0; i < 200; i++) {
+      ask(i, DEADLINE, 100);
+    }
+    pass(300);
+    Client straggler = running.getLast();
+    straggler.queued = DEADLINE / 2;
+    straggler.endsAt = now + DEADLINE / 2;
+    pass(DEADLINE / 2 + 1);
+    assertThat(admissionQueue.windowSize()).isGreaterThan(4);
+  }
+
+  @Test
+  void aQueryThatACrowdMakesLateIsRefusedBeforeItsDeadline() {
+    Client client = run(100, 0.9);
+    assertThat(client.confirmations).isZero();
+    assertThat(client.refusals).isOne();
+    assertThat(client.decidedAt).isBetween(DEADLINE / 2, DEADLINE - 1);
+  }
+
+  @Test
+  void aQueryThatOnlyQueuesBehindItselfIsLeftToItsVerdict() {
+    Client client = run(1, 0.9);
+    assertThat(client.confirmations).isOne();
+    assertThat(client.refusals).isZero();
+  }
+
+  @Test
+  void aQueryThatIsSlowInItselfIsLeftToItsVerdictEvenInACrowd() {
+    Client client = run(100, 0.1);
+    assertThat(client.confirmations).isOne();
+    assertThat(client.refusals).isZero();
+  }
+
+  @Test
+  void aQueryThatHearsNothingIsLeftToNameThePeerThatFailed() {
+    Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
+    for (; now < DEADLINE; now += 25) {
+      admissionQueue.tick(100, now);
+    }
+    assertThat(client.confirmations).isOne();
+    assertThat(client.refusals).isZero();
+  }
+
+  @Test
+  void askersWhoEachAwaitTheirAnswerAreNeverRefusedIfATurnComesInTime() {
+    var open = new ArrayList<Client>();
+    for (int i = 0; i < 300; i++) {
+      open.add(ask(i, DEADLINE, 0));
+    }
+    while (now < 6 * DEADLINE) {
+      pass(10);
+      for (int i = 0; i < open.size(); i++) {
+        if (open.get(i).wasAdmitted() && open.get(i).endsAt <= now) {
+          open.set(i, ask(i, DEADLINE, 0));
+        }
+      }
+    }
+    assertThat(clients).allMatch(client -> client.refusals == 0);
+  }
+
+  /**
+   * One query that never ends, among so many others, which spends this share of its time queued.
+   */
+  private Client run(int passing, double queuedShare) {
+    Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
+    for (; now < DEADLINE; now += 25) {
+      client.tickets.getFirst().progress((long) (now * queuedShare), now);
+      admissionQueue.tick(passing, now);
+    }
+    return client;
+  }
+
+  private void offer(int perSecond, long millis) {
+    for (long end = now + millis; now < end; pass(1000 / perSecond)) {
+      ask(clients.size() % 50, DEADLINE, 0);
+    }
+  }
+
+  private Client ask(Object auditor, long millisLeft, long distance) {
+    var client = new Client(millisLeft, distance);
+    clients.add(client);
+    admissionQueue.arrive(auditor, millisLeft, client, now);
+    admissionQueue.admit(now);
+    return client;
+  }
+
+  private void pass(long millis) {
+    for (long end = now + millis; now < end; ) {
+      now++;
+      running.removeIf(
+          client -> {
+            if (client.endsAt > now) {
+              return false;
+            }
+            client.tickets.getFirst().progress(client.queued, now);
+            admissionQueue.finish(client.tickets.getFirst(), now);
+            return true;
+          });
+      if (now % 25 == 0) {
+        admissionQueue.tick(running.size(), now);
+      }
+      admissionQueue.admit(now);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package org.peerlog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.replication.Pair.isSending;
+import static org.peerlog.replication.Pair.latest;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.replication.SimulatedStore.Image;
+
+class ReconciliationTest {
+  private final Pair pair = new Pair();
+
+  @Test
+  void aRestartedCopyServesNothingWhileItsPartnerIsDown() {
+    pair.save("a");
+    pair.replica.crash();
+    pair.restart(pair.primary, pair.primary.disk());
+    pair.settle();
+    assertThat(pair.primary.status().state()).isEqualTo(CopyState.WAITING_FOR_PARTNER);
+  }
+
+  @ParameterizedTest(name = "primary wiped: {0}, log of {1}")
+  @CsvSource({"true, 0", "true, 1000", "false, 0", "false, 1000"})
+  void anEmptyDiskCatchesUpWhileItsPartnerGoesOnServing(boolean primaryWiped, int logEntries) {
+    var pair = new Pair(logEntries);
+    SimulatedNode wiped = primaryWiped ? pair.primary : pair.replica;
+    SimulatedNode sound = primaryWiped ? pair.replica : pair.primary;
+    pair.save("first", "second", "third");
+
+    pair.restart(wiped, Image.EMPTY);
+    pair.runUntil(() -> wiped.status().state() == CopyState.CATCHING_UP);
+    assertThat(wiped.status().state()).isEqualTo(CopyState.CATCHING_UP);
+    pair.runUntil(() -> !sound.status().serving());
+
+    pair.save("fourth");
+    assertThat(latest(wiped)).containsExactly("first", "second", "third", "fourth");
+  }
+
+  @Test
+  void aCatchUpSendsOnlyAFewFramesAhead() {
+    pair.save("a long write", "another one", "and a third", "and a fourth");
+    pair.restart(pair.replica, Image.EMPTY);
+    pair.runUntil(() -> isSending(pair.primary, ReplicationMessage.Entries.class));
+    assertThat(pair.primary.inFlight).hasSize(Pair.LIMITS.catchUpFrames());
+  }
+
+  @Test
+  void anAdoptedWriteIsNotOverruledByALaterOneThatWasNeverConfirmed() {
+    Image empty = pair.primary.disk();
+    Image withA = pair.strand("a");
+    pair.restart(pair.primary, empty);
+    pair.settle();
+    Image withB = pair.strand("b");
+    pair.restartBoth(withA, pair.replica.disk());
+    pair.settle();
+    assertThat(latest(pair.replica)).containsExactly("a");
+
+    pair.restartBoth(withB, pair.replica.disk());
+    pair.settle();
+    assertThat(latest(pair.primary)).containsExactly("a");
+  }
+
+  @Test
+  void anAdoptedWriteIsNotShownBeforeTheEpochIsOpen() {
+    Image withA = pair.strand("a");
+    pair.restart(pair.primary, withA);
+    pair.runUntil(() -> isSending(pair.replica, ReplicationMessage.Confirm.class));
+    assertThat(pair.replica.disk().content()).containsExactly("a");
+    assertThat(latest(pair.replica)).isEmpty();
+  }
+
+  @Test
+  void anEpochThatOnlyALostDiskHadOpenedIsNotUsedAgain() {
+    Image before = pair.primary.disk();
+    pair.restart(pair.primary, before);
+    pair.runUntil(() -> isSending(pair.primary, ReplicationMessage.Open.class));
+    long halfOpened = new Epochs(pair.primary.store()).opened();
+
+    pair.restartBoth(before, pair.replica.disk());
+    pair.settle();
+    assertThat(new Epochs(pair.primary.store()).opened() >>> 24).isGreaterThan(halfOpened >>> 24);
+  }
+
+  @Test
+  void aFrameFromAnEarlierReconciliationIsIgnored() {
+    var _ = pair.send("a");
+    byte[] late = pair.primary.inFlight.remove();
+    pair.restart(pair.primary, Image.EMPTY);
+    pair.deliver(pair.primary);
+
+    pair.replica.event(copy -> copy.received(late));
+    pair.replica.flush();
+    assertThat(pair.replica.disk().content()).isEmpty();
+  }
+
+  @Test
+  void aReplicaWhoseKnockIsLostAsksForASignOfLife() {
+    pair.restart(pair.replica, Image.EMPTY);
+    pair.replica.event(Replicator::tick);
+    assertThat(pair.replica.probed).isTrue();
+  }
+
+  @Test
+  void aPeerBegunAfreshByMistakeDoesNotOverwriteTheRealOne() {
+    pair.restart(pair.replica, pair.replica.disk());
+    pair.settle();
+    pair.restart(pair.replica, pair.replica.disk());
+    pair.settle();
+    pair.save("real");
+    Image real = pair.replica.disk();
+    pair.restartBoth(Image.EMPTY, Image.EMPTY);
+    pair.settle();
+    pair.save("mistake");
+
+    pair.restart(pair.replica, real);
+    pair.settle();
+    assertThat(pair.replica.disk().content()).isEqualTo(List.of("real"));
+    assertThat(pair.replica.status().serving()).isFalse();
+    assertThat(pair.replica.status().reason()).contains("unrelated histories");
+  }
+}

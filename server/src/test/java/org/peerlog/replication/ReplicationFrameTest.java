@@ -1,0 +1,75 @@
+package org.peerlog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerlog.replication.Pair.latest;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.peerlog.store.Entry;
+import org.peerlog.value.MalformedException;
+
+class ReplicationFrameTest {
+  private static final Position END = new Position(300, 5L << 24);
+  private static final LogSummary STANDING = new LogSummary(true, 299, 6L << 24, 1L << 24, END);
+  private static final List<ReplicationMessage> EVERY_KIND =
+      List.of(
+          new ReplicationMessage.Knock(),
+          new ReplicationMessage.Hello(STANDING, 7L << 24),
+          new ReplicationMessage.Welcome(STANDING, true, 8L << 24),
+          new ReplicationMessage.Fetch(END),
+          new ReplicationMessage.Entries(List.of(new Entry(301, 8L << 24, new byte[] {1, 2}))),
+          new ReplicationMessage.Piece(3, new Transfer.Part("state", new byte[] {9})),
+          new ReplicationMessage.Install(4),
+          new ReplicationMessage.Confirm(2, END),
+          new ReplicationMessage.Open(8L << 24, END),
+          new ReplicationMessage.Opened(),
+          new ReplicationMessage.Leave(true, "the disk is full"));
+
+  @Test
+  void everyMessageSurvivesTheWireAndNoPartOfOnePassesForAWhole() {
+    assertThat(EVERY_KIND).hasSameSizeAs(ReplicationMessage.class.getPermittedSubclasses());
+    for (ReplicationMessage message : EVERY_KIND) {
+      var frame = new ReplicationFrame(400, -17, message);
+      byte[] bytes = frame.encode();
+      assertThat(ReplicationFrame.decode(bytes)).usingRecursiveComparison().isEqualTo(frame);
+      for (int length = 0; length < bytes.length; length++) {
+        byte[] part = Arrays.copyOf(bytes, length);
+        assertThatThrownBy(() -> ReplicationFrame.decode(part))
+            .isInstanceOf(MalformedException.class);
+      }
+    }
+  }
+
+  @Test
+  void garbledAndUntimelyFramesCostAReconciliationAtWorst() {
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 5000; i++) {
+      var pair = new Pair();
+      pair.save("a");
+      var _ = pair.send("b");
+      long reconciliation =
+          ReplicationFrame.decode(pair.primary.inFlight.element()).reconciliation();
+      pair.settle();
+
+      byte[] frame =
+          new ReplicationFrame(7, reconciliation, EVERY_KIND.get(i % EVERY_KIND.size())).encode();
+      frame[random.nextInt(frame.length)] = (byte) random.nextInt();
+      SimulatedNode victim = random.nextBoolean() ? pair.primary : pair.replica;
+      try {
+        victim.event(copy -> copy.received(frame));
+      } catch (MalformedException expected) {
+        assertThat(victim.status().paired()).isTrue();
+      }
+      victim.flush();
+      pair.settle();
+      assertThat(latest(victim)).containsExactly("a", "b");
+
+      pair.restart(pair.replica, pair.replica.disk());
+      pair.settle();
+      pair.save("c");
+    }
+  }
+}
