@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       TestbedCommand.Init.class,
       TestbedCommand.Up.class,
       TestbedCommand.Load.class,
+      TestbedCommand.Network.class,
       TestbedCommand.Down.class,
       Merge.class
     })

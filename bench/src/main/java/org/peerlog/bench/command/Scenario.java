@@ -21,6 +21,7 @@ public abstract class Scenario implements Callable<Integer> {
   static final int WRONG_ANSWER = 3;
 
   @Mixin SetupOptions options = new SetupOptions();
+  @Mixin NetworkOptions network = new NetworkOptions();
 
   @Option(names = "--in", description = "A kept system's folder. Default: a temporary system.")
   @Nullable Path kept;
@@ -53,6 +54,9 @@ public abstract class Scenario implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     Testbed testbed = kept == null ? temporary() : Testbed.open(kept);
+    if (network.areGiven()) {
+      testbed.impair(network.toImpairment());
+    }
     String cpus = testbed.setup().cpus();
     if (cpus != null) {
       Shell.keepOff(cpus);
@@ -65,6 +69,7 @@ public abstract class Scenario implements Callable<Integer> {
       Figures figures =
           Testbed.describe(getClass().getAnnotation(Command.class).name(), testbed.setup());
       measure(session, figures.put("stream", chosen));
+      testbed.network().impairment().ifPresent(now -> now.describeIn(figures));
       Printer.print(figures.put("wrong_in_all", session.wrong()), System.out);
       return session.wrong() == 0 ? 0 : WRONG_ANSWER;
     }
@@ -88,8 +93,7 @@ public abstract class Scenario implements Callable<Integer> {
                   }
                 }));
     System.err.println("starting and loading in " + folder);
-    testbed.deployment().start();
-    System.err.println(testbed.load(null).asMap());
+    System.err.println(testbed.up(network).asMap());
     return testbed;
   }
 }

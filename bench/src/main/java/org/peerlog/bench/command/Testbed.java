@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.bench.drive.Deployment;
 import org.peerlog.bench.drive.Setup;
 import org.peerlog.bench.drive.Shell;
+import org.peerlog.bench.network.EmulatedNetwork;
+import org.peerlog.bench.network.Impairment;
 import org.peerlog.bench.peerlog.PeerlogDeployment;
 import org.peerlog.bench.postgres.PostgresDeployment;
 import org.peerlog.bench.report.Figures;
@@ -18,7 +21,11 @@ import org.peerlog.keelworks.Keelworks;
 /** A folder with a system in it, and the world that it holds. */
 record Testbed(Path folder, Setup setup, Keelworks world, Deployment deployment) {
   static Testbed open(Path folder) throws IOException {
-    return of(folder, Setup.read(folder));
+    Testbed testbed = of(folder, Setup.read(folder));
+    if (testbed.network().isRunning()) {
+      testbed.network().enter();
+    }
+    return testbed;
   }
 
   static Testbed create(Path folder, Setup setup) throws IOException {
@@ -40,6 +47,48 @@ record Testbed(Path folder, Setup setup, Keelworks world, Deployment deployment)
           case POSTGRES -> new PostgresDeployment(folder, setup, world);
         };
     return new Testbed(folder, setup, world, deployment);
+  }
+
+  EmulatedNetwork network() {
+    return new EmulatedNetwork(folder);
+  }
+
+  /** Changes the network between the nodes. If it is not emulated yet, they must not be running. */
+  void impair(Impairment impairment) throws IOException {
+    if (network().isRunning()) {
+      network().set(impairment);
+      return;
+    }
+    if (setup.system() != Setup.Kind.PEERLOG || !setup.hosts().isEmpty()) {
+      throw new IOException("only the network between Peerlog's nodes on this machine is emulated");
+    }
+    if (deployment.processes().values().stream()
+        .flatMap(List::stream)
+        .anyMatch(pid -> ProcessHandle.of(pid).isPresent())) {
+      throw new IOException(
+          "the nodes run on the plain loopback; use `bench down`, then `bench up --round-trip 0`");
+    }
+    network().start(PeerlogDeployment.linkPorts(setup), impairment);
+    network().enter();
+  }
+
+  /** Starts and loads the system, and only then delays its packets, if the options ask for it. */
+  Figures up(NetworkOptions options) throws IOException {
+    Impairment wanted = options.toImpairment();
+    if (options.areGiven()) {
+      impair(Impairment.NONE);
+    }
+    deployment.start();
+    Figures loaded = load(null);
+    if (options.areGiven()) {
+      impair(wanted);
+    }
+    return loaded;
+  }
+
+  void stop() throws IOException {
+    deployment.stop();
+    network().stop();
   }
 
   /** The labels that every honest figure needs. */
@@ -66,7 +115,7 @@ record Testbed(Path folder, Setup setup, Keelworks world, Deployment deployment)
 
   /** Stops the system and deletes its folder. */
   void discard() throws IOException {
-    deployment.stop();
+    stop();
     try (Stream<Path> files = Files.walk(folder)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);

@@ -30,13 +30,13 @@ public abstract class TestbedCommand implements Callable<Integer> {
   @Command(name = "up", description = "Starts and loads a system here, making it if need be.")
   public static final class Up extends TestbedCommand {
     @Mixin SetupOptions options = new SetupOptions();
+    @Mixin NetworkOptions network = new NetworkOptions();
 
     @Override
     public Integer call() throws IOException {
       Testbed testbed =
           Setup.existsIn(folder) ? Testbed.open(folder) : Testbed.create(folder, options.toSetup());
-      testbed.deployment().start();
-      Printer.print(testbed.load(null), System.out);
+      Printer.print(testbed.up(network), System.out);
       return 0;
     }
   }
@@ -53,11 +53,22 @@ public abstract class TestbedCommand implements Callable<Integer> {
     }
   }
 
+  @Command(name = "network", description = "Changes the delay and loss between running nodes.")
+  public static final class Network extends TestbedCommand {
+    @Mixin NetworkOptions network = new NetworkOptions();
+
+    @Override
+    public Integer call() throws IOException {
+      Testbed.open(folder).impair(network.toImpairment());
+      return 0;
+    }
+  }
+
   @Command(name = "down", description = "Stops a system, and keeps its data.")
   public static final class Down extends TestbedCommand {
     @Override
     public Integer call() throws IOException {
-      Testbed.open(folder).deployment().stop();
+      Testbed.open(folder).stop();
       return 0;
     }
   }

@@ -22,9 +22,12 @@ public final class Shell {
               .redirectErrorStream(true)
               .redirectOutput(output.toFile())
               .start();
-      if (process.onExit().join().exitValue() != 0) {
+      if (process.waitFor() != 0) {
         throw new IOException(String.join(" ", command) + " failed:\n" + Files.readString(output));
       }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(e);
     } finally {
       Files.delete(output);
     }

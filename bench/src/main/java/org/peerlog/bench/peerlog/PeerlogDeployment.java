@@ -33,6 +33,11 @@ public final class PeerlogDeployment implements Deployment {
     this.world = world;
   }
 
+  /** Where nodes on one machine listen for each other: each has a port for HTTP, and then this. */
+  public static List<Integer> linkPorts(Setup setup) {
+    return IntStream.range(0, setup.nodes()).mapToObj(n -> setup.port() + 2 * n + 1).toList();
+  }
+
   @Override
   public void init() throws IOException {
     Path peers = Files.write(Files.createTempFile("peers", ".txt"), world.peers());
