@@ -30,4 +30,30 @@ public interface Snapshot {
    * @throws UnreadableException rather than ever give a wrong or short page
    */
   Page read(Index index, Value[] key);
+
+  /**
+   * A fingerprint of what a {@link #read} depends on: the relation, the index's leading column and
+   * its value; or the whole relation, if the key is empty.
+   */
+  static int keyHash(Index index, Value[] key) {
+    return key.length == 0
+        ? KeyHashes.ofRelation(index.relation())
+        : KeyHashes.ofKey(index.relation(), index.columns().getFirst(), KeyHashes.ofValue(key[0]));
+  }
+
+  /**
+   * True only if the reads with this {@link #keyHash} give the same facts at another version,
+   * earlier or later, as at this one. It may be false although they do. It takes no lock, and does
+   * not read the disk.
+   *
+   * @param otherVersion that of a snapshot of the same {@link #generation}
+   */
+  boolean isUnchanged(int keyHash, long otherVersion);
+
+  /**
+   * Snapshots of one process with the same generation are of the same history, and have the same
+   * {@link #program} and {@link #currentProgram}. So it changes with the rules, and whenever a
+   * version could come to mean other facts: when a store is reopened, discarded or replaced.
+   */
+  long generation();
 }

@@ -27,6 +27,7 @@ import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Index;
 import org.peerlog.plan.compiler.Planner;
+import org.peerlog.store.Generations;
 import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
@@ -136,6 +137,16 @@ public final class MessageFuzzer {
     @Override
     public Page read(Index index, Value[] key) {
       return Page.EMPTY;
+    }
+
+    @Override
+    public boolean isUnchanged(int keyHash, long otherVersion) {
+      return true;
+    }
+
+    @Override
+    public long generation() {
+      return Generations.of(program);
     }
   }
 

@@ -33,6 +33,7 @@ import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Index;
 import org.peerlog.plan.compiler.Planner;
+import org.peerlog.store.Generations;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -261,6 +262,16 @@ final class Peers {
     @Override
     public Page read(Index index, Value[] key) {
       return Page.EMPTY;
+    }
+
+    @Override
+    public boolean isUnchanged(int keyHash, long otherVersion) {
+      return true;
+    }
+
+    @Override
+    public long generation() {
+      return Generations.of(program);
     }
   }
 

@@ -14,6 +14,7 @@ import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
 import org.peerlog.replication.UnavailableException;
+import org.peerlog.store.Generations;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -87,6 +88,16 @@ final class FakeCopy implements Copy, Snapshot {
   @Override
   public Program currentProgram() {
     return PROGRAM;
+  }
+
+  @Override
+  public boolean isUnchanged(int keyHash, long otherVersion) {
+    return false;
+  }
+
+  @Override
+  public long generation() {
+    return Generations.of(program());
   }
 
   @Override

@@ -16,6 +16,7 @@ import org.peerlog.language.ast.Index;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.Entry;
+import org.peerlog.store.Generations;
 import org.peerlog.store.Installation;
 import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
@@ -54,6 +55,16 @@ final class SimulatedStore implements Store {
     @Override
     public Page read(Index index, Value[] key) {
       return Page.EMPTY;
+    }
+
+    @Override
+    public boolean isUnchanged(int keyHash, long otherVersion) {
+      return false;
+    }
+
+    @Override
+    public long generation() {
+      return Generations.of(this);
     }
   }
 

@@ -2,15 +2,18 @@ package org.peerlog.simulation;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
 import org.peerlog.simulation.oracle.PeerState;
 import org.peerlog.simulation.workload.Workload.Fact;
+import org.peerlog.store.Generations;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
@@ -18,19 +21,49 @@ import org.peerlog.value.Value;
 
 /** Every version of one peer, in memory: what both of its copies hold. */
 final class History {
-  private record Version(Program program, List<Fact> facts, Map<String, List<List<Value>>> rows) {}
+  /**
+   * @param rulesSince the version that installed the program
+   * @param written the key hashes of the lookups whose facts differ from the version before
+   */
+  private record Version(
+      Program program,
+      List<Fact> facts,
+      Map<String, List<List<Value>>> rows,
+      int rulesSince,
+      Set<Integer> written) {}
 
   private final List<Version> versions = new ArrayList<>();
 
+  /** Far enough from any other history's that adding version numbers never makes two equal. */
+  private final long firstGeneration = Generations.of(this) << 32;
+
   History() {
-    write(Program.EMPTY, List.of());
+    versions.add(new Version(Program.EMPTY, List.of(), Map.of(), 0, Set.of()));
   }
 
   void write(Program program, List<Fact> facts) {
     List<Fact> distinct = facts.stream().distinct().toList();
     Map<String, List<List<Value>>> rows = new LinkedHashMap<>();
     distinct.forEach(f -> rows.computeIfAbsent(f.relation(), _ -> new ArrayList<>()).add(f.row()));
-    versions.add(new Version(program, distinct, rows));
+    Version last = versions.getLast();
+    int rulesSince = program.equals(last.program()) ? last.rulesSince() : versions.size();
+    Set<Integer> written = new HashSet<>();
+    addKeysOfMissing(program, distinct, new HashSet<>(last.facts()), written);
+    addKeysOfMissing(program, last.facts(), new HashSet<>(distinct), written);
+    versions.add(new Version(program, distinct, rows, rulesSince, written));
+  }
+
+  private static void addKeysOfMissing(
+      Program program, List<Fact> facts, Set<Fact> others, Set<Integer> keyHashes) {
+    for (Fact fact : facts) {
+      for (Index index : others.contains(fact) ? List.<Index>of() : program.indexes()) {
+        if (index.relation().equals(fact.relation())
+            && index.columns().size() == fact.row().size()) {
+          keyHashes.add(Snapshot.keyHash(index, Value.NONE));
+          keyHashes.add(Snapshot.keyHash(index, PagedSnapshot.inOrder(index, fact.row())));
+        }
+      }
+    }
   }
 
   long latest() {
@@ -62,11 +95,30 @@ final class History {
    * @param readable whether the copy is still serving, asked before each page
    */
   Snapshot snapshot(long version, int pageRows, BooleanSupplier readable) {
-    return new PagedSnapshot(version, at(version), pageRows, readable);
+    long generation =
+        firstGeneration
+            + (versions.get((int) version).rulesSince() << 16)
+            + versions.getLast().rulesSince();
+    return new PagedSnapshot(versions, generation, version, at(version), pageRows, readable);
   }
 
   private record PagedSnapshot(
-      long version, PeerState state, int pageRows, BooleanSupplier readable) implements Snapshot {
+      List<Version> versions,
+      long generation,
+      long version,
+      PeerState state,
+      int pageRows,
+      BooleanSupplier readable)
+      implements Snapshot {
+    @Override
+    public boolean isUnchanged(int keyHash, long otherVersion) {
+      return versions
+          .subList(
+              (int) Math.min(version, otherVersion) + 1, (int) Math.max(version, otherVersion) + 1)
+          .stream()
+          .noneMatch(between -> between.written().contains(keyHash));
+    }
+
     @Override
     public Program program() {
       return state.program();

@@ -52,7 +52,7 @@ final class Catalog {
         iterator -> {
           iterator.seekForPrev(MetadataKeys.SCHEMA.at(version));
           if (!Database.isAt(iterator, MetadataKeys.SCHEMA.prefix())) {
-            return Schema.EMPTY;
+            return Schema.empty();
           }
           long installed = MetadataKeys.version(iterator.key());
           Schema known = parsed.get(installed);

@@ -35,17 +35,17 @@ final class RocksSnapshot implements Snapshot, ScanCache.Source {
   private final @Nullable ReadCache cache;
   private final long version;
   private final Schema schema;
-  private final Program currentProgram;
+  private final Schema currentSchema;
 
   /** By index id, as they were when last looked at. */
   private @Nullable HashIndex[] packs;
 
-  RocksSnapshot(StoreState state, long version, Schema schema, Program currentProgram) {
+  RocksSnapshot(StoreState state, long version, Schema schema, Schema currentSchema) {
     this.state = state;
     this.cache = state.cache();
     this.version = version;
     this.schema = schema;
-    this.currentProgram = currentProgram;
+    this.currentSchema = currentSchema;
     this.packs = cache == null ? NO_PACKS : cache.indexBuilder().offered();
   }
 
@@ -61,7 +61,17 @@ final class RocksSnapshot implements Snapshot, ScanCache.Source {
 
   @Override
   public Program currentProgram() {
-    return currentProgram;
+    return currentSchema.program();
+  }
+
+  @Override
+  public boolean isUnchanged(int keyHash, long otherVersion) {
+    return state.feed().isUnchanged(keyHash, version, otherVersion);
+  }
+
+  @Override
+  public long generation() {
+    return (long) schema.serial() << Integer.SIZE | Integer.toUnsignedLong(currentSchema.serial());
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
@@ -21,8 +22,9 @@ import org.peerlog.value.ByteWriter;
  * readable for the versions that had it; if it comes back, it is built anew under another id.
  */
 final class Schema {
-  static final Schema EMPTY = new Schema(0, Program.EMPTY, List.of(), 1);
+  private static final AtomicInteger SERIALS = new AtomicInteger();
 
+  private final int serial = SERIALS.incrementAndGet();
   private final long version;
   private final Program program;
   private final StoredIndex[] byOrdinal;
@@ -37,6 +39,10 @@ final class Schema {
     this.distinct = indexes.stream().distinct().toList();
     this.byRelation = distinct.stream().collect(Collectors.groupingBy(StoredIndex::relation));
     this.nextId = nextId;
+  }
+
+  static Schema empty() {
+    return new Schema(0, Program.EMPTY, List.of(), 1);
   }
 
   /** Indexes that both programs have keep their ids. */
@@ -83,6 +89,11 @@ final class Schema {
   private static StoredIndex stored(Program program, Index index, int id) {
     var declaration = requireNonNull(FactRows.declaration(program, index.relation()));
     return new StoredIndex(id, index.relation(), index.columns(), FactRows.types(declaration));
+  }
+
+  /** No other schema in this process has it, and no two open databases share a schema. */
+  int serial() {
+    return serial;
   }
 
   /** The version that installed it. */

@@ -4,6 +4,7 @@ import static org.peerlog.value.Invariants.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.store.Entry;
@@ -17,6 +18,7 @@ import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.FactWriter;
 import org.peerlog.store.rocks.facts.StoredIndex;
+import org.peerlog.store.rocks.read.ChangeFeed;
 
 /**
  * What one database holds: a log, and what it adds up to. Installing a checkpoint replaces a
@@ -35,6 +37,7 @@ final class StoreState {
   private final long logBudgetBytes;
   private final Log log;
   private final Catalog catalog;
+  private final ChangeFeed feed;
   private volatile Progress progress;
   private volatile long logKeptAfter = Long.MAX_VALUE;
 
@@ -50,6 +53,7 @@ final class StoreState {
     byte[] saved = database.get(MetadataKeys.PROGRESS.prefix());
     this.progress = saved == null ? Progress.NONE : Progress.decode(saved);
     this.oldestVersion = progress.oldestVersion();
+    this.feed = new ChangeFeed(progress.lastVersion());
     if (cache != null) {
       cache.ruled(catalog.newest().indexes(), progress.lastVersion());
     }
@@ -61,6 +65,10 @@ final class StoreState {
 
   @Nullable ReadCache cache() {
     return cache;
+  }
+
+  ChangeFeed feed() {
+    return feed;
   }
 
   Log log() {
@@ -77,7 +85,7 @@ final class StoreState {
 
   Snapshot snapshot(long version, long newestVersion) {
     Schema schema = catalog.at(version);
-    Program current = (version == newestVersion ? schema : catalog.at(newestVersion)).program();
+    Schema current = version == newestVersion ? schema : catalog.at(newestVersion);
     return new RocksSnapshot(this, version, schema, current);
   }
 
@@ -135,6 +143,7 @@ final class StoreState {
             batch -> batch.put(MetadataKeys.SCHEMA.at(entry.version()), schema.encode()),
             false);
     catalog.installed(schema);
+    feed.add(Map.of(), entry.version());
     if (cache != null) {
       cache.ruled(schema.indexes(), entry.version());
     }
@@ -143,6 +152,7 @@ final class StoreState {
 
   private void appendFacts(List<Entry> entries, FactWriter writer, boolean isDurable) {
     Progress next = commit(entries, writer::writeTo, isDurable);
+    feed.add(writer.events(), next.lastVersion());
     if (cache != null) {
       cache.written(writer.touched(), next.lastVersion());
     }

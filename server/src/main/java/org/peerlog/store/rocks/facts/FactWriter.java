@@ -105,6 +105,11 @@ public final class FactWriter {
     return random.nextInt(SAMPLE_BYTES) < Math.max(weight, leastBytes);
   }
 
+  /** All that have been added, in no order. */
+  public Map<StoredIndex, List<byte[]>> events() {
+    return events;
+  }
+
   /** An event of each slot that was written, in order. */
   public Map<StoredIndex, List<byte[]>> touched() {
     return touched;

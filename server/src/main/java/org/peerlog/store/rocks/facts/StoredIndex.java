@@ -2,6 +2,7 @@ package org.peerlog.store.rocks.facts;
 
 import java.util.Arrays;
 import java.util.List;
+import org.peerlog.store.KeyHashes;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.Type;
@@ -34,6 +35,11 @@ public final class StoredIndex {
 
   public int arity() {
     return columns.length;
+  }
+
+  /** The {@code Snapshot.keyHash} of a lookup, given the hash of its leading value. */
+  public int keyHash(int valueHash) {
+    return KeyHashes.ofKey(relation, columns.length == 0 ? 0 : columns[0], valueHash);
   }
 
   /** The leading value of a row of {@code cells}, which are in declared order. */
