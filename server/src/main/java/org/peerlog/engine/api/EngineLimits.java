@@ -7,7 +7,7 @@ package org.peerlog.engine.api;
  * @param sliceFuel a query's turn on its worker
  * @param flushFuel a query sends what it has after this much work, even if it has more to do
  * @param batchBytes or once it has this much to send
- * @param parcelBytes the largest batch that may travel by way of the origin
+ * @param sealedBatchBytes the largest batch that may travel by way of the origin
  * @param fewNodes in a consortium of no more, none does
  * @param spotFuel the most that one binding may cost on the spot, where it can't be interrupted
  * @param queryBytes the memory of one query on one node
