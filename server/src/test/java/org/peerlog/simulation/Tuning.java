@@ -15,7 +15,7 @@ record Tuning(EngineLimits limits, int pageRows, long turnNanos) {
   private static final long AMPLE_BYTES = 1L << 30;
 
   /**
-   * @param sealed batches for what concerns them. Some consortia send none, as small ones don't.
+   * @param sealedBatches for what concerns them. Some consortia send none, as small ones don't.
    */
   static Tuning draw(Dice dice, Dice sealedBatches) {
     long memory = dice.chance(0.03) ? dice.magnitude(2_000, 200_000) : AMPLE_BYTES;

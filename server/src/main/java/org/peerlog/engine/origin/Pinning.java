@@ -22,7 +22,7 @@ import org.peerlog.value.Value;
  * terms.
  *
  * @param inTerms by peer
- * @param version pins by node
+ * @param versionPins by node
  */
 record Pinning(Int2ObjectMap<Pin> inTerms, Int2ObjectMap<List<Message.Version>> versionPins) {
   /** So few take less room in all the frames than version pins would. */

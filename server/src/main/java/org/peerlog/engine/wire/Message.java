@@ -74,7 +74,7 @@ public sealed interface Message {
    * @param site a fresh id for the site's tables; two from one node mean that tables were lost
    * @param waiting the levels at which the site now has negations or aggregates waiting
    * @param batch the message that {@code produced} lists for the origin's node, if there is one
-   * @param sealed batches those of the produced messages that the origin is to pass on
+   * @param sealedBatches those of the produced messages that the origin is to pass on
    * @param rows of the answer. Only the origin's own site has any, so they never cross the wire.
    */
   record Report(
