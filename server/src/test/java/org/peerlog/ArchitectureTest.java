@@ -69,6 +69,7 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(
             "org.peerlog.engine..",
+            "org.peerlog.memory..",
             "org.peerlog.plan..",
             "org.peerlog.replication..",
             "org.peerlog.language..")

@@ -136,7 +136,7 @@ public final class Settings {
               "query.memory",
               "0",
               0,
-              "Memory for the tables of all running queries. 0: two fifths of the heap."));
+              "Memory for the tables of all running queries. 0: half of the heap."));
 
   public static final Setting<Integer> QUERY_SORT_ABOVE =
       add(

@@ -3,8 +3,6 @@ package org.peerlog.engine;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -16,6 +14,8 @@ import org.peerlog.engine.origin.QueryCoordinator;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.memory.MemoryBudget;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.transport.Seals;
@@ -125,29 +125,12 @@ public final class Engine {
     drainLoopback();
   }
 
-  /** Ends the query that holds the most memory here, as too big. */
-  public void shedLargest() {
-    long mostOfSites = sites.largestBytes();
-    coordinators.long2ObjectEntrySet().stream()
-        .filter(entry -> entry.getValue().memoryBytes() > mostOfSites)
-        .max(Comparator.comparingLong(entry -> entry.getValue().memoryBytes()))
-        .ifPresentOrElse(
-            entry -> advance(entry.getLongKey(), QueryCoordinator::shed), sites::shedLargest);
-    drainLoopback();
-  }
-
   public Footprint footprint() {
-    LongSummaryStatistics answers =
-        coordinators.values().stream().mapToLong(QueryCoordinator::memoryBytes).summaryStatistics();
-    return new Footprint(
-        coordinators.size(),
-        sites.size(),
-        answers.getSum() + sites.memoryBytes(),
-        Math.max(answers.getMax(), sites.largestBytes()));
+    return new Footprint(coordinators.size(), sites.size());
   }
 
   /** What an engine holds. All of it is zero once its queries are over. */
-  public record Footprint(int coordinators, int sites, long bytes, long largestBytes) {}
+  public record Footprint(int coordinators, int sites) {}
 
   private void dispatch(int node, Message message, int bytes) {
     switch (message) {
@@ -202,7 +185,11 @@ public final class Engine {
 
   private void advance(long query, Consumer<QueryCoordinator> action) {
     if (coordinators.get(query) instanceof QueryCoordinator coordinator) {
-      action.accept(coordinator);
+      try {
+        action.accept(coordinator);
+      } catch (MemoryLimitException _) {
+        coordinator.shed();
+      }
       if (coordinator.isOver()) {
         coordinators.remove(query);
       }
@@ -270,8 +257,8 @@ public final class Engine {
     }
 
     @Override
-    public long queryBytes() {
-      return context.limits().queryBytes();
+    public MemoryBudget memory() {
+      return context.memory();
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.peerlog.engine;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.memory.MemoryAccount;
 
 /**
  * A query's stay on this node: its site while it lives, and afterwards enough to deal with late
@@ -20,6 +21,9 @@ final class SiteSlot {
   long askedAt;
 
   @Nullable Site site;
+
+  /** For all that the site holds. Null in a tombstone, which never had one. */
+  @Nullable MemoryAccount memory;
 
   /** Repeated to the origin at every message, in case it was lost. */
   Message.@Nullable Fault trouble;
@@ -42,6 +46,9 @@ final class SiteSlot {
     if (site != null) {
       site.close();
       site = null;
+    }
+    if (memory != null) {
+      memory.close();
     }
   }
 }

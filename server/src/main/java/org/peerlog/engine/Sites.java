@@ -1,10 +1,7 @@
 package org.peerlog.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +14,9 @@ import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.store.Lookahead;
 
 /**
@@ -31,6 +31,9 @@ final class Sites {
    * again.
    */
   private static final long TOMBSTONE_MILLIS = 5000;
+
+  /** Terms are kept both as they came and decoded. */
+  private static final long TERMS_EXPANSION = 8;
 
   private final SiteContext context;
   private final EngineHost host;
@@ -57,16 +60,19 @@ final class Sites {
   }
 
   void open(Message.Work first, Question question) {
-    requireNonNull(create(first).site).ask(question);
-    receive(context.node(), first);
+    if (create(first).site instanceof Site site) {
+      site.ask(question);
+      receive(context.node(), first);
+    }
   }
 
   void receive(int sender, Message.Ledgered message) {
     SiteSlot slot =
         message instanceof Message.Work work ? findOrCreate(work) : find(sender, message);
     if (slot != null && slot.site != null) {
-      slot.site.receive(sender, message, host.nowMillis());
-      schedule(slot, true);
+      if (deliver(slot, slot.site, sender, message)) {
+        schedule(slot, true);
+      }
     } else if (slot != null) {
       repeatTrouble(slot);
     }
@@ -91,7 +97,9 @@ final class Sites {
         giveUp(slot, Message.Fault.Cause.LINK_LOST, sealedBatch.node());
         return;
       }
-      site.receive(sealedBatch.node(), bundle.work(sealedBatch.id(), batch), host.nowMillis());
+      if (!deliver(slot, site, sealedBatch.node(), bundle.work(sealedBatch.id(), batch))) {
+        return;
+      }
     }
     if (bundle.isWide()) {
       site.joinWideRound();
@@ -187,6 +195,8 @@ final class Sites {
       site.work(post, now, Math.max(0, slot.expiresAt - GRACE_MILLIS - now));
     } catch (FaultException e) {
       giveUp(slot, e.trouble(), e.subject());
+    } catch (MemoryLimitException _) {
+      giveUpAsTooBig(slot);
     } catch (RuntimeException e) {
       host.crashed(slot.query, e);
       giveUp(slot, Message.Fault.Cause.INTERNAL_ERROR, site.busiestPeer());
@@ -213,29 +223,15 @@ final class Sites {
         schedule(slot, false);
       }
     }
+    for (SiteSlot slot : living.values()) {
+      if (slot.memory != null && slot.memory.isRevoked()) {
+        giveUpAsTooBig(slot);
+      }
+    }
     living.values().stream().filter(slot -> slot.expiresAt <= now).toList().forEach(this::remove);
     while (!tombstones.isEmpty() && tombstones.get(tombstones.firstLongKey()).expiresAt <= now) {
       tombstones.removeFirst();
     }
-  }
-
-  long memoryBytes() {
-    return living.values().stream().mapToLong(Sites::memoryBytes).sum();
-  }
-
-  long largestBytes() {
-    return living.values().stream().mapToLong(Sites::memoryBytes).max().orElse(0);
-  }
-
-  void shedLargest() {
-    living.values().stream()
-        .max(Comparator.comparingLong(Sites::memoryBytes))
-        .ifPresent(
-            slot -> {
-              if (slot.site != null) {
-                giveUp(slot, Message.Fault.Cause.TOO_BIG, slot.site.busiestPeer());
-              }
-            });
   }
 
   int size() {
@@ -253,21 +249,41 @@ final class Sites {
     return isBuried(work) || work.terms().length == 0 ? null : create(work);
   }
 
+  /** The slot has no site if there is no memory for one, and then the origin has been told. */
   private SiteSlot create(Message.Work first) {
-    var site = new Site(context, lookahead, first, host.randomLong());
+    Terms terms = Terms.decode(first.terms());
+    MemoryAccount memory = context.memory().open(terms.route().originPeer(), terms.asker());
+    long deadline = host.nowMillis() + first.millisLeft();
+    var slot =
+        new SiteSlot(
+            first.query(), first.attempt(), terms.route().originNode(), deadline + GRACE_MILLIS);
+    slot.askedAt = deadline - terms.allowedMillis();
+    slot.memory = memory;
+    try {
+      memory.reserve(TERMS_EXPANSION * first.terms().length);
+      slot.site = new Site(context, lookahead, first, terms, memory, host.randomLong());
+    } catch (MemoryLimitException _) {
+      giveUp(slot, Message.Fault.Cause.TOO_BIG, terms.route().originPeer());
+    } catch (RuntimeException e) {
+      memory.close();
+      throw e;
+    }
     if (living.get(first.query()) instanceof SiteSlot earlier) {
       remove(earlier);
     }
-    var slot =
-        new SiteSlot(
-            first.query(),
-            first.attempt(),
-            site.originNode(),
-            host.nowMillis() + first.millisLeft() + GRACE_MILLIS);
-    slot.site = site;
-    slot.askedAt = host.nowMillis() + first.millisLeft() - site.allowedMillis();
     living.put(first.query(), slot);
     return slot;
+  }
+
+  /** Returns false if there was no memory for the message, which ends the site. */
+  private boolean deliver(SiteSlot slot, Site site, int sender, Message.Ledgered message) {
+    try {
+      site.receive(sender, message, host.nowMillis());
+      return true;
+    } catch (MemoryLimitException _) {
+      giveUpAsTooBig(slot);
+      return false;
+    }
   }
 
   private boolean isBuried(Message message) {
@@ -301,6 +317,12 @@ final class Sites {
     }
   }
 
+  private void giveUpAsTooBig(SiteSlot slot) {
+    if (slot.site != null) {
+      giveUp(slot, Message.Fault.Cause.TOO_BIG, slot.site.busiestPeer());
+    }
+  }
+
   private void giveUp(SiteSlot slot, Message.Fault.Cause cause, int subject) {
     slot.closeSite();
     slot.trouble = new Message.Fault(slot.query, slot.attempt, cause, subject);
@@ -317,9 +339,5 @@ final class Sites {
   private void remove(SiteSlot slot) {
     slot.closeSite();
     living.remove(slot.query);
-  }
-
-  private static long memoryBytes(SiteSlot slot) {
-    return slot.site == null ? 0 : slot.site.memoryBytes();
   }
 }

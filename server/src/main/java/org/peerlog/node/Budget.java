@@ -34,7 +34,7 @@ final class Budget {
   Workers.Settings workers() {
     return new Workers.Settings(
         threads(Settings.QUERY_THREADS, cores),
-        bytes(Settings.QUERY_MEMORY, heapBytes / 5 * 2),
+        bytes(Settings.QUERY_MEMORY, heapBytes / 2),
         folder.get(Settings.QUERY_SORT_ABOVE));
   }
 

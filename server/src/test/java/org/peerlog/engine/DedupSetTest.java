@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.peerlog.engine.table.DedupSet;
-import org.peerlog.engine.table.Meter;
+import org.peerlog.memory.MemoryBudget;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -18,7 +18,7 @@ class DedupSetTest {
 
   @Test
   void passesExactlyTheRowsThatASetWouldCallNew() {
-    var dedupSet = new DedupSet(new Meter());
+    var dedupSet = new DedupSet(new MemoryBudget(1L << 30).open(0, "tester"));
     Set<List<Object>> seen = new HashSet<>();
     for (int group = 0; group < 10_000; group++) {
       long expected = 0;

@@ -40,6 +40,7 @@ import org.peerlog.keelworks.Relation;
 import org.peerlog.keelworks.graph.Scale;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
+import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Lookahead;
 import org.peerlog.store.Pin;
@@ -233,7 +234,8 @@ public final class EngineBenchmark implements Snapshots {
               EngineBenchmark.this,
               program -> planners.computeIfAbsent(program, Planner::new),
               _ -> {},
-              EngineLimits.withMemory(1L << 30));
+              EngineLimits.usual(0),
+              new MemoryBudget(2L << 30));
       engine = new Engine(context, this);
     }
 

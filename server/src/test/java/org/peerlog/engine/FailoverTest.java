@@ -153,7 +153,7 @@ class FailoverTest {
     var answer = peers.start("?- p@b(X).", false, false);
     peers.pass(20);
     peers.hold((_, _) -> false);
-    peers.node(4).shedLargest();
+    peers.crowd(4);
     assertThat(peers.finish(answer).missing()).containsExactly("c limit");
     assertThat(peers.node(4).footprint().sites()).isZero();
   }

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
@@ -84,7 +83,7 @@ class HostileMemberTest {
 
   @Test
   void reportsThatCanNeverBeAppliedCountAgainstTheirQuery() {
-    var peers = new Peers(EngineLimits.withMemory(4 * MIB), "", ONE, ONE);
+    var peers = new Peers(4 * MIB, "", ONE, ONE);
     long query = askAndHold(peers);
     for (int sequence = 1; sequence <= 8; sequence++) {
       inject(peers, 2, 0, report(query, sequence, List.of(sealedBatch(4, MIB))));
@@ -119,7 +118,7 @@ class HostileMemberTest {
             sequence -> inject(peers, 2, 0, report(query, sequence, List.of(sealedBatch(4, MIB)))));
     peers.pass(300);
     assertThat(all(Message.Bundle.class)).isEmpty();
-    assertThat(peers.origin().footprint().bytes()).isGreaterThan(3 * MIB);
+    assertThat(peers.memory(0).heldBytes()).isGreaterThan(3 * MIB);
 
     peers.congest(_ -> false);
     peers.pass(30);
@@ -135,7 +134,7 @@ class HostileMemberTest {
     byte[] terms = new Terms(honest.route(), "x".repeat(MIB), 1000, honest.pins()).encode();
     inject(
         peers, 0, 2, new Message.Bundle(7, 0, terms, CriticalPath.START, 1000, false, List.of()));
-    assertThat(peers.node(2).footprint().bytes()).isGreaterThan(MIB);
+    assertThat(peers.memory(2).heldBytes()).isGreaterThan(MIB);
   }
 
   /** Returns the id of a query that is waiting for b, and that nothing more is heard of. */

@@ -26,6 +26,7 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Index;
+import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Generations;
 import org.peerlog.store.Page;
@@ -178,7 +179,8 @@ public final class MessageFuzzer {
               (peer, _) -> new Reading.Ready(new RulesOnly(PROGRAMS.get(peer.id()))),
               program -> PLANNERS.get(PROGRAMS.indexOf(program)),
               _ -> {},
-              EngineLimits.withMemory(1 << 20));
+              EngineLimits.usual(0),
+              new MemoryBudget(1 << 20));
       engines.add(new Engine(context, new Machine(node)));
     }
   }

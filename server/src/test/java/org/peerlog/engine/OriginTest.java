@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 
@@ -22,7 +21,7 @@ class OriginTest {
 
   @Test
   void anAnswerThatOutgrowsItsMemoryEndsAsALimit() {
-    var answer = new Peers(EngineLimits.withMemory(1 << 20), HUNDRED).asOwner(CROSS_PRODUCT);
+    var answer = new Peers(1 << 20, HUNDRED).asOwner(CROSS_PRODUCT);
     assertThat(answer.missing()).containsExactly("a limit");
   }
 
@@ -37,7 +36,7 @@ class OriginTest {
     peers.step();
     peers.step();
     assertThat(peers.origin().footprint().coordinators()).isEqualTo(2);
-    peers.origin().shedLargest();
+    peers.crowd(0);
     assertThat(peers.finish(modest).missing()).isEmpty();
     assertThat(runaway.missing()).containsExactly("a limit");
   }

@@ -32,6 +32,8 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Index;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Generations;
 import org.peerlog.store.Page;
@@ -47,6 +49,7 @@ import org.peerlog.value.Value;
  */
 final class Peers {
   private final List<Program> programs = new ArrayList<>();
+  private final List<MemoryBudget> memories = new ArrayList<>();
   private final List<Engine> engines = new ArrayList<>();
   private final List<StringBuilder> heard = new ArrayList<>();
   private final ArrayDeque<Runnable> network = new ArrayDeque<>();
@@ -108,11 +111,20 @@ final class Peers {
   }
 
   Peers(String... rules) {
-    this(EngineLimits.withMemory(1L << 30), rules);
+    this(EngineLimits.usual(0), rules);
+  }
+
+  Peers(EngineLimits limits, String... rules) {
+    this(limits, 1L << 30, rules);
+  }
+
+  /** With so much memory on each node. */
+  Peers(long memoryBytes, String... rules) {
+    this(EngineLimits.usual(0), memoryBytes, rules);
   }
 
   /** Peer K has its copies on nodes 2K and 2K + 1. */
-  Peers(EngineLimits limits, String... rules) {
+  private Peers(EngineLimits limits, long memoryBytes, String... rules) {
     Arrays.stream(rules).map(Program::parse).forEach(programs::add);
     directory =
         new Directory(
@@ -125,8 +137,16 @@ final class Peers {
                 .toList());
     programs.forEach(_ -> heard.add(new StringBuilder()));
     for (int node = 0; node < 2 * rules.length; node++) {
+      memories.add(new MemoryBudget(memoryBytes));
       var context =
-          new SiteContext(node, () -> directory, this::open, Planner::new, this::log, limits);
+          new SiteContext(
+              node,
+              () -> directory,
+              this::open,
+              Planner::new,
+              this::log,
+              limits,
+              memories.getLast());
       engines.add(new Engine(context, new Machine(node)));
     }
   }
@@ -185,6 +205,22 @@ final class Peers {
 
   Engine origin() {
     return node(0);
+  }
+
+  MemoryBudget memory(int node) {
+    return memories.get(node);
+  }
+
+  /** Other members take a little memory each, until the node revokes its largest account. */
+  void crowd(int node) {
+    MemoryBudget memory = memory(node);
+    List<MemoryAccount> others = new ArrayList<>();
+
+    for (long before = memory.revocations(); memory.revocations() == before; ) {
+      others.add(memory.open(1000 + others.size(), "other"));
+      others.getLast().reserve(1);
+    }
+    others.forEach(MemoryAccount::close);
   }
 
   Engine node(int id) {

@@ -7,11 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.language.Program;
+import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.transport.Links;
@@ -20,7 +22,7 @@ import org.peerlog.transport.Seals;
 /** One process: an engine, the worker that turns it, and a clock that agrees with no other. */
 final class SimulatedNode implements EngineHost, Links, Seals {
   private static final long TICK = 25 * MILLISECOND;
-  private static final Engine.Footprint NOTHING = new Engine.Footprint(0, 0, 0, 0);
+  private static final Engine.Footprint NOTHING = new Engine.Footprint(0, 0);
 
   final int id;
   final Copies copies;
@@ -36,7 +38,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   private final Scheduler scheduler;
   private final Network network;
   private final Dice dice;
-  private final SiteContext context;
+  private final Function<MemoryBudget, SiteContext> context;
+  private final long memoryBytes;
+  private MemoryBudget memory;
   private final long turnNanos;
   private final long clockOffset;
   private final List<Audit> audits = new ArrayList<>();
@@ -69,14 +73,18 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     clockOffset = dice.below(1L << 40) - (1L << 39);
     Map<Program, Planner> planners = new HashMap<>();
     context =
-        new SiteContext(
-            id,
-            () -> consortium.directory,
-            copies,
-            program -> planners.computeIfAbsent(program, Planner::new),
-            _ -> {},
-            tuning.limits());
-    engine = new Engine(context, this);
+        budget ->
+            new SiteContext(
+                id,
+                () -> consortium.directory,
+                copies,
+                program -> planners.computeIfAbsent(program, Planner::new),
+                _ -> {},
+                tuning.limits(),
+                budget);
+    memoryBytes = tuning.memoryBytes();
+    memory = new MemoryBudget(memoryBytes);
+    engine = new Engine(context.apply(memory), this);
   }
 
   void longSilenceBegins() {
@@ -129,7 +137,8 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   void crash(boolean silently) {
     if (crashes++ == 0) {
       incarnation++;
-      engine = new Engine(context, this);
+      memory = new MemoryBudget(memoryBytes);
+      engine = new Engine(context.apply(memory), this);
       turnPlanned = false;
       tickPlanned = false;
       alarmAt = Long.MAX_VALUE;
@@ -216,7 +225,7 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   }
 
   boolean isEmpty() {
-    return footprint().equals(NOTHING);
+    return footprint().equals(NOTHING) && memory.heldBytes() == 0;
   }
 
   Engine.Footprint footprint() {

@@ -11,7 +11,7 @@ import org.peerlog.simulation.workload.Dice;
  *
  * @param turnNanos how long a turn of work takes on an ordinary node
  */
-record Tuning(EngineLimits limits, int pageRows, long turnNanos) {
+record Tuning(EngineLimits limits, long memoryBytes, int pageRows, long turnNanos) {
   private static final long AMPLE_BYTES = 1L << 30;
 
   /**
@@ -19,8 +19,7 @@ record Tuning(EngineLimits limits, int pageRows, long turnNanos) {
    */
   static Tuning draw(Dice dice, Dice sealedBatches) {
     long memory = dice.chance(0.03) ? dice.magnitude(2_000, 200_000) : AMPLE_BYTES;
-    EngineLimits usual =
-        EngineLimits.usual(sealedBatches.chance(0.25) ? Integer.MAX_VALUE : 0, memory);
+    EngineLimits usual = EngineLimits.usual(sealedBatches.chance(0.25) ? Integer.MAX_VALUE : 0);
     EngineLimits limits =
         dice.chance(0.15)
             ? usual
@@ -30,13 +29,12 @@ record Tuning(EngineLimits limits, int pageRows, long turnNanos) {
                 (int) dice.magnitude(1, 1 << 14),
                 (int) sealedBatches.magnitude(16, 1 << 14),
                 usual.fewNodes(),
-                (int) dice.magnitude(1, usual.spotFuel()),
-                memory);
+                (int) dice.magnitude(1, usual.spotFuel()));
     return new Tuning(
-        limits, dice.pick(1, 2, 3, 8, 1024), dice.magnitude(MICROSECOND, 30 * MICROSECOND));
+        limits, memory, dice.pick(1, 2, 3, 8, 1024), dice.magnitude(MICROSECOND, 30 * MICROSECOND));
   }
 
   boolean isShortOfMemory() {
-    return limits.queryBytes() < AMPLE_BYTES;
+    return memoryBytes < AMPLE_BYTES;
   }
 }

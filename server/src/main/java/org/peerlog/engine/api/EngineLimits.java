@@ -1,8 +1,7 @@
 package org.peerlog.engine.api;
 
 /**
- * How finely work is cut up, and how large it may grow. Work is counted in fuel: about one unit for
- * each row touched.
+ * How finely work is cut up. Work is counted in fuel: about one unit for each row touched.
  *
  * @param sliceFuel a query's turn on its worker
  * @param flushFuel a query sends what it has after this much work, even if it has more to do
@@ -10,7 +9,6 @@ package org.peerlog.engine.api;
  * @param sealedBatchBytes the largest batch that may travel by way of the origin
  * @param fewNodes in a consortium of no more, none does
  * @param spotFuel the most that one binding may cost on the spot, where it can't be interrupted
- * @param queryBytes the memory of one query on one node
  */
 public record EngineLimits(
     int sliceFuel,
@@ -18,13 +16,9 @@ public record EngineLimits(
     int batchBytes,
     int sealedBatchBytes,
     int fewNodes,
-    int spotFuel,
-    long queryBytes) {
-  public static EngineLimits withMemory(long queryBytes) {
-    return usual(0, queryBytes);
-  }
+    int spotFuel) {
 
-  public static EngineLimits usual(int fewNodes, long queryBytes) {
-    return new EngineLimits(4096, 65_536, 1 << 20, 8 << 10, fewNodes, 32_768, queryBytes);
+  public static EngineLimits usual(int fewNodes) {
+    return new EngineLimits(4096, 65_536, 1 << 20, 8 << 10, fewNodes, 32_768);
   }
 }

@@ -4,6 +4,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
+import org.peerlog.memory.MemoryBudget;
 
 /** What a {@link QueryCoordinator} needs from the engine that it runs in. */
 public interface CoordinatorContext extends MessageSink {
@@ -13,8 +14,7 @@ public interface CoordinatorContext extends MessageSink {
 
   NodeHealth health();
 
-  /** See {@link org.peerlog.engine.api.EngineLimits#queryBytes}. */
-  long queryBytes();
+  MemoryBudget memory();
 
   long nowMillis();
 

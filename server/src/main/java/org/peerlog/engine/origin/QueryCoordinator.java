@@ -13,6 +13,7 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Value;
 
 /**
@@ -37,6 +38,7 @@ public final class QueryCoordinator {
   private final AnswerListener listener;
   private final long startedAt;
   private final long deadline;
+  private final MemoryAccount memory;
   private final ResultCollector tally;
   private final RoutePlanner routePlanner;
   private final Blame blame;
@@ -44,6 +46,9 @@ public final class QueryCoordinator {
 
   /** Null between attempts. */
   private @Nullable Attempt attempt;
+
+  /** What is reserved for the attempt's reports and sealed batches. */
+  private long attemptBytes;
 
   private int attempts;
   private long retryAt;
@@ -63,7 +68,8 @@ public final class QueryCoordinator {
     this.listener = listener;
     startedAt = office.nowMillis();
     deadline = startedAt + question.timeLeft().toMillis();
-    tally = new ResultCollector(question.answerWidth());
+    memory = office.memory().open(question.origin().id(), question.asker().name());
+    tally = new ResultCollector(question.answerWidth(), memory);
     routePlanner = new RoutePlanner(office.node(), question.origin().id(), office.health());
     blame = new Blame(office, query, question.origin().id());
   }
@@ -95,10 +101,6 @@ public final class QueryCoordinator {
     return attempt != null && attempt.number == number;
   }
 
-  public long memoryBytes() {
-    return tally.memoryBytes() + (attempt == null ? 0 : attempt.memoryBytes());
-  }
-
   /**
    * @param bytes the report's size on the wire; 0 from the origin's own site
    */
@@ -116,8 +118,10 @@ public final class QueryCoordinator {
       retry();
     } else if (current.isSettled()) {
       settle(current.missing());
-    } else if (memoryBytes() > office.queryBytes()) {
-      shed();
+    } else {
+      long needed = current.memoryBytes();
+      memory.resize(attemptBytes, needed);
+      attemptBytes = needed;
     }
   }
 
@@ -174,7 +178,9 @@ public final class QueryCoordinator {
 
   public void tick() {
     long now = office.nowMillis();
-    if (now > deadline) { // The clock rounds down, so only now has it surely passed.
+    if (memory.isRevoked()) {
+      shed();
+    } else if (now > deadline) { // The clock rounds down, so only now has it surely passed.
       end(lastMissing.isEmpty() ? blame.atDeadline(attempt) : lastMissing);
     } else if (attempt != null && isHeldUpBySuspect(attempt, now)) {
       hedge();
@@ -199,6 +205,7 @@ public final class QueryCoordinator {
   /** Ends without a verdict, since nobody is listening. */
   public void cancel() {
     abandonAttempt();
+    memory.close();
     over = true;
   }
 

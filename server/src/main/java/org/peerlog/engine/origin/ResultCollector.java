@@ -11,18 +11,18 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.table.DedupSet;
-import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.store.Page;
 import org.peerlog.value.Value;
 
 /** What a query has come to so far, over all its attempts: rows, versions and costs. */
 final class ResultCollector {
-  private final Meter meter = new Meter();
-  private final DedupSet rows = new DedupSet(meter);
+  private final DedupSet rows;
   private final int columns;
   private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
+  private long rowsDelivered;
   private long messages;
   private long bytes;
   private CriticalPath criticalPath = CriticalPath.START;
@@ -37,7 +37,8 @@ final class ResultCollector {
     }
   }
 
-  ResultCollector(int columns) {
+  ResultCollector(int columns, MemoryAccount memory) {
+    this.rows = new DedupSet(memory);
     this.columns = columns;
   }
 
@@ -83,6 +84,7 @@ final class ResultCollector {
       }
     }
     if (count > 0) {
+      rowsDelivered += count;
       listener.rows(fresh, count);
     }
   }
@@ -96,10 +98,6 @@ final class ResultCollector {
             entry ->
                 versions.add(new Message.Version(entry.getIntKey(), entry.getValue().version)));
     return versions;
-  }
-
-  long memoryBytes() {
-    return meter.bytes();
   }
 
   Verdict verdict(
@@ -120,7 +118,7 @@ final class ResultCollector {
         missing,
         versions,
         new Verdict.Stats(
-            rows.size(),
+            rowsDelivered,
             shares.size(),
             messages,
             bytes,

@@ -3,7 +3,7 @@ package org.peerlog.engine.site;
 import java.util.ArrayDeque;
 import org.peerlog.engine.table.DedupSet;
 import org.peerlog.engine.table.LevelCounts;
-import org.peerlog.engine.table.Meter;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.store.Lookahead;
 
 /**
@@ -24,9 +24,9 @@ final class Agenda {
   private long spent;
   private long allowed;
 
-  Agenda(Lookahead lookahead, Meter meter) {
+  Agenda(Lookahead lookahead, MemoryAccount memory) {
     this.lookahead = lookahead;
-    this.dedupSet = new DedupSet(meter);
+    this.dedupSet = new DedupSet(memory);
   }
 
   void add(Task task) {

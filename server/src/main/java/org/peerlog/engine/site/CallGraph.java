@@ -9,8 +9,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.engine.table.Chains;
-import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.table.RowSet;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Value;
 
 /**
@@ -28,7 +28,7 @@ final class CallGraph {
   private final CallTable table;
   private final int level;
   private final Agenda agenda;
-  private final Meter meter;
+  private final MemoryAccount memory;
   private final Long2ObjectMap<Vertex> vertices = new Long2ObjectOpenHashMap<>();
   private final RowSet answers;
   private final Chains answersByVertex = new Chains();
@@ -59,8 +59,8 @@ final class CallGraph {
     this.table = table;
     this.level = level;
     this.agenda = table.caller.site.agenda;
-    this.meter = table.caller.site.meter;
-    this.answers = new RowSet(table.width(), meter);
+    this.memory = table.caller.site.memory;
+    this.answers = new RowSet(table.width(), memory);
   }
 
   static boolean isVertex(long tag) {
@@ -79,7 +79,7 @@ final class CallGraph {
   void edge(long parentTag, long childTag) {
     Vertex parent = vertex(parentTag);
     Vertex child = vertex(childTag);
-    meter.charge(LINK_BYTES);
+    memory.reserve(LINK_BYTES);
     if (child.fruitful) {
       link(parent, child);
       bearFruit(parent);
@@ -103,7 +103,7 @@ final class CallGraph {
     if (vertex == null) {
       vertex = new Vertex(vertices.size());
       vertices.put(tag, vertex);
-      meter.charge(VERTEX_BYTES);
+      memory.reserve(VERTEX_BYTES);
     }
     return vertex;
   }
@@ -150,7 +150,7 @@ final class CallGraph {
       Vertex vertex = arrivingAt.removeLast();
       agenda.spend(1);
       if (vertex.seeds.add(seed)) {
-        meter.charge(LINK_BYTES);
+        memory.reserve(LINK_BYTES);
         for (int answer = answersByVertex.newest(vertex.number);
             answer != Chains.END;
             answer = answersByVertex.older(answer)) {

@@ -39,8 +39,8 @@ abstract sealed class CallTable implements Inbox permits JoinTable, AwaitTable {
     this.level = level;
     this.parked = new Supplementary(caller, branch);
     int proofs = target.callee().goal().evidence() == Evidence.NONE ? 0 : 1;
-    this.answers = new RowSet(answerWidth, answerWidth - proofs, caller.site.meter);
-    this.seeds = new RowSet(target.arguments().size(), caller.site.meter);
+    this.answers = new RowSet(answerWidth, answerWidth - proofs, caller.site.memory);
+    this.seeds = new RowSet(target.arguments().size(), caller.site.memory);
   }
 
   abstract void park(Subgoal subgoal, Value[] frame, Value[] arguments);

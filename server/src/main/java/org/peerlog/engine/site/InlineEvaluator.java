@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.EvaluationException;
@@ -177,7 +176,7 @@ final class InlineEvaluator {
       } else {
         if (several == null) {
           // The query is charged only if a memo keeps them.
-          several = new RowSet(plan.answerWidth(), plan.goal().adornment().wanted(), new Meter());
+          several = new RowSet(plan.answerWidth(), plan.goal().adornment().wanted(), null);
           several.add(0, answers.cells(), 0);
         }
         several.add(0, emit.answer().in(from), 0);

@@ -3,8 +3,8 @@ package org.peerlog.engine.site;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.table.RowSet;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.store.Page;
 import org.peerlog.value.Value;
 
@@ -16,17 +16,17 @@ final class InlineMemo {
   private static final int MEMO_BYTES = 160;
   private static final int CELL_BYTES = 32;
 
-  private final Meter meter;
+  private final MemoryAccount memory;
   private final RowSet bindings;
   private final List<@Nullable Page> answers = new ArrayList<>();
 
   /** Whether some binding could not be finished on the spot, so that no other need try. */
   boolean isTooSlow;
 
-  InlineMemo(int bindingWidth, Meter meter) {
-    this.meter = meter;
-    this.bindings = new RowSet(bindingWidth, meter);
-    meter.charge(MEMO_BYTES);
+  InlineMemo(int bindingWidth, MemoryAccount memory) {
+    this.memory = memory;
+    this.bindings = new RowSet(bindingWidth, memory);
+    memory.reserve(MEMO_BYTES);
   }
 
   @Nullable Page get(Value[] frame) {
@@ -35,7 +35,7 @@ final class InlineMemo {
 
   void put(Value[] frame, Page found) {
     answers.set(numberOf(frame), found);
-    meter.charge((long) CELL_BYTES * (1 + found.cells().length));
+    memory.reserve((long) CELL_BYTES * (1 + found.cells().length));
   }
 
   private int numberOf(Value[] frame) {

@@ -27,7 +27,7 @@ final class JoinTable extends CallTable {
   JoinTable(SubgoalTable caller, Branch branch, Step.Call step) {
     super(caller, branch, step.target(), step.match().width(), caller.level);
     this.step = step;
-    this.probeKeys = new RowSet(step.probes(), caller.site.meter);
+    this.probeKeys = new RowSet(step.probes(), caller.site.memory);
     Inbox inbox =
         step.refinement() != null
             ? new PushedFilter(step.refinement())

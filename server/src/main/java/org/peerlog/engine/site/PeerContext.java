@@ -85,7 +85,7 @@ final class PeerContext {
     if (memos == null) {
       memos = new HashMap<>();
     }
-    return memos.computeIfAbsent(plan, _ -> new InlineMemo(plan.bindingWidth(), site.meter));
+    return memos.computeIfAbsent(plan, _ -> new InlineMemo(plan.bindingWidth(), site.memory));
   }
 
   /**

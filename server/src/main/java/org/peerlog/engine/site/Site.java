@@ -16,7 +16,6 @@ import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
-import org.peerlog.engine.table.Meter;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Headers;
@@ -24,6 +23,7 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Lookahead;
@@ -40,9 +40,6 @@ import org.peerlog.value.Value;
 public final class Site {
   private static final int TASK_BYTES = 64;
 
-  /** Terms are kept both as they came and decoded. */
-  private static final long TERMS_EXPANSION = 8;
-
   final long query;
   final int attempt;
   final int node;
@@ -50,7 +47,7 @@ public final class Site {
   final Directory directory;
   final Peer origin;
   final EngineLimits limits;
-  final Meter meter = new Meter();
+  final MemoryAccount memory;
   final Headers headers = new Headers();
   final Agenda agenda;
   final Waits waits = new Waits();
@@ -82,25 +79,37 @@ public final class Site {
   private long flushAt;
   private long pausedAt = Long.MAX_VALUE;
 
-  private long inboxBytes;
+  /** What is reserved for the tasks on the agenda. */
+  private long taskBytes;
+
+  /** Messages whose values may live on in tasks, and so stay reserved until there are none. */
+  private long takenBytes;
 
   record QueryText(Planner planner, boolean isOwners) {}
 
   private record Arrival(int sender, Message.Ledgered message, long at) {}
 
   /**
+   * @param memory for all that the site holds; the caller closes it
    * @param id fresh and random
-   * @throws MalformedException if the terms are
+   * @throws MalformedException if the origin is not in the directory
    */
-  public Site(SiteContext context, Lookahead lookahead, Message.Work first, long id) {
-    agenda = new Agenda(lookahead, meter);
+  public Site(
+      SiteContext context,
+      Lookahead lookahead,
+      Message.Work first,
+      Terms terms,
+      MemoryAccount memory,
+      long id) {
+    this.memory = memory;
+    agenda = new Agenda(lookahead, memory);
     this.context = context;
     query = first.query();
     attempt = first.attempt();
     node = context.node();
     limits = context.limits();
     encodedTerms = first.terms();
-    terms = Terms.decode(encodedTerms);
+    this.terms = terms;
     directory = context.directory().get();
     Route route = terms.route();
     if (!(directory.peer(route.originPeer()) instanceof Peer known
@@ -115,7 +124,6 @@ public final class Site {
     router = new CallRouter(this, id);
     outbox = new Outbox(this, id);
     flushAt = limits.flushFuel();
-    meter.charge(TERMS_EXPANSION * encodedTerms.length);
   }
 
   /** Makes this the origin's site, which evaluates the query's own text. */
@@ -159,8 +167,8 @@ public final class Site {
       informed.add(sender);
     }
     if (seen.add(message.id())) {
+      memory.reserve(bytesOf(message));
       inbox.add(new Arrival(sender, message, now));
-      inboxBytes += bytesOf(message);
     }
   }
 
@@ -195,9 +203,7 @@ public final class Site {
         runNextTask();
       }
     } while (hasWork() && agenda.hasFuel());
-    if (memoryBytes() > limits.queryBytes()) {
-      throw tooBig();
-    }
+    settleMemory();
     if (!hasWork() || agenda.spent() >= flushAt) {
       flushAt = agenda.spent() + limits.flushFuel();
       outbox.flush(post, criticalPath, millisLeft);
@@ -213,16 +219,8 @@ public final class Site {
     return terms.route().originNode();
   }
 
-  public long allowedMillis() {
-    return terms.allowedMillis();
-  }
-
   public IntSet usedLinks() {
     return outbox.usedLinks();
-  }
-
-  public long memoryBytes() {
-    return meter.bytes() + inboxBytes + (long) TASK_BYTES * agenda.size();
   }
 
   public long fuelSpent() {
@@ -326,6 +324,16 @@ public final class Site {
     }
   }
 
+  private void settleMemory() {
+    long needed = (long) TASK_BYTES * agenda.size();
+    memory.resize(taskBytes, needed);
+    taskBytes = needed;
+    if (agenda.isEmpty()) {
+      memory.release(takenBytes);
+      takenBytes = 0;
+    }
+  }
+
   private static int bytesOf(Message.Ledgered message) {
     return TASK_BYTES + (message instanceof Message.Work work ? work.batch().length : 0);
   }
@@ -334,7 +342,7 @@ public final class Site {
     if (arrival.sender != node) {
       lastSender = arrival.sender;
     }
-    inboxBytes -= bytesOf(arrival.message);
+    takenBytes += bytesOf(arrival.message);
     outbox.consume(arrival.message.id());
 
     agenda.spend(1);

@@ -7,6 +7,7 @@ import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.language.Program;
+import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
 
 /** What all of a worker's sites share. */
@@ -16,4 +17,5 @@ public record SiteContext(
     Snapshots snapshots,
     Function<Program, Planner> planners,
     Disclosures disclosures,
-    EngineLimits limits) {}
+    EngineLimits limits,
+    MemoryBudget memory) {}

@@ -36,7 +36,7 @@ abstract sealed class Subgoal {
       super(table);
       answers =
           new RowSet(
-              table.plan.answerWidth(), table.plan.goal().adornment().wanted(), table.site.meter);
+              table.plan.answerWidth(), table.plan.goal().adornment().wanted(), table.site.memory);
     }
 
     void subscribe(ReturnAddress address, long tag) {

@@ -68,7 +68,7 @@ final class SubgoalTable {
     this.level = negated.size();
     this.older = older;
     this.kind = site.nextKind();
-    site.meter.charge(TABLE_BYTES);
+    site.memory.reserve(TABLE_BYTES);
   }
 
   /**
@@ -165,7 +165,7 @@ final class SubgoalTable {
       tabled.results.add(new Subgoal.Tabled(this));
     }
     Subgoal.Tabled subgoal = tabled.results.get(RowSet.numberOf(added));
-    site.meter.charge(SUBGOAL_BYTES);
+    site.memory.reserve(SUBGOAL_BYTES);
     subgoal.subscribe(address, tag);
     if (RowSet.isNew(added)) {
       site.interpreter.start(subgoal, binding);
@@ -208,6 +208,6 @@ final class SubgoalTable {
   }
 
   private RowSet newBindingSet() {
-    return new RowSet(plan.bindingWidth(), site.meter);
+    return new RowSet(plan.bindingWidth(), site.memory);
   }
 }

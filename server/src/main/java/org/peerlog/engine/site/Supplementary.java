@@ -23,7 +23,7 @@ final class Supplementary {
   Supplementary(SubgoalTable table, Branch branch) {
     this.table = table;
     this.live = branch.live();
-    this.rows = new RowSet(live.length, table.site.meter);
+    this.rows = new RowSet(live.length, table.site.memory);
     this.scratch = new Value[live.length];
   }
 

@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Int;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -38,7 +39,7 @@ public final class DedupSet {
   private static final int FIRST_WORDS = 64;
   private static final int LONG_TEXT_OVERHEAD_BYTES = 64;
 
-  private final Meter meter;
+  private final MemoryAccount memory;
 
   /** Numbered rather than copied, since many rows may share one. */
   private final Object2IntMap<Text> longTexts = new Object2IntOpenHashMap<>(0);
@@ -69,8 +70,8 @@ public final class DedupSet {
   @SuppressWarnings("UnusedVariable")
   private long fetched;
 
-  public DedupSet(Meter meter) {
-    this.meter = meter;
+  public DedupSet(MemoryAccount memory) {
+    this.memory = memory;
   }
 
   /** Makes a row wait, where there is only one kind. */
@@ -189,7 +190,7 @@ public final class DedupSet {
     int number = longTexts.getOrDefault(text, longTexts.size());
     if (number == longTexts.size()) {
       longTexts.put(text, number);
-      meter.charge(LONG_TEXT_OVERHEAD_BYTES + text.utf8().length);
+      memory.reserve(LONG_TEXT_OVERHEAD_BYTES + text.utf8().length);
     }
     return number;
   }
@@ -210,15 +211,16 @@ public final class DedupSet {
     }
     end -= kept;
     int last = Math.addExact(base, Math.max(2 * (end + room), FIRST_WORDS + base / 4));
+    memory.reserve((long) Long.BYTES * (last - base));
     words = Arrays.copyOfRange(old, kept, kept + (last - base));
     kept = 0;
-    meter.charge((long) Long.BYTES * words.length);
   }
 
   private void growEntries() {
     long[] old = entries;
-    entries = new long[Math.multiplyExact(old.length, old.length < 1 << 11 ? 4 : 2)];
-    meter.charge((long) Long.BYTES * entries.length);
+    int length = Math.multiplyExact(old.length, old.length < 1 << 11 ? 4 : 2);
+    memory.reserve((long) Long.BYTES * length);
+    entries = new long[length];
     for (long entry : old) {
       if (entry != 0) {
         int slot = firstSlot(entry);

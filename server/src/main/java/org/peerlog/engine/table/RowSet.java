@@ -3,6 +3,7 @@ package org.peerlog.engine.table;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -26,7 +27,7 @@ public final class RowSet {
 
   private final int width;
   private final int keyWidth;
-  private final Meter meter;
+  private final @Nullable MemoryAccount memory;
   private Value[] cells = Value.NONE;
 
   /** Null for as long as all rows have the first one's tag. */
@@ -42,18 +43,18 @@ public final class RowSet {
 
   private int size;
 
-  public RowSet(int width, Meter meter) {
-    this(width, width, meter);
+  public RowSet(int width, @Nullable MemoryAccount memory) {
+    this(width, width, memory);
   }
 
   /**
    * @param keyWidth how many leading columns tell rows apart; of the others, the first values to
    *     come are kept
    */
-  public RowSet(int width, int keyWidth, Meter meter) {
+  public RowSet(int width, int keyWidth, @Nullable MemoryAccount memory) {
     this.width = width;
     this.keyWidth = keyWidth;
-    this.meter = meter;
+    this.memory = memory;
   }
 
   /** Whether {@link #add} gave this for a row that was not there before. */
@@ -148,7 +149,9 @@ public final class RowSet {
       bytes += CELL_OVERHEAD_BYTES + (value instanceof Text text ? text.utf8().length : 0);
     }
     size++;
-    meter.charge(bytes);
+    if (memory != null) {
+      memory.reserve(bytes);
+    }
   }
 
   private int capacity() {

@@ -39,7 +39,7 @@ final class Worker implements EngineHost {
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final Thread thread;
   private volatile boolean running = true;
-  private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0, 0, 0);
+  private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
 
   /**
    * @param afterTick runs on this worker's thread

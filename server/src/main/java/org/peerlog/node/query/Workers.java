@@ -20,6 +20,7 @@ import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.language.Program;
+import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.admission.Admissions;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.transport.Links;
@@ -35,7 +36,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private static final int FIRST_QUERIES_PER_THREAD = 2;
 
   private final List<Worker> workers = new ArrayList<>();
-  private final long memoryBytes;
+  private final MemoryBudget memory;
   private final FrameQuota quota;
   private final OneWayDelay transit = new OneWayDelay();
   private final Counter malformed;
@@ -57,8 +58,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       Disclosures disclosures,
       Settings settings,
       MeterRegistry metrics) {
-    memoryBytes = settings.memoryBytes();
-    quota = new FrameQuota(Math.max(2L * Links.MAX_FRAME_BYTES, memoryBytes / 2));
+    memory = new MemoryBudget(settings.memoryBytes());
+    quota = new FrameQuota(Math.max(2L * Links.MAX_FRAME_BYTES, settings.memoryBytes() / 2));
     LoadingCache<Program, Planner> planners =
         Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Planner::new);
     var context =
@@ -68,7 +69,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             snapshots,
             planners::get,
             disclosures,
-            EngineLimits.usual(settings.fewNodes(), memoryBytes / 4 * 3));
+            EngineLimits.usual(settings.fewNodes()),
+            memory);
     for (int i = 0; i < settings.threads(); i++) {
       workers.add(new Worker(i, context, links, this::afterTick));
     }
@@ -90,9 +92,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     Gauge.builder("peerlog.query.sites", () -> total(Engine.Footprint::sites))
         .description("Queries with tables on this node")
         .register(metrics);
-    Gauge.builder("peerlog.query.memory", () -> total(Engine.Footprint::bytes))
-        .baseUnit("bytes")
-        .register(metrics);
+    Gauge.builder("peerlog.query.memory", memory::heldBytes).baseUnit("bytes").register(metrics);
     workers.forEach(Worker::start);
   }
 
@@ -172,7 +172,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     if (worker.equals(workers.getFirst())) {
       admissions.tick(total(Engine.Footprint::sites));
     }
-    shedIfOverBudget(worker);
   }
 
   /**
@@ -180,20 +179,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
    * first.
    */
   private boolean hasMemory() {
-    long largest =
-        workers.stream().mapToLong(worker -> worker.footprint().largestBytes()).max().orElse(0);
-    return total(Engine.Footprint::bytes) - largest < memoryBytes / 2;
-  }
-
-  /**
-   * When all queries together hold too much, the largest goes, so that a runaway harms no other.
-   */
-  private void shedIfOverBudget(Worker worker) {
-    long largest = worker.footprint().largestBytes();
-    if (total(Engine.Footprint::bytes) > memoryBytes
-        && workers.stream().allMatch(other -> other.footprint().largestBytes() <= largest)) {
-      worker.submit(Engine::shedLargest);
-    }
+    return memory.heldBytesWithoutLargest() < memory.limitBytes() / 3 * 2;
   }
 
   private long total(ToLongFunction<Engine.Footprint> measure) {

@@ -1,0 +1,110 @@
+package org.peerlog.memory;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory that one piece of work holds on one node: a query's tables, say, or a request's body.
+ * Reserve the bytes before allocating them, and close the account when the work ends. Safe for many
+ * threads.
+ *
+ * <pre>{@code
+ * memory.reserve(8L * newLength); // May throw MemoryLimitException.
+ * long[] larger = Arrays.copyOf(entries, newLength);
+ * memory.release(8L * entries.length);
+ * }</pre>
+ *
+ * <p>An account takes bytes from the {@link MemoryBudget} a little ahead of need, so most calls are
+ * one atomic addition.
+ *
+ * <p>When the node is full, the budget <em>revokes</em> an account of whoever holds the most. Every
+ * later reservation on it fails. Work that may hold memory without reserving more must also watch
+ * {@link #isRevoked}, or use {@link #onRevoked}, and then end promptly.
+ */
+public final class MemoryAccount implements AutoCloseable {
+  final int member;
+  final String asker;
+
+  /** Bytes that have been taken from the budget and are not reserved. */
+  final AtomicLong spare = new AtomicLong();
+
+  /** Bytes that have been taken from the budget, which alone changes this. */
+  volatile long taken;
+
+  volatile State state = State.OPEN;
+
+  private final MemoryBudget budget;
+  private volatile @Nullable Runnable whenRevoked;
+
+  enum State {
+    OPEN,
+    REVOKED,
+    CLOSED
+  }
+
+  MemoryAccount(MemoryBudget budget, int member, String asker) {
+    this.budget = budget;
+    this.member = member;
+    this.asker = asker;
+  }
+
+  /**
+   * @throws MemoryLimitException if the bytes can't be had, or the account is revoked or closed.
+   *     Nothing has been reserved then.
+   */
+  public void reserve(long bytes) {
+    if (spare.addAndGet(-bytes) < 0 || state != State.OPEN) {
+      try {
+        budget.coverDeficit(this);
+      } catch (MemoryLimitException e) {
+        spare.addAndGet(bytes);
+        throw e;
+      }
+    }
+  }
+
+  /** Gives back bytes that were reserved. It does no harm after {@link #close}. */
+  public void release(long bytes) {
+    if (spare.addAndGet(bytes) > 2 * budget.stepBytes(this)) {
+      budget.takeBackSpare(this);
+    }
+  }
+
+  /** Reserves or releases the difference, for something whose size has changed. */
+  public void resize(long fromBytes, long toBytes) {
+    if (toBytes > fromBytes) {
+      reserve(toBytes - fromBytes);
+    } else if (toBytes < fromBytes) {
+      release(fromBytes - toBytes);
+    }
+  }
+
+  public long reservedBytes() {
+    return state == State.CLOSED ? 0 : taken - spare.get();
+  }
+
+  public boolean isRevoked() {
+    return state == State.REVOKED;
+  }
+
+  /**
+   * Replaces what is done when the account is revoked. The action runs under the budget's lock, on
+   * the thread that needed the memory, so it should only hand a task to another thread.
+   */
+  public void onRevoked(Runnable action) {
+    whenRevoked = action;
+  }
+
+  /** Frees all that is reserved. It may be called more than once. */
+  @Override
+  public void close() {
+    budget.close(this);
+  }
+
+  void revoke() {
+    state = State.REVOKED;
+    if (whenRevoked instanceof Runnable action) {
+      action.run();
+    }
+  }
+}

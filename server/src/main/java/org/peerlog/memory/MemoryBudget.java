@@ -1,0 +1,196 @@
+package org.peerlog.memory;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/**
+ * All the memory that requests may hold on one node. Each {@link MemoryAccount} belongs to an
+ * asker, which is a token's name, and each asker to a member. Safe for many threads.
+ *
+ * <p>Invariant: the accounts together never hold more than the capacity, and when memory runs out
+ * it is taken from whoever holds the most. That is the largest account of the largest asker of the
+ * largest member. So one request may use an idle node, yet a member gains nothing against other
+ * members by using many tokens, nor a token against other tokens by sending many requests.
+ *
+ * <p>Accounts are revoked as soon as three quarters of the capacity are held. The last quarter is
+ * headroom: it serves everyone else in the moment that the revoked work needs to end.
+ */
+public final class MemoryBudget {
+  private static final long SMALLEST_STEP_BYTES = 16 << 10;
+  private static final long LARGEST_STEP_BYTES = 1 << 20;
+
+  private final long capacityBytes;
+  private final long limitBytes;
+  private final long smallestStepBytes;
+
+  /** Those that hold anything. Ties go to the earliest, so that a simulation can be replayed. */
+  private final Map<Integer, Member> members = new LinkedHashMap<>();
+
+  private volatile long heldBytes;
+  private volatile long revocations;
+
+  /** The part of {@link #heldBytes} that revoked accounts will soon free. */
+  private long revokedBytes;
+
+  /** A member's and an asker's bytes leave out the accounts that are revoked. */
+  private static final class Member {
+    final Map<String, Asker> askers = new LinkedHashMap<>(2);
+    long bytes;
+  }
+
+  private static final class Asker {
+    final Set<MemoryAccount> accounts = new LinkedHashSet<>(2);
+    long bytes;
+  }
+
+  public MemoryBudget(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    this.limitBytes = capacityBytes / 4 * 3;
+    this.smallestStepBytes = Math.min(SMALLEST_STEP_BYTES, capacityBytes >> 14);
+  }
+
+  /**
+   * Never fails, and leaves no trace until something is reserved.
+   *
+   * @param member the id of the peer where the request was made
+   * @param asker the name of the token that made it
+   */
+  public MemoryAccount open(int member, String asker) {
+    return new MemoryAccount(this, member, asker);
+  }
+
+  /** The most that one account can hold. */
+  public long limitBytes() {
+    return limitBytes;
+  }
+
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  /** How many accounts have been revoked so far. */
+  public long revocations() {
+    return revocations;
+  }
+
+  /** What is held by all accounts but the one that would be revoked first. */
+  public synchronized long heldBytesWithoutLargest() {
+    return members.isEmpty() ? 0 : heldBytes - revokedBytes - largestAccount().taken;
+  }
+
+  /** How far ahead of need an account takes bytes. */
+  long stepBytes(MemoryAccount account) {
+    return Math.clamp(account.taken / 16, smallestStepBytes, LARGEST_STEP_BYTES);
+  }
+
+  /** Gives an account what it has reserved beyond what it had taken, and a step more. */
+  synchronized void coverDeficit(MemoryAccount account) {
+    if (account.state != MemoryAccount.State.OPEN) {
+      throw new MemoryLimitException(false);
+    }
+    long deficit = -account.spare.get();
+    if (deficit <= 0) {
+      return; // Another thread has covered it.
+    }
+    if (deficit > limitBytes - account.taken) {
+      throw new MemoryLimitException(true);
+    }
+    long bytes = deficit + Math.clamp(limitBytes - heldBytes - deficit, 0, stepBytes(account));
+    add(account, bytes);
+    if (heldBytes > limitBytes && !makeRoomFor(account)) {
+      add(account, -bytes);
+      throw new MemoryLimitException(false);
+    }
+    account.spare.addAndGet(bytes);
+  }
+
+  synchronized void takeBackSpare(MemoryAccount account) {
+    long spare = account.spare.get();
+    long surplus = Math.min(spare - stepBytes(account), account.taken);
+    if (account.state == MemoryAccount.State.OPEN
+        && surplus > 0
+        && account.spare.compareAndSet(spare, spare - surplus)) {
+      add(account, -surplus);
+    }
+  }
+
+  synchronized void close(MemoryAccount account) {
+    if (account.state == MemoryAccount.State.REVOKED) {
+      revokedBytes -= account.taken;
+      heldBytes -= account.taken;
+      account.taken = 0;
+    } else if (account.taken > 0) {
+      add(account, -account.taken);
+    }
+    account.state = MemoryAccount.State.CLOSED;
+  }
+
+  /** Revokes larger accounts as needed. Returns whether this one may keep what it was given. */
+  private synchronized boolean makeRoomFor(MemoryAccount account) {
+    long ceiling = ceilingFor(account);
+    while (heldBytes - revokedBytes > limitBytes) {
+      MemoryAccount largest = largestAccount();
+      if (largest.equals(account)) {
+        return false;
+      }
+      addToOwners(largest, -largest.taken, false);
+      revokedBytes += largest.taken;
+      revocations++;
+      largest.revoke();
+    }
+    return heldBytes <= ceiling;
+  }
+
+  /** Those who have filled the node get less of the headroom, so some is always left for others. */
+  private long ceilingFor(MemoryAccount account) {
+    Member member = requireNonNull(members.get(account.member));
+    Asker asker = requireNonNull(member.askers.get(account.asker));
+    long headroom = capacityBytes - limitBytes;
+    if (member.bytes <= headroom / 2) {
+      return capacityBytes;
+    }
+    return limitBytes + (asker.bytes <= headroom / 4 ? headroom / 2 : headroom / 4);
+  }
+
+  private MemoryAccount largestAccount() {
+    Member member = largest(members.values(), each -> each.bytes);
+    Asker asker = largest(member.askers.values(), each -> each.bytes);
+    return largest(asker.accounts, each -> each.taken);
+  }
+
+  private static <T> T largest(Collection<T> all, ToLongFunction<T> bytes) {
+    return Collections.max(all, Comparator.comparingLong(bytes));
+  }
+
+  private synchronized void add(MemoryAccount account, long bytes) {
+    account.taken += bytes;
+    heldBytes += bytes;
+    addToOwners(account, bytes, account.taken > 0);
+  }
+
+  private void addToOwners(MemoryAccount account, long bytes, boolean staysListed) {
+    Member member = members.computeIfAbsent(account.member, _ -> new Member());
+    Asker asker = member.askers.computeIfAbsent(account.asker, _ -> new Asker());
+    member.bytes += bytes;
+    asker.bytes += bytes;
+    if (staysListed) {
+      asker.accounts.add(account);
+      return;
+    }
+    asker.accounts.remove(account);
+    if (asker.accounts.isEmpty()) {
+      member.askers.remove(account.asker);
+    }
+    if (member.askers.isEmpty()) {
+      members.remove(account.member);
+    }
+  }
+}
