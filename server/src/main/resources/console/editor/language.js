@@ -6,7 +6,7 @@ CodeMirror.defineSimpleMode(LANGUAGE, {
   start: [
     { regex: /%.*/, token: "comment" },
     { regex: /"(?:[^"\\]|\\.)*"?/, token: "string" },
-    { regex: /\.(?:decl|index|export)\b(?!\s*\()/, token: "keyword" },
+    { regex: /\.(?:decl|index|mode|export)\b(?!\s*\()/, token: "keyword" },
     { regex: /(?:not|self)\b|(?:count|sum|min|max)(?=\s*\{)|\?-|:-/, token: "keyword" },
     { regex: /[A-Z_]\w*/, token: "variable" },
     { regex: /[a-z]\w*(?=\s*[(@])/, token: "def" },

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Index;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.error.InvalidException;
@@ -23,6 +24,9 @@ final class Draft {
 
   /** The column orders of its indexes. */
   final Set<List<Integer>> orders = new LinkedHashSet<>();
+
+  /** The columns that each of its `.mode` statements requires. */
+  final Set<Long> required = new LinkedHashSet<>();
 
   @Nullable Declaration declaration;
   Export export = new Export.Private();
@@ -43,7 +47,11 @@ final class Draft {
                 declaration.columns(),
                 List.copyOf(indexes.subList(first, indexes.size())),
                 declaration.span());
-    return new Relation(name, arity, indexed, List.copyOf(rules), export);
+    return new Relation(name, arity, indexed, List.copyOf(rules), export, modes());
+  }
+
+  Modes modes() {
+    return required.isEmpty() ? Modes.ANY : new Modes(List.copyOf(required));
   }
 
   static void checkArity(String name, int arity, int given, Span span) {

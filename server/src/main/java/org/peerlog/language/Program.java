@@ -7,12 +7,13 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 
 /**
- * One peer's rules, checked: they are safe, every local relation exists with one arity, and no
- * local cycle passes through a negation or an aggregate. Equal only to itself, so that it is a
- * cheap key for plans.
+ * One peer's rules, checked: they are safe under their modes, every local relation exists with one
+ * arity, and no local cycle passes through a negation or an aggregate. Equal only to itself, so
+ * that it is a cheap key for plans.
  */
 public final class Program {
   /** A peer's program before its first write. */
@@ -41,6 +42,18 @@ public final class Program {
 
   public @Nullable Relation relation(String name) {
     return relations.get(name);
+  }
+
+  /**
+   * The modes that restrict a call with so many arguments. If a relation of that name has modes and
+   * another arity, then no such call fits them.
+   */
+  public Modes modes(String name, int arity) {
+    Relation relation = relations.get(name);
+    if (relation == null || relation.modes().equals(Modes.ANY)) {
+      return Modes.ANY;
+    }
+    return relation.arity() == arity ? relation.modes() : Modes.NONE;
   }
 
   /** In order of first appearance. */

@@ -14,14 +14,18 @@ import org.peerlog.language.ast.Declaration.Column;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
+import org.peerlog.language.check.Safety;
 import org.peerlog.language.check.Stratification;
 import org.peerlog.language.check.Use;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
 import org.peerlog.language.error.Spelling;
+import org.peerlog.language.grammar.DatalogLexer;
+import org.peerlog.language.grammar.DatalogParser.CallModeContext;
 import org.peerlog.language.grammar.DatalogParser.ColumnContext;
 import org.peerlog.language.grammar.DatalogParser.ColumnNameContext;
 import org.peerlog.language.grammar.DatalogParser.DeclarationContext;
@@ -51,6 +55,10 @@ final class ProgramReader {
 
   private final Map<String, Draft> drafts = new LinkedHashMap<>();
   private final List<Runnable> references = new ArrayList<>();
+
+  /** These are resolved first, since whether a rule is safe depends on them. */
+  private final List<Runnable> modes = new ArrayList<>();
+
   private int merged;
 
   private ProgramReader() {}
@@ -58,6 +66,7 @@ final class ProgramReader {
   static Program read(String source) {
     var reader = new ProgramReader();
     StatementParser.read(source, reader::statement);
+    reader.modes.forEach(Runnable::run);
     reader.references.forEach(Runnable::run);
     List<Index> indexes = new ArrayList<>();
     List<Relation> relations = new ArrayList<>();
@@ -73,6 +82,8 @@ final class ProgramReader {
       declaration(statement.declaration());
     } else if (statement.index() != null) {
       index(statement.index());
+    } else if (statement.callMode() != null) {
+      mode(statement.callMode());
     } else if (statement.export() != null) {
       export(statement.export());
     } else {
@@ -86,9 +97,39 @@ final class ProgramReader {
 
   private void rule(Rule rule) {
     Literal.Atom head = rule.head();
-    define(new Name(head.relation(), head.span()), head.arguments().size()).rules.add(rule);
-    if (!rule.body().isEmpty()) {
-      references.add(() -> Use.in(rule.body()).forEach(use -> resolve(use.atom())));
+    Draft draft = define(new Name(head.relation(), head.span()), head.arguments().size());
+    draft.rules.add(rule);
+    references.add(
+        () -> {
+          Safety.check(rule, draft.modes(), this::modesOf);
+          Use.in(rule.body()).forEach(use -> resolve(use.atom()));
+        });
+  }
+
+  /** An unknown relation or a wrong arity is reported when the atom is resolved. */
+  private Modes modesOf(Literal.Atom atom) {
+    Draft draft = drafts.get(atom.relation());
+    return draft == null || draft.arity != atom.arguments().size() ? Modes.ANY : draft.modes();
+  }
+
+  private void mode(CallModeContext context) {
+    var name = new Name(context.name());
+    List<Boolean> isRequired =
+        context.marks.stream().map(mark -> mark.getType() == DatalogLexer.PLUS).toList();
+    modes.add(() -> mode(name, isRequired));
+  }
+
+  private void mode(Name name, List<Boolean> isRequired) {
+    Draft draft = resolve(name);
+    Draft.checkArity(draft.name, draft.arity, isRequired.size(), name.span());
+    long mode = 0;
+    for (int column = 0; column < draft.arity; column++) {
+      mode |= isRequired.get(column) ? 1L << column : 0;
+    }
+    draft.required.add(mode);
+    if (draft.required.size() > LanguageLimits.MODES) {
+      throw LanguageLimits.exceeded(
+          name.span(), LanguageLimits.MODES, "modes of one relation", "remove some");
     }
   }
 

@@ -2,9 +2,13 @@ package org.peerlog.language;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Term;
+import org.peerlog.language.check.Safety;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.value.Value;
 
 /**
@@ -30,6 +34,19 @@ public record Query(List<Relation> relations, List<Literal> body, List<Term.Vari
    */
   public static Query parse(String text, Program program, boolean owner) {
     return new QueryReader(program, owner).read(text);
+  }
+
+  /** Whether its bodies can be ordered so that every local atom fits these modes. */
+  public boolean fits(Function<Literal.Atom, Modes> modes) {
+    try {
+      for (Relation relation : relations) {
+        relation.rules().forEach(rule -> Safety.check(rule, Modes.ANY, modes));
+      }
+      Safety.checkGoal(body, modes);
+      return true;
+    } catch (InvalidException _) {
+      return false;
+    }
   }
 
   /** The query without columns that is true exactly if the row is in this one's answer. */

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Literal.Atom;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
+import org.peerlog.language.check.Safety;
 import org.peerlog.language.check.Stratification;
 import org.peerlog.language.check.Use;
 import org.peerlog.language.error.InvalidException;
@@ -40,6 +42,10 @@ final class QueryReader {
       throw new InvalidException(
           "no_goal", end, "the query asks nothing", "end it with a goal, as in `?- part(P).`");
     }
+    own.values()
+        .forEach(
+            draft -> draft.rules.forEach(rule -> Safety.check(rule, Modes.ANY, this::modesOf)));
+    Safety.checkGoal(goal.body(), this::modesOf);
     List<Relation> relations = new ArrayList<>();
     for (Draft draft : own.values()) {
       draft.rules.forEach(rule -> resolve(rule.body()));
@@ -74,7 +80,7 @@ final class QueryReader {
       throw new InvalidException(
           "misplaced",
           Tokens.span(statement),
-          "a query can't declare, index or export",
+          "a query can't declare, index, export or set a mode",
           "move this to the peer's rules");
     }
   }
@@ -115,6 +121,15 @@ final class QueryReader {
         Draft.checkArity(relation.name(), relation.arity(), atom.arguments().size(), atom.span());
       }
     }
+  }
+
+  /** The modes of a relation that the asker may not see are left for the engine to enforce. */
+  private Modes modesOf(Atom atom) {
+    return program.relation(atom.relation()) instanceof Relation relation
+            && visible(relation)
+            && relation.arity() == atom.arguments().size()
+        ? relation.modes()
+        : Modes.ANY;
   }
 
   private boolean visible(Relation relation) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ import org.peerlog.value.Value;
 final class Peers {
   private final List<Program> programs = new ArrayList<>();
   private final List<MemoryBudget> memories = new ArrayList<>();
+  private final Map<Integer, Program> newerPrograms = new HashMap<>();
   private final List<Engine> engines = new ArrayList<>();
   private final List<StringBuilder> heard = new ArrayList<>();
   private final ArrayDeque<Runnable> network = new ArrayDeque<>();
@@ -261,6 +263,13 @@ final class Peers {
     programs.set(0, Program.parse(rules));
   }
 
+  /**
+   * From now on, queries read the peer's old rules as if by {@code as_of}, and these are current.
+   */
+  void supersede(char peer, String rules) {
+    newerPrograms.put(peer - 'a', Program.parse(rules));
+  }
+
   /** Every message between nodes passes through this from now on. */
   void tamper(UnaryOperator<Message> edit) {
     tamper = edit;
@@ -286,15 +295,13 @@ final class Peers {
       return new Reading.Unavailable();
     }
     long version = pin instanceof Pin.Served(long served) ? served : latestVersion;
-    return new Reading.Ready(new RulesOnly(programs.get(peer.id()), version));
+    Program program = programs.get(peer.id());
+    return new Reading.Ready(
+        new RulesOnly(program, newerPrograms.getOrDefault(peer.id(), program), version));
   }
 
-  private record RulesOnly(Program program, long version) implements Snapshot {
-    @Override
-    public Program currentProgram() {
-      return program;
-    }
-
+  private record RulesOnly(Program program, Program currentProgram, long version)
+      implements Snapshot {
     @Override
     public Page read(Index index, Value[] key) {
       return Page.EMPTY;

@@ -76,6 +76,16 @@ class RefusalTest {
           p(N) :- N = count { X : e(X, ^N) }.       | unsafe | group
           p(N) :- N = count { ^Y : n(X) }.          | unsafe | `Y` is needed before
           p(N) :- N = min { X : n(X) }, _ = max { Y : n(Y), Y < ^X }. | unsafe | `X`
+          .mode n(^-).                              | syntax | `+` for a column
+          ^? n(X).                                  | syntax | `?-`
+          .mode ^sorce(+).                          | unknown_relation | did you mean `source`?
+          .mode ^e(+).                              | wrong_arity | 2 columns, not 1
+          .mode n(+). p(X) :- ^n(X).                | fits_no_mode | is n(?), but it must be n(+)
+          p(X) :- ^e(X, Y), n(X). .mode n(+). .mode e(+, ?). | fits_no_mode | e(+, ?)
+          .mode e(+, ?). .mode e(?, +). p(X) :- ^e(X, X). | fits_no_mode | e(+, ?) or e(?, +)
+          .mode e(+, +). p(X) :- n(X), not ^e(X, _). | fits_no_mode | is e(+, ?)
+          .mode n(+). p(N) :- N = count { X : ^n(X) }. | fits_no_mode | n(+)
+          .mode p(+, ?). .mode p(?, +). p(X, Y) :- Y = ^X + 1. | unsafe | `X`
           p(X) :- ^nowhere(X).                      | unknown_relation | `.decl`
           p(X) :- ^nowhere@self(X).                 | unknown_relation | `.decl`
           p(X) :- n(X), not ^suorce(X).             | unknown_relation | did you mean `source`?
@@ -103,6 +113,7 @@ class RefusalTest {
           ?- n(X). ^?- n(Y).                        | misplaced | one goal
           ?- n(X). ^p(1).                           | misplaced | before
           ^.export n. ?- n(X).                      | misplaced | peer's rules
+          ^.mode n(?). ?- n(X).                     | misplaced | peer's rules
           ?- not n(^X).                             | unsafe | `X`
           ^n(7). ?- n(X).                           | name_clash | another name
           ^secret(7). ?- n(X).                      | name_clash | another name

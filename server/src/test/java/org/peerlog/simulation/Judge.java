@@ -113,7 +113,7 @@ record Judge(
               ? audit.node.copies.hasEverStopped(peer)
               : overdue && (hurried ? looksDown(peer, audit.askedAt) : nemesis.isDoomed(peer));
       case DEADLINE -> overdue && hurried;
-      case UNKNOWN_PEER -> false;
+      case UNKNOWN_PEER, NO_MODE -> false;
       case UNKNOWN_RELATION ->
           dependencies(audit).calls().stream()
               .filter(Dependencies.Call::remote)

@@ -4,7 +4,7 @@ grammar Datalog;
 
 // A text is read one statement at a time, so that no tree of a whole program is ever held.
 statement
-    : '.' (declaration | index | export) '.'
+    : '.' (declaration | index | callMode | export) '.'
     | clause '.'
     | goal '.'
     ;
@@ -13,6 +13,7 @@ declaration : 'decl' name '(' (column (',' column)*)? ')' ;
 column      : columnName ':' name ;
 columnName  : name | VARIABLE ;
 index       : 'index' name '(' columnName (',' columnName)* ')' ;
+callMode    : 'mode' name '(' (marks+=(PLUS | QUESTION) (',' marks+=(PLUS | QUESTION))*)? ')' ;
 export      : 'export' name (',' name)* ('to' peerName (',' peerName)*)? ;
 peerName    : name | STRING ;
 
@@ -36,17 +37,19 @@ product    : factor (operators+=(TIMES | DIVIDE) factor)* ;
 factor     : MINUS factor | '(' sum ')' | operand ;
 
 // Only `not` and `self` are reserved.
-name : NAME | DECL | INDEX | EXPORT | TO ;
+name : NAME | DECL | INDEX | MODE | EXPORT | TO ;
 
 NOT    : 'not' ;
 SELF   : 'self' ;
 DECL   : 'decl' ;
 INDEX  : 'index' ;
+MODE   : 'mode' ;
 EXPORT : 'export' ;
 TO     : 'to' ;
 
 IF          : ':-' ;
 ASK         : '?-' ;
+QUESTION    : '?' ;
 DOT         : '.' ;
 COMMA       : ',' ;
 COLON       : ':' ;

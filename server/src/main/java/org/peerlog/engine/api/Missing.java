@@ -19,11 +19,13 @@ public record Missing(String peer, Reason reason, String detail) {
     NOT_STRATIFIED,
     EVALUATION_ERROR,
     LIMIT,
-    VERSION_GONE;
+    VERSION_GONE,
+    /** A call fits none of its relation's modes. To clients this is {@code denied}. */
+    NO_MODE;
 
     /** The name in the HTTP API. */
     public String code() {
-      return name().toLowerCase(Locale.ROOT);
+      return (this == NO_MODE ? DENIED : this).name().toLowerCase(Locale.ROOT);
     }
   }
 }

@@ -55,6 +55,9 @@ public final class QueryCoordinator {
   private boolean over;
   private boolean wasSpoilt;
 
+  /** Set once a call has fitted no mode, which may be the doing of a peer's planner. */
+  private boolean asWritten;
+
   /** From the last attempt that ran to its end, if that lacked a peer that may yet come back. */
   private List<Missing> lastMissing = List.of();
 
@@ -88,7 +91,8 @@ public final class QueryCoordinator {
                 route,
                 question.asker().name(),
                 question.waited().plus(question.timeLeft()).toMillis(),
-                pinning.inTerms()),
+                pinning.inTerms(),
+                asWritten),
             tally);
     attempt.start(question, pinning, Math.max(0, deadline - now));
   }
@@ -236,6 +240,12 @@ public final class QueryCoordinator {
   }
 
   private void settle(List<Missing> missing) {
+    if (!asWritten && missing.stream().anyMatch(each -> each.reason() == Missing.Reason.NO_MODE)) {
+      asWritten = true;
+      abandonAttempt();
+      start();
+      return;
+    }
     if (missing.stream().noneMatch(QueryCoordinator::isUnreachable)) {
       end(missing);
       return;

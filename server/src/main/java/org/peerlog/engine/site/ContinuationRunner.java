@@ -39,7 +39,7 @@ final class ContinuationRunner {
     this.address = address;
     this.continuation = continuation;
     this.kind = site.nextKind();
-    Plan plan = visit.planner.plan(continuation.goal());
+    Plan plan = visit.planForOutsider(continuation.goal());
     // A goal that forwards is best called from one place, or each caller would walk its recursion
     // anew.
     this.table =

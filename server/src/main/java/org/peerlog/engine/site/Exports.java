@@ -16,7 +16,8 @@ import org.peerlog.value.Value;
  * Finds the plan that a call may run, or refuses the call.
  *
  * <p>Invariant: a call from another peer, or from an auditor's text, gets a plan only if the newest
- * rules export its relation to that caller.
+ * rules export its relation to that caller. A call from another peer or from any query's text must
+ * also fit the newest rules' modes.
  */
 final class Exports {
   private Exports() {}
@@ -38,6 +39,9 @@ final class Exports {
     if (callee instanceof Callee.Inline inline) {
       return inline.plan();
     }
+    if (!caller.plan.source().isQueryText()) {
+      return caller.visit.plan(callee.goal());
+    }
     return callee instanceof Callee.OfQuery
         ? requireNonNull(caller.site.queryText).planner().plan(callee.goal())
         : plan(caller.visit, callee.goal(), outsider(caller));
@@ -56,7 +60,7 @@ final class Exports {
    * @param outsider the caller, unless it may read private relations
    */
   static @Nullable Plan plan(PeerContext visit, Goal goal, @Nullable Peer outsider) {
-    Plan plan = visit.plan(goal);
+    Plan plan = visit.planForOutsider(goal);
     return plan == null
             || outsider == null
             || visit.isPublic(plan)
@@ -71,10 +75,12 @@ final class Exports {
         level,
         outsider != null && visit.refusal(goal.relation(), outsider) instanceof Missing refusal
             ? refusal
-            : visit.missing(
-                Missing.Reason.UNKNOWN_RELATION,
-                "it has no relation %s with %d columns"
-                    .formatted(goal.relation(), goal.adornment().arity())));
+            : visit.planner.modeRefusal(goal, visit.snapshot.currentProgram()) instanceof String why
+                ? visit.missing(Missing.Reason.NO_MODE, why)
+                : visit.missing(
+                    Missing.Reason.UNKNOWN_RELATION,
+                    "it has no relation %s with %d columns"
+                        .formatted(goal.relation(), goal.adornment().arity())));
   }
 
   /**

@@ -77,6 +77,11 @@ final class PeerContext {
     return lastPlan;
   }
 
+  /** As {@link Planner#planForOutsider}. */
+  @Nullable Plan planForOutsider(Goal goal) {
+    return hasCurrentRules ? plan(goal) : planner.planForOutsider(goal, snapshot.currentProgram());
+  }
+
   @Nullable InlineMemo memoIfAny(Plan plan) {
     return memos == null ? null : memos.get(plan);
   }

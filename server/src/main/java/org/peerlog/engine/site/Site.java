@@ -137,6 +137,7 @@ public final class Site {
             Planner planner =
                 visit.planner.forQuery(
                     question.query(),
+                    visit.snapshot.currentProgram(),
                     relation -> isOwner || visit.refusal(relation, origin) == null);
             queryText = new QueryText(planner, isOwner);
             ownReads = isOwner ? null : new OwnReads();
@@ -276,7 +277,10 @@ public final class Site {
     }
     switch (context.snapshots().open(peer, terms.pinOf(peer))) {
       case Reading.Ready(Snapshot snapshot) -> {
-        visit = new PeerContext(this, peer, snapshot, context.planners().apply(snapshot.program()));
+        Planner planner = context.planners().apply(snapshot.program());
+        visit =
+            new PeerContext(
+                this, peer, snapshot, terms.asWritten() ? planner.asWritten() : planner);
         visits.put(peerId, visit);
       }
       case Reading.VersionGone(String detail) ->

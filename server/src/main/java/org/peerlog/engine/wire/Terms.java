@@ -13,8 +13,10 @@ import org.peerlog.value.ByteWriter;
  * @param asker the auditor's name, for disclosure logs
  * @param allowedMillis from the asking to the deadline, so that the time left tells the age
  * @param pins by peer; the rest use their latest version
+ * @param asWritten whether to use the plans of {@code Planner.asWritten}
  */
-public record Terms(Route route, String asker, long allowedMillis, Int2ObjectMap<Pin> pins) {
+public record Terms(
+    Route route, String asker, long allowedMillis, Int2ObjectMap<Pin> pins, boolean asWritten) {
   /** Sent in their place to a node that is known to have them, since pins can run to kilobytes. */
   public static final byte[] KNOWN = {};
 
@@ -27,7 +29,7 @@ public record Terms(Route route, String asker, long allowedMillis, Int2ObjectMap
   public byte[] encode() {
     var out = new ByteWriter(64);
     route.writeTo(out);
-    out.putString(asker).putVarint(allowedMillis).putVarint(pins.size());
+    out.putString(asker).putVarint(allowedMillis).putByte(asWritten ? 1 : 0).putVarint(pins.size());
     for (Int2ObjectMap.Entry<Pin> entry : pins.int2ObjectEntrySet()) {
       out.putVarint(entry.getIntKey());
       switch (entry.getValue()) {
@@ -43,7 +45,11 @@ public record Terms(Route route, String asker, long allowedMillis, Int2ObjectMap
     var in = new ByteReader(bytes);
     var terms =
         new Terms(
-            Route.readFrom(in), in.getString(), in.getVarint(), new Int2ObjectOpenHashMap<>(0));
+            Route.readFrom(in),
+            in.getString(),
+            in.getVarint(),
+            new Int2ObjectOpenHashMap<>(0),
+            in.getInt(1) == 1);
     for (int left = in.getCount(); left > 0; left--) {
       terms.pins.put(
           in.getInt(),

@@ -159,7 +159,7 @@ final class Prover {
         "no proof was found, and the answer is incomplete: %s is %s (%s)"
             .formatted(missing.peer(), missing.reason().code(), missing.detail());
     return switch (missing.reason()) {
-      case DENIED -> Refusal.forbidden(message);
+      case DENIED, NO_MODE -> Refusal.forbidden(message);
       case UNREACHABLE, DEADLINE, LIMIT -> Refusal.unavailable(message);
       case UNKNOWN_PEER, UNKNOWN_RELATION, NOT_STRATIFIED, EVALUATION_ERROR, VERSION_GONE ->
           Refusal.invalid(message);

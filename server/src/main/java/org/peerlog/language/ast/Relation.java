@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
  * too.
  */
 public record Relation(
-    String name, int arity, @Nullable Declaration declaration, List<Rule> rules, Export export) {}
+    String name,
+    int arity,
+    @Nullable Declaration declaration,
+    List<Rule> rules,
+    Export export,
+    Modes modes) {}

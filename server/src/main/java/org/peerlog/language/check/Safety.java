@@ -8,19 +8,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Literal.Aggregate;
 import org.peerlog.language.ast.Literal.Atom;
 import org.peerlog.language.ast.Literal.Comparison;
 import org.peerlog.language.ast.Literal.Negation;
+import org.peerlog.language.ast.Modes;
+import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.ast.Term.Variable;
 import org.peerlog.language.error.InvalidException;
 
 /**
- * Checks that some order of a body binds each variable before it is needed. Binding one never
- * hinders another, so no order has to be searched for: this is unit propagation, in linear time.
+ * Checks that some order of a body binds each variable before it is needed, and gives each local
+ * atom the columns that one of its {@link Modes} requires. Binding one variable never hinders
+ * another, so no order has to be searched for: this is unit propagation, in linear time.
  */
 public final class Safety {
   /** A way to bind some terms, once nothing that it needs is unbound. */
@@ -38,14 +43,34 @@ public final class Safety {
   private final Map<String, List<Binder>> waiting = new HashMap<>();
   private final Queue<Binder> ready = new ArrayDeque<>();
 
-  private Safety(List<Variable> given, List<Literal> body) {
+  private final Function<Atom, Modes> localModes;
+
+  private Safety(List<? extends Term> given, List<Literal> body, Function<Atom, Modes> localModes) {
+    this.localModes = localModes;
     offer(List.of(), given);
     body.forEach(this::offer);
     propagate();
   }
 
-  public static void check(List<Term> head, List<Literal> body) {
-    var safety = new Safety(List.of(), body);
+  /**
+   * A rule must be safe under each mode of its head, with that mode's columns given.
+   *
+   * @param localModes the modes of the relation that a local atom names
+   */
+  public static void check(Rule rule, Modes ofHead, Function<Atom, Modes> localModes) {
+    List<Term> head = rule.head().arguments();
+    for (long mode : ofHead.alternatives()) {
+      check(required(mode, head), head, rule.body(), localModes);
+    }
+  }
+
+  public static void checkGoal(List<Literal> body, Function<Atom, Modes> localModes) {
+    check(List.of(), List.of(), body, localModes);
+  }
+
+  private static void check(
+      List<Variable> given, List<Term> head, List<Literal> body, Function<Atom, Modes> localModes) {
+    var safety = new Safety(given, body, localModes);
     body.forEach(safety::require);
     for (Term term : head) {
       safety.require(
@@ -59,6 +84,11 @@ public final class Safety {
 
   private void offer(Literal literal) {
     switch (literal) {
+      case Atom atom when atom.peer() == null -> {
+        for (long mode : localModes.apply(atom).alternatives()) {
+          offer(required(mode, atom.arguments()), atom.arguments());
+        }
+      }
       case Atom atom ->
           offer(atom.peer() instanceof Variable peer ? List.of(peer) : List.of(), atom.arguments());
       case Comparison(var operator, var left, var right, var _) -> {
@@ -102,9 +132,9 @@ public final class Safety {
 
   private void require(Literal literal) {
     switch (literal) {
-      case Atom atom -> requirePeer(atom);
+      case Atom atom -> requireInputs(atom);
       case Negation(var atom) -> {
-        requirePeer(atom);
+        requireInputs(atom);
         for (Term term : atom.arguments()) {
           if (term instanceof Variable variable && !variable.isAnonymous()) {
             require(term, "under `not`", "use it in a positive atom, or write `_` for any value");
@@ -125,7 +155,7 @@ public final class Safety {
               "to group an aggregate",
               "bind it outside the braces, or rename it inside them");
         }
-        var inside = new Safety(aggregate.groups(), aggregate.body());
+        var inside = new Safety(aggregate.groups(), aggregate.body(), localModes);
         aggregate.body().forEach(inside::require);
         for (Term term : aggregate.terms()) {
           inside.require(term, "before the `:`", "use it in a positive atom inside the braces");
@@ -134,7 +164,29 @@ public final class Safety {
     }
   }
 
-  private void requirePeer(Atom atom) {
+  /** The variables that stand in the columns which the mode requires. */
+  private static List<Variable> required(long mode, List<Term> arguments) {
+    return Modes.required(mode).mapToObj(arguments::get).flatMap(Term::variables).toList();
+  }
+
+  /** Requires what must be known before the atom is called: its peer, or a mode's columns. */
+  private void requireInputs(Atom atom) {
+    List<Term> arguments = atom.arguments();
+    IntPredicate isGiven =
+        column ->
+            !(arguments.get(column) instanceof Variable variable)
+                || bound.contains(variable.name());
+    Modes modes = atom.peer() == null ? localModes.apply(atom) : Modes.ANY;
+    if (!modes.accept(isGiven)) {
+      throw new InvalidException(
+          "fits_no_mode",
+          atom.span(),
+          "this call is %s, but it must be %s"
+              .formatted(
+                  Modes.pattern(atom.relation(), arguments.size(), isGiven),
+                  modes.describe(atom.relation(), arguments.size())),
+          "give each `+` column a constant, or a variable that another atom binds");
+    }
     if (atom.peer() instanceof Variable peer) {
       require(peer, "as a peer name", "bind it in another atom, or name the peer");
     }

@@ -19,6 +19,9 @@ public final class LanguageLimits {
   /** Of one relation. */
   public static final int INDEXES = 64;
 
+  /** Of one relation. */
+  public static final int MODES = 16;
+
   /** Of a relation, a column or a variable. */
   public static final int NAME_LENGTH = 255;
 

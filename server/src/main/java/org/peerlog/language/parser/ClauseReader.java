@@ -18,7 +18,6 @@ import org.peerlog.language.ast.Literal.Comparison;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.ast.Term.Variable;
-import org.peerlog.language.check.Safety;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
@@ -36,7 +35,7 @@ import org.peerlog.language.grammar.DatalogParser.SumContext;
 import org.peerlog.language.grammar.DatalogParser.TermContext;
 
 /**
- * Turns the parse tree of one rule, or of a query's goal, into safe literals in which the same name
+ * Turns the parse tree of one rule, or of a query's goal, into literals in which the same name
  * means the same variable.
  */
 public final class ClauseReader {
@@ -69,14 +68,12 @@ public final class ClauseReader {
             reader.terms(clause.head().arguments().term()),
             Tokens.span(clause));
     List<Literal> body = clause.body() == null ? List.of() : reader.body(clause.body());
-    Safety.check(head.arguments(), body);
     return new Rule(head, body);
   }
 
   public static Goal goal(GoalContext goal) {
     var reader = new ClauseReader();
     List<Literal> body = reader.body(goal.body());
-    Safety.check(List.of(), body);
     return new Goal(
         body,
         reader.outer.values().stream()

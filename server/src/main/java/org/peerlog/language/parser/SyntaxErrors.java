@@ -20,6 +20,7 @@ import static org.peerlog.language.grammar.DatalogLexer.OPEN;
 import static org.peerlog.language.grammar.DatalogLexer.OPEN_BRACE;
 import static org.peerlog.language.grammar.DatalogLexer.OPEN_STRING;
 import static org.peerlog.language.grammar.DatalogLexer.PLUS;
+import static org.peerlog.language.grammar.DatalogLexer.QUESTION;
 import static org.peerlog.language.grammar.DatalogLexer.SELF;
 import static org.peerlog.language.grammar.DatalogLexer.STRAY;
 import static org.peerlog.language.grammar.DatalogLexer.STRING;
@@ -105,7 +106,10 @@ final class SyntaxErrors extends DefaultErrorStrategy {
   /** For the mistakes that people make, something better than a list of tokens. */
   private static @Nullable String hint(Parser parser, Token found, IntervalSet expected) {
     if (expected.contains(DECL) && !expected.contains(NAME)) {
-      return "the directives are `.decl`, `.index` and `.export`";
+      return "the directives are `.decl`, `.index`, `.mode` and `.export`";
+    }
+    if (expected.contains(QUESTION)) {
+      return "write `+` for a column that callers must give, and `?` for any other";
     }
     ParserRuleContext in = parser.getContext();
     Token previous = parser.getTokenStream().LT(-1);
@@ -115,6 +119,7 @@ final class SyntaxErrors extends DefaultErrorStrategy {
     return switch (found.getType()) {
       case OPEN_STRING -> "close it on the same line, and write a line break as \\n";
       case FRACTION -> "numbers are whole: count in a smaller unit";
+      case QUESTION -> "a query starts with `?-`";
       case STRAY -> strayHint(found.getText());
       case SELF ->
           in.getParent() instanceof ExportContext
@@ -142,7 +147,6 @@ final class SyntaxErrors extends DefaultErrorStrategy {
       case "!", "~", "\\" -> "negation is written `not`, and inequality `!=`";
       case ";", "|" -> "write one rule for each alternative";
       case "#" -> "a comment starts with `%`";
-      case "?" -> "a query starts with `?-`";
       default -> "remove it, or put the text in double quotes";
     };
   }

@@ -16,8 +16,8 @@ import org.peerlog.language.ast.Term;
 
 /**
  * Sideways information passing: the order in which a body is evaluated. Whatever is local and can
- * only narrow the work goes first. The rest keeps its written order, as far as safety allows, since
- * nothing is known of other peers' data.
+ * only narrow the work goes first. The rest keeps its written order, as far as safety and this
+ * peer's modes allow, since nothing is known of other peers' data.
  */
 final class BodyOrder {
   private final Scope scope;
@@ -43,9 +43,11 @@ final class BodyOrder {
   }
 
   private Literal next() {
-    List<Literal> allowed =
-        left.stream().filter(literal -> Variables.allow(literal, bound)).toList();
-    check(!allowed.isEmpty(), "an unsafe rule passed the checker");
+    List<Literal> safe = left.stream().filter(literal -> Variables.allow(literal, bound)).toList();
+    check(!safe.isEmpty(), "an unsafe rule passed the checker");
+    List<Literal> fitting = safe.stream().filter(this::fitsMode).toList();
+    // Only a query's text can fit no mode, and then the call is refused when it is made.
+    List<Literal> allowed = fitting.isEmpty() ? safe : fitting;
     return first(allowed, BodyOrder::isPlainComparison)
         .or(() -> first(allowed, this::isIndexedLookup))
         .or(() -> first(allowed, this::isLocalFilter))
@@ -53,8 +55,32 @@ final class BodyOrder {
         .or(
             () ->
                 first(allowed, literal -> !(literal instanceof Literal.Comparison))
-                    .map(written -> improveOn(written, allowed)))
+                    .map(
+                        written ->
+                            scope.isAsWritten()
+                                ? factsBefore(written, allowed)
+                                : improveOn(written, allowed)))
         .orElse(allowed.getFirst());
+  }
+
+  /** A negation or an aggregate has all its inputs once it is safe, so waiting can't help it. */
+  private boolean fitsMode(Literal literal) {
+    return !(literal instanceof Literal.Atom atom) || scope.fits(atom, bound);
+  }
+
+  /** Stored facts that would give a call one more column go before it, even if they are scanned. */
+  private Literal factsBefore(Literal written, List<Literal> allowed) {
+    if (!(written instanceof Literal.Atom call) || scope.stored(call) != null) {
+      return written;
+    }
+    List<String> free = Variables.in(call).filter(name -> !bound.contains(name)).toList();
+    return first(
+            allowed,
+            other ->
+                other instanceof Literal.Atom facts
+                    && scope.stored(facts) != null
+                    && Variables.in(facts).anyMatch(free::contains))
+        .orElse(written);
   }
 
   /** The two cases in which the written order is surely the worse one. */

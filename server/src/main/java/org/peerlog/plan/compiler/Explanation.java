@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.peerlog.language.Program;
@@ -29,25 +30,27 @@ import org.peerlog.value.Text;
  * What the asked peer would do with a query, in words. It follows calls only into that peer's own
  * rules, and only for its owner: other peers plan from rules that nobody here can see.
  *
- * @param warnings one for each scan
+ * @param warnings one for each scan, and for each call to this peer that fits no mode
  */
 public record Explanation(String plan, List<String> warnings) {
   /**
-   * @param current the newest rules, whose exports apply to any version
+   * @param current the newest rules, whose exports and modes apply to any version
    */
   public static Explanation of(
       Query query, Program program, Program current, Text peer, boolean isOwner) {
     var writer = new Writer(program, peer, isOwner);
     Planner own = new Planner(program);
-    Planner text =
-        own.forQuery(
-            query,
-            name ->
-                isOwner
-                    || (current.relation(name) instanceof Relation relation
-                        && relation.export().admits(peer, peer)));
+    Predicate<String> mayRead =
+        name ->
+            isOwner
+                || (current.relation(name) instanceof Relation relation
+                    && relation.export().admits(peer, peer));
+    Planner text = own.forQuery(query, current, mayRead);
     writer.describe("the query", text.plan(query, Evidence.NONE));
     while (writer.unexplained.poll() instanceof Goal goal) {
+      if (mayRead.test(goal.relation()) && own.modeRefusal(goal, current) instanceof String why) {
+        writer.warnings.add("%s would deny a call: %s".formatted(peer, why));
+      }
       Plan plan =
           text.plan(goal) instanceof Plan ofQuery ? ofQuery : isOwner ? own.plan(goal) : null;
       if (plan != null) {

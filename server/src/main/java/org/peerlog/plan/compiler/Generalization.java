@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
@@ -24,9 +25,15 @@ import org.peerlog.plan.Adornment;
 final class Generalization {
   private Generalization() {}
 
-  /** The columns to leave free. Some other given column always remains to drive the recursion. */
+  /**
+   * The columns to leave free. Some other given column always remains to drive the recursion, and
+   * so do the columns of a mode that the call fits.
+   */
   static NavigableSet<Integer> of(Scope scope, Relation relation, Adornment adornment) {
     NavigableSet<Integer> freed = new TreeSet<>();
+    if (scope.isAsWritten()) {
+      return freed;
+    }
     IntStream.range(0, relation.arity())
         .filter(i -> adornment.column(i) == Adornment.BOUND)
         .forEach(freed::add);
@@ -38,7 +45,15 @@ final class Generalization {
         freed.retainAll(useless(scope, rule, adornment));
       }
     }
-    return recursive && freed.size() < adornment.given() ? freed : new TreeSet<>();
+    if (!recursive || freed.size() == adornment.given()) {
+      return new TreeSet<>();
+    }
+    Modes modes = relation.modes();
+    if (!modes.accept(column -> adornment.isGiven(column) && !freed.contains(column))) {
+      Modes.required(modes.alternatives().get(modes.firstFitting(adornment::isGiven)))
+          .forEach(freed::remove);
+    }
+    return freed;
   }
 
   /** The columns whose values do nothing to narrow this rule's recursion. */

@@ -1,11 +1,11 @@
 package org.peerlog.plan.compiler;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,6 +14,7 @@ import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
@@ -32,25 +33,113 @@ public final class Planner {
   /** Callers choose the adornments, so there could be very many. */
   private static final int MAX_PLANS = 10_000;
 
+  private final Program program;
   private final Scope scope;
   private final Map<Goal, Plan> plans = new ConcurrentHashMap<>();
+  private volatile @Nullable Planner asWritten;
 
   public Planner(Program program) {
-    this(program.relations(), null, _ -> false);
+    this(program, /* asWritten= */ false);
   }
 
-  private Planner(
-      Collection<Relation> relations, @Nullable Scope outer, Predicate<String> mayReadOuter) {
-    this.scope = new Scope(relations, outer, mayReadOuter, this::plan);
+  private Planner(Program program, boolean asWritten) {
+    this.program = program;
+    this.scope =
+        new Scope(
+            program.relations(),
+            null,
+            _ -> false,
+            atom -> program.modes(atom.relation(), atom.arguments().size()),
+            asWritten,
+            this::plan);
+  }
+
+  private Planner(Planner outer, Query query, Program current, Predicate<String> mayRead) {
+    program = outer.program;
+    Function<Literal.Atom, Modes> modes =
+        atom ->
+            mayRead.test(atom.relation()) && program.relation(atom.relation()) != null
+                ? modes(current, atom.relation(), atom.arguments().size())
+                : Modes.ANY;
+    // A query that can't fit the modes reads no relation that has some, except by a call. Each call
+    // is checked when it is made, so the ones that don't fit are refused.
+    Predicate<String> mayReadDirectly =
+        query.fits(modes)
+            ? mayRead
+            : mayRead.and(
+                name ->
+                    program.relation(name) instanceof Relation relation
+                        && modes(current, name, relation.arity()).equals(Modes.ANY));
+    scope =
+        new Scope(
+            query.relations(),
+            outer.scope,
+            mayReadDirectly,
+            modes,
+            outer.scope.isAsWritten(),
+            this::plan);
+  }
+
+  /**
+   * A planner for the same program that gives every call each value that the rule has for it.
+   *
+   * <p>Ordinary plans sometimes leave out a value that would only slow a call down (see {@link
+   * Generalization} and {@link BodyOrder}). They respect this peer's modes, but can't know those of
+   * other peers. So a query in which a call fits no mode is run once more with these plans, and
+   * only their refusals count.
+   */
+  public Planner asWritten() {
+    Planner known = asWritten;
+    if (known == null) {
+      known = new Planner(program, /* asWritten= */ true);
+      asWritten = known;
+    }
+    return known;
   }
 
   /**
    * A planner for a query's own rules and body.
    *
+   * @param current the peer's newest rules, whose modes restrict a query of any version
    * @param mayRead which of this program's relations the asker may see
    */
-  public Planner forQuery(Query query, Predicate<String> mayRead) {
-    return new Planner(query.relations(), scope, mayRead);
+  public Planner forQuery(Query query, Program current, Predicate<String> mayRead) {
+    return new Planner(this, query, current, mayRead);
+  }
+
+  /**
+   * The plan for a call that comes from outside this program's rules: from another peer, or from a
+   * query's text. It is null if {@link #plan(Goal)} is, or if the call fits none of the current
+   * modes. Exports are for the caller to check.
+   */
+  public @Nullable Plan planForOutsider(Goal goal, Program current) {
+    return current.equals(program) || fits(goal, current) ? plan(goal) : null;
+  }
+
+  /** What to tell the asker if the goal's relation exists but the call fits no mode; else null. */
+  public @Nullable String modeRefusal(Goal goal, Program current) {
+    Adornment call = goal.adornment();
+    if (!(program.relation(goal.relation()) instanceof Relation relation)
+        || relation.arity() != call.arity()) {
+      return null;
+    }
+    Program strict = fits(goal, program) ? current : program;
+    return fits(goal, strict) || !(strict.relation(goal.relation()) instanceof Relation restricted)
+        ? null
+        : "it was asked %s, but answers only %s, where each + is a value that the caller gives"
+            .formatted(
+                Modes.pattern(goal.relation(), call.arity(), call::isGiven),
+                restricted.modes().describe(goal.relation(), restricted.arity()));
+  }
+
+  private static boolean fits(Goal goal, Program program) {
+    return program
+        .modes(goal.relation(), goal.adornment().arity())
+        .accept(goal.adornment()::isGiven);
+  }
+
+  private Modes modes(Program current, String relation, int arity) {
+    return program.modes(relation, arity).and(current.modes(relation, arity));
   }
 
   /** The plan of the query's body, which takes an empty binding. */
@@ -60,14 +149,16 @@ public final class Planner {
     return anonymous(context, List.of(), List.of(), List.copyOf(query.columns()), query.body());
   }
 
-  /** Null if there is no such relation of that arity. */
+  /** Null if there is no such relation of that arity, or if the goal fits none of its modes. */
   public @Nullable Plan plan(Goal goal) {
     Plan known = plans.get(goal);
     if (known != null) {
       return known;
     }
     Relation relation = scope.own(goal.relation());
-    if (relation == null || relation.arity() != goal.adornment().arity()) {
+    if (relation == null
+        || relation.arity() != goal.adornment().arity()
+        || !relation.modes().accept(goal.adornment()::isGiven)) {
       return null;
     }
     if (plans.size() >= MAX_PLANS) {

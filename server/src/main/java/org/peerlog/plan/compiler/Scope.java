@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
@@ -33,16 +34,27 @@ final class Scope {
   private final Map<String, Set<Value>> lists = new HashMap<>();
   private final @Nullable Scope outer;
   private final Predicate<String> mayReadOuter;
+  private final Function<Literal.Atom, Modes> modes;
+  private final boolean asWritten;
   private final Function<Goal, @Nullable Plan> planner;
 
-  /** A query's rules have the peer's as their {@code outer} scope. */
+  /**
+   * A query's rules have the peer's as their {@code outer} scope.
+   *
+   * @param modes what a local atom has to fit
+   * @param asWritten see {@link Planner#asWritten}
+   */
   Scope(
       Collection<Relation> relations,
       @Nullable Scope outer,
       Predicate<String> mayReadOuter,
+      Function<Literal.Atom, Modes> modes,
+      boolean asWritten,
       Function<Goal, @Nullable Plan> planner) {
     this.planner = planner;
     this.outer = outer;
+    this.modes = modes;
+    this.asWritten = asWritten;
     this.mayReadOuter = mayReadOuter;
     for (Relation relation : relations) {
       own.put(relation.name(), relation);
@@ -79,6 +91,18 @@ final class Scope {
 
   static boolean isLocal(Literal.Atom atom) {
     return atom.peer() == null || atom.peer() instanceof Term.Self;
+  }
+
+  boolean isAsWritten() {
+    return asWritten;
+  }
+
+  /** Whether the atom fits a mode once these variables are bound, as far as can be known here. */
+  boolean fits(Literal.Atom atom, Set<String> bound) {
+    return !isLocal(atom)
+        || modes
+            .apply(atom)
+            .accept(column -> Variables.areBound(atom.arguments().get(column), bound));
   }
 
   @Nullable Relation own(String name) {

@@ -107,6 +107,18 @@ class PlannerTest {
         .doesNotContain("assembly");
   }
 
+  @Test
+  void aCallToThisPeerThatFitsNoModeIsWarnedOf() {
+    String moded = ".export p. .mode p(+). p(1).";
+    assertThat(explain(moded, moded, "?- p@acme(X).", false).warnings())
+        .singleElement()
+        .asString()
+        .contains("answers only p(+)");
+    assertThat(explain(moded, moded, "?- p@acme(1).", false).warnings()).isEmpty();
+    String secret = ".mode p(+). p(1).";
+    assertThat(explain(secret, secret, "?- p(X).", false).warnings()).isEmpty();
+  }
+
   private static String plan(String query) {
     return explain(RULES, RULES, query, true).plan();
   }
