@@ -12,6 +12,8 @@ export class Answer {
   askedAt = new Date();
   columns = null;
   rows = [];
+  /** The peers that the running query waits for, each as `{peer, reason}`. */
+  waiting = [];
   verdict = null;
   error = null;
   #abort = new AbortController();
@@ -51,6 +53,7 @@ export class Answer {
     for await (const line of client.query(this.question, this.#abort.signal)) {
       if (line.status) verdict = line;
       else if (line.columns) this.columns = line.columns;
+      else if (line.waiting) this.waiting = line.waiting;
       else if (line.rows) for (const row of line.rows) this.rows.push(row);
     }
     if (!verdict) throw new Error("The stream ended without a verdict.");

@@ -26,16 +26,25 @@ const REASONS = {
   version_gone: "does not have that version",
 };
 
+const WAITS = {
+  unreachable: "cannot be reached; waiting for it to come back",
+  slow: "is slow to answer",
+};
+
 export function missingList(missing) {
+  return peerList("Missing peers", missing, REASONS);
+}
+
+function peerList(label, peers, reasons) {
   return h(
     "ul.missing",
-    { tabindex: 0, "aria-label": "Missing peers" },
-    missing.map(({ peer, reason, detail }) =>
+    { tabindex: 0, "aria-label": label },
+    peers.map(({ peer, reason, detail }) =>
       h(
         "li",
         {},
         h("strong", {}, visible(peer)),
-        ` ${REASONS[reason] ?? words(reason)}`,
+        ` ${reasons[reason] ?? words(reason)}`,
         detail && h("span.hint", {}, ` (${visible(detail)})`),
       ),
     ),
@@ -47,6 +56,8 @@ export class VerdictBanner {
   #message = h("div.message", { role: "status" });
   #progress = h("span.progress");
   #actions = h("div.actions");
+  #waits = h("div");
+  #shownWaiting;
   element = h(
     "section",
     { "aria-label": "Verdict" },
@@ -66,7 +77,11 @@ export class VerdictBanner {
 
   /** Kept apart from the message, so that a screen reader is not told ten times a second. */
   showProgress() {
-    const { rows, askedAt } = this.answer;
+    const { rows, askedAt, waiting } = this.answer;
+    if (waiting !== this.#shownWaiting) {
+      this.#shownWaiting = waiting;
+      fill(this.#waits, waiting.length > 0 && peerList("Awaited peers", waiting, WAITS));
+    }
     fill(this.#progress, `${count(rows.length, "row")} so far, ${duration(Date.now() - askedAt)}`);
   }
 
@@ -82,6 +97,7 @@ export class VerdictBanner {
       h("h2", {}, title),
       finding,
       h("p", {}, h("b", {}, `${visible(this.subject)}. `), this.#explanation()),
+      state === "running" && this.#waits,
       state === "incomplete" && missingList(verdict.missing),
     );
     fill(this.#progress);

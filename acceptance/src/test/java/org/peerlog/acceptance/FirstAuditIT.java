@@ -142,6 +142,26 @@ class FirstAuditIT {
   }
 
   @Test
+  void theCommandLineSaysWhichPeerItIsWaitingFor() throws Exception {
+    cluster.primaryOf("p1").kill();
+    cluster.replicaOf("p1").kill();
+
+    assertThat(
+            Launcher.run(
+                    "query",
+                    "--cluster",
+                    cluster.folder(),
+                    "--at",
+                    "p0",
+                    "--deadline",
+                    "3s",
+                    SupplyRing.audit("p0"))
+                .expect(3)
+                .err())
+        .containsSubsequence("Waiting for", "p1 (unreachable)", "INCOMPLETE");
+  }
+
+  @Test
   void theCommandLineMovesToTheReplicaAndExitsByTheVerdict() throws Exception {
     cluster.primaryOf("p0").kill();
 

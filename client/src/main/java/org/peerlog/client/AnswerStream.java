@@ -34,6 +34,13 @@ final class AnswerStream {
           drain(body);
           return Verdict.outcomeOf(line);
         }
+        if (line.has("waiting")) {
+          listener.waiting(
+              line.get("waiting")
+                  .valueStream()
+                  .map(each -> new Wait(each.path("peer").asText(), each.path("reason").asText()))
+                  .toList());
+        }
       }
     }
     throw new EOFException("the answer ended without a verdict");

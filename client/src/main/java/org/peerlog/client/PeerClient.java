@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -81,7 +82,12 @@ public final class PeerClient {
    * @throws RefusedException if the query or the token is not valid
    */
   public Answer ask(Query query) throws IOException {
-    var collector = new Collector();
+    return ask(query, _ -> {});
+  }
+
+  /** Like {@link #ask(Query)}, and passes on what {@link RowListener#waiting} would hear. */
+  public Answer ask(Query query, Consumer<List<Wait>> onWaiting) throws IOException {
+    var collector = new Collector(onWaiting);
     Outcome outcome = stream(query, collector);
     boolean hasVerdict = !(outcome instanceof Outcome.Failed);
     return new Answer(collector.columns, hasVerdict ? collector.rows : List.of(), outcome);
@@ -208,7 +214,17 @@ public final class PeerClient {
 
   private static final class Collector implements RowListener {
     final List<List<Object>> rows = new ArrayList<>();
+    final Consumer<List<Wait>> onWaiting;
     List<String> columns = List.of();
+
+    Collector(Consumer<List<Wait>> onWaiting) {
+      this.onWaiting = onWaiting;
+    }
+
+    @Override
+    public void waiting(List<Wait> peers) {
+      onWaiting.accept(peers);
+    }
 
     @Override
     public void columns(List<String> names) {

@@ -10,6 +10,9 @@ public interface RowListener {
 
   void rows(List<List<Object>> batch);
 
+  /** The peers that the query now waits for, in place of any earlier list. It may be empty. */
+  default void waiting(List<Wait> peers) {}
+
   /**
    * The node died after sending some rows. The other copy may answer at newer versions, so its rows
    * can't be added to those: forget them and return true to start over, or return false to end with

@@ -3,6 +3,8 @@ package org.peerlog.engine;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -14,48 +16,56 @@ import org.peerlog.engine.origin.QueryCoordinator;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
-import org.peerlog.memory.MemoryBudget;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.transport.Links;
 import org.peerlog.transport.Seals;
 
 /**
  * Runs queries on one node: as their origin, and as a site for anybody's. A node may have several
  * engines, each with its share of query ids. Not thread-safe.
  *
- * <p>The host passes in events, calls {@link #work} for as long as {@link #hasWork}, and calls
- * {@link #tick} every few tens of milliseconds.
+ * <p>The host passes in events, and calls {@link #work} for as long as {@link #hasWork}. It may
+ * then sleep until the next event or until {@link #wakesAt}, whichever comes first.
  */
 public final class Engine {
   private final SiteContext context;
   private final EngineHost host;
-  private final CoordinatorContext office = new Desk();
+  private final CoordinatorContext coordinatorContext = new Context();
   private final Sites sites;
   private final PiggybackBuffer piggybackBuffer;
   private final NodeHealth health = new NodeHealth();
-  private final TimerQueue alarms = new TimerQueue();
+  private final TimerQueue timers = new TimerQueue();
   private final Codec codec = new Codec();
-  private final Long2ObjectMap<QueryCoordinator> coordinators =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<OwnQuery> ownQueries = new Long2ObjectLinkedOpenHashMap<>();
 
   /** Messages from this node to itself. They wait here so that no handler runs inside another. */
   private final ArrayDeque<Message> loopback = new ArrayDeque<>();
 
+  /** What to do for each memory account that was revoked. Any thread may add to it. */
+  private final Queue<Runnable> revocations = new ConcurrentLinkedQueue<>();
+
+  /** A query that was asked at this node. */
+  private record OwnQuery(QueryCoordinator coordinator, TimerQueue.Timer timer) {}
+
   public Engine(SiteContext context, EngineHost host) {
     this.context = context;
     this.host = host;
-    this.piggybackBuffer = new PiggybackBuffer(host);
-    this.sites = new Sites(context, host, office, health);
+    this.piggybackBuffer = new PiggybackBuffer(host, timers);
+    this.sites = new Sites(context, host, coordinatorContext, health, timers, this::openAccount);
   }
 
   /**
    * @param query fresh and random
    */
   public void ask(long query, Question question, AnswerListener listener) {
-    var coordinator = new QueryCoordinator(office, query, question, listener);
-    coordinators.put(query, coordinator);
-    advance(query, QueryCoordinator::start);
+    var coordinator = new QueryCoordinator(coordinatorContext, query, question, listener);
+    ownQueries.put(
+        query,
+        new OwnQuery(coordinator, timers.newTimer(() -> advance(query, QueryCoordinator::wake))));
+    advance(query, QueryCoordinator::startAttempt);
     drainLoopback();
   }
 
@@ -82,7 +92,7 @@ public final class Engine {
   /** See {@link Links.Listener#lost}. */
   public void lost(int node) {
     // Members can make us call any number, and what is down is in the terms of every query.
-    if (office.directory().node(node) != null) {
+    if (coordinatorContext.directory().node(node) != null) {
       health.lost(node);
     }
     sites.lost(node);
@@ -97,36 +107,35 @@ public final class Engine {
   public void suspected(int node) {
     health.suspected(node, host.nowMillis());
     sites.suspected(node);
+    advanceAll(_ -> {}); // The queries that involve the node now want to wake sooner.
   }
 
   public void cleared(int node) {
     health.cleared(node);
   }
 
-  public void tick() {
-    advanceAll(QueryCoordinator::tick);
-    sites.tick();
-  }
-
   public boolean hasWork() {
-    return sites.hasWork() || wakesAt() <= host.nowMillis();
+    return sites.hasWork() || !revocations.isEmpty() || wakesAt() <= host.nowMillis();
   }
 
   /** When it will have work even if no event comes, or {@link Long#MAX_VALUE}. */
   public long wakesAt() {
-    return Math.min(alarms.nextAt(), piggybackBuffer.nextDueAt());
+    return timers.nextDueAt();
   }
 
-  /** Gives one query one slice. */
+  /** Runs the timers that are due, and then gives one query one slice. */
   public void work() {
-    alarms.ring(host.nowMillis(), query -> advance(query, QueryCoordinator::wake));
-    piggybackBuffer.releaseDue();
+    while (revocations.poll() instanceof Runnable revocation) {
+      revocation.run();
+    }
+    timers.runDue(host.nowMillis());
+    drainLoopback(); // A new attempt pins its own versions before its site reads anything.
     sites.work();
     drainLoopback();
   }
 
   public Footprint footprint() {
-    return new Footprint(coordinators.size(), sites.size());
+    return new Footprint(ownQueries.size(), sites.size());
   }
 
   /** What an engine holds. All of it is zero once its queries are over. */
@@ -136,17 +145,17 @@ public final class Engine {
     switch (message) {
       case Message.Work work -> {
         // Batches for the origin travel inside reports, so that it sees them in causal order.
-        if (!coordinators.containsKey(work.query())) {
+        if (!ownQueries.containsKey(work.query())) {
           sites.receive(node, work);
         }
       }
       case Message.Bundle bundle -> {
-        if (!coordinators.containsKey(bundle.query())) {
+        if (!ownQueries.containsKey(bundle.query())) {
           sites.receive(node, bundle);
         }
       }
       case Message.VersionPins versionPins -> {
-        if (node == context.node() || !coordinators.containsKey(versionPins.query())) {
+        if (node == context.node() || !ownQueries.containsKey(versionPins.query())) {
           sites.receive(node, versionPins);
         }
       }
@@ -158,49 +167,71 @@ public final class Engine {
           advance(serving.query(), coordinator -> coordinator.receive(serving));
       case Message.Report report ->
           toCoordinator(node, report, coordinator -> coordinator.receive(node, report, bytes));
-      case Message.Fault trouble ->
-          toCoordinator(node, trouble, coordinator -> coordinator.receive(node, trouble));
+      case Message.Fault fault -> {
+        if (ownQueries.containsKey(fault.query()) || !sites.passOn(node, fault)) {
+          toCoordinator(node, fault, coordinator -> coordinator.receive(node, fault));
+        }
+      }
     }
   }
 
   private void answer(int node, Message.Poll poll) {
-    Peer peer = office.directory().peer(poll.peer());
+    Peer peer = coordinatorContext.directory().peer(poll.peer());
     if (peer != null
         && peer.livesOn(context.node())
         && context.snapshots().open(peer, new Pin.Latest()) instanceof Reading.Ready) {
-      office.send(node, new Message.Serving(poll.query(), poll.attempt()));
+      coordinatorContext.send(node, new Message.Serving(poll.query(), poll.attempt()));
     }
   }
 
   private void toCoordinator(int node, Message message, Consumer<QueryCoordinator> action) {
-    if (coordinators.get(message.query()) instanceof QueryCoordinator coordinator
-        && coordinator.isAt(message.attempt())) {
+    if (ownQueries.get(message.query()) instanceof OwnQuery own
+        && own.coordinator.isRunning(message.attempt())) {
       advance(message.query(), action);
     } else {
-      office.send(
-          node,
-          new Message.Finish(message.query(), message.attempt())); // It may not have been told.
+      // That attempt is over, and the sender may not have been told.
+      coordinatorContext.send(node, new Message.Finish(message.query(), message.attempt()));
     }
   }
 
-  private void advance(long query, Consumer<QueryCoordinator> action) {
-    if (coordinators.get(query) instanceof QueryCoordinator coordinator) {
-      try {
-        action.accept(coordinator);
-      } catch (MemoryLimitException _) {
-        coordinator.shed();
-      }
-      if (coordinator.isOver()) {
-        coordinators.remove(query);
+  /** Gives a coordinator one event, and then sets its timer, or forgets it if it is done. */
+  private void advance(long query, Consumer<QueryCoordinator> event) {
+    if (!(ownQueries.get(query) instanceof OwnQuery own)) {
+      return;
+    }
+    try {
+      event.accept(own.coordinator);
+    } catch (MemoryLimitException _) {
+      own.coordinator.shed();
+    } catch (RuntimeException e) {
+      host.crashed(query, e);
+      own.coordinator.crash();
+    } finally {
+      if (own.coordinator.isDone()) {
+        own.timer.cancel();
+        ownQueries.remove(query);
+      } else {
+        own.timer.runNoLaterThan(Math.max(host.nowMillis(), own.coordinator.wakesAt()));
       }
     }
   }
 
+  /** Only for news of a node's failure, which is rare. */
   private void advanceAll(Consumer<QueryCoordinator> action) {
-    for (long query : coordinators.keySet().toLongArray()) {
+    for (long query : ownQueries.keySet().toLongArray()) {
       advance(query, action);
     }
     drainLoopback();
+  }
+
+  private MemoryAccount openAccount(int member, String asker, Runnable whenRevoked) {
+    MemoryAccount account = context.memory().open(member, asker);
+    account.onRevoked(
+        () -> {
+          revocations.add(whenRevoked);
+          host.wake();
+        });
+    return account;
   }
 
   private void drainLoopback() {
@@ -209,7 +240,7 @@ public final class Engine {
     }
   }
 
-  private final class Desk implements CoordinatorContext {
+  private final class Context implements CoordinatorContext {
     @Override
     public int send(int node, Message message) {
       if (node == node()) {
@@ -237,11 +268,6 @@ public final class Engine {
     }
 
     @Override
-    public void wakeAt(long query, long millis) {
-      alarms.set(query, millis);
-    }
-
-    @Override
     public int node() {
       return context.node();
     }
@@ -257,8 +283,11 @@ public final class Engine {
     }
 
     @Override
-    public MemoryBudget memory() {
-      return context.memory();
+    public MemoryAccount openAccount(long query, Question question) {
+      return Engine.this.openAccount(
+          question.origin().id(),
+          question.asker().name(),
+          () -> advance(query, QueryCoordinator::shed));
     }
 
     @Override
@@ -272,18 +301,13 @@ public final class Engine {
     }
 
     @Override
-    public void probe(int node) {
-      host.links().probe(node);
-    }
-
-    @Override
-    public boolean isCongested(int node) {
-      return host.links().isCongested(node);
+    public Links links() {
+      return host.links();
     }
 
     @Override
     public void openSite(Message.Work first, Question question) {
-      sites.open(first, question);
+      sites.ask(first, question);
     }
 
     @Override

@@ -18,8 +18,11 @@ public interface EngineHost {
 
   long randomLong();
 
+  /** {@link Engine#hasWork} has become true without an event. Any thread may call. */
+  default void wake() {}
+
   /** This node has dropped a query's tables, and told its origin why. */
-  default void gaveUp(int originNode, Message.Fault trouble) {}
+  default void gaveUp(int originNode, Message.Fault fault) {}
 
   /** A bug in the engine, which ended one query. */
   void crashed(long query, RuntimeException error);

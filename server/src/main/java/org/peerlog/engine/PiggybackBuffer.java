@@ -1,6 +1,7 @@
 package org.peerlog.engine;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,21 +13,14 @@ final class PiggybackBuffer {
   private static final int HOLD_MILLIS = 400;
 
   private final EngineHost host;
+  private final TimerQueue timers;
+  private final Int2ObjectMap<Held> heldByNode = new Int2ObjectOpenHashMap<>();
 
-  /** By node, in the order in which they fall due. */
-  private final Int2ObjectLinkedOpenHashMap<Tray> trays = new Int2ObjectLinkedOpenHashMap<>();
+  private record Held(List<byte[]> frames, TimerQueue.Timer timer) {}
 
-  private static final class Tray {
-    final long dueAt;
-    final List<byte[]> frames = new ArrayList<>(4);
-
-    Tray(long dueAt) {
-      this.dueAt = dueAt;
-    }
-  }
-
-  PiggybackBuffer(EngineHost host) {
+  PiggybackBuffer(EngineHost host, TimerQueue timers) {
     this.host = host;
+    this.timers = timers;
   }
 
   /** Whatever was held for that node goes too. */
@@ -36,23 +30,17 @@ final class PiggybackBuffer {
   }
 
   void sendLater(int node, byte[] frame) {
-    trays.computeIfAbsent(node, _ -> new Tray(host.nowMillis() + HOLD_MILLIS)).frames.add(frame);
-  }
-
-  /** {@link Long#MAX_VALUE} if nothing is held. */
-  long nextDueAt() {
-    return trays.isEmpty() ? Long.MAX_VALUE : trays.get(trays.firstIntKey()).dueAt;
-  }
-
-  void releaseDue() {
-    while (nextDueAt() <= host.nowMillis()) {
-      release(trays.firstIntKey());
-    }
+    Held held =
+        heldByNode.computeIfAbsent(
+            node, _ -> new Held(new ArrayList<>(4), timers.newTimer(() -> release(node))));
+    held.frames.add(frame);
+    held.timer.runNoLaterThan(host.nowMillis() + HOLD_MILLIS);
   }
 
   private void release(int node) {
-    if (!trays.isEmpty() && trays.remove(node) instanceof Tray tray) {
-      tray.frames.forEach(frame -> host.send(node, frame));
+    if (heldByNode.remove(node) instanceof Held held) {
+      held.timer.cancel();
+      held.frames.forEach(frame -> host.send(node, frame));
     }
   }
 }

@@ -6,16 +6,16 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.memory.MemoryAccount;
 
 /**
- * A query's stay on this node: its site while it lives, and afterwards enough to deal with late
- * messages.
+ * One attempt of one query on this node. It holds the site, or, once the site has given up, the
+ * fault that says why.
  */
 final class SiteSlot {
   final long query;
   final int attempt;
   final int originNode;
 
-  /** The backstop, should the origin never say that the query is over. */
-  long expiresAt;
+  /** The query's deadline, by this node's clock. */
+  final long deadline;
 
   /** When the client asked, by this node's clock. */
   long askedAt;
@@ -26,7 +26,13 @@ final class SiteSlot {
   @Nullable MemoryAccount memory;
 
   /** Repeated to the origin at every message, in case it was lost. */
-  Message.@Nullable Fault trouble;
+  Message.@Nullable Fault fault;
+
+  /** Removes the slot, should the origin never say that the query is over. */
+  TimerQueue.@Nullable Timer expiry;
+
+  /** The site has work, but gets no turn until a congested link has drained. */
+  boolean isHeldBack;
 
   boolean isQueued;
 
@@ -35,11 +41,15 @@ final class SiteSlot {
 
   long arrival;
 
-  SiteSlot(long query, int attempt, int originNode, long expiresAt) {
+  SiteSlot(long query, int attempt, int originNode, long deadline) {
     this.query = query;
     this.attempt = attempt;
     this.originNode = originNode;
-    this.expiresAt = expiresAt;
+    this.deadline = deadline;
+  }
+
+  boolean hasSentTo(int node) {
+    return site != null && site.usedLinks().contains(node);
   }
 
   void closeSite() {

@@ -1,127 +1,147 @@
 package org.peerlog.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.origin.NodeHealth;
 import org.peerlog.engine.site.FaultException;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.SiteContext;
-import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Message.Fault.Cause;
 import org.peerlog.engine.wire.MessageSink;
+import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.store.Lookahead;
 
-/**
- * The sites of all the queries that are passing through one worker: their births, turns and ends.
- */
+/** Opens, schedules and closes the sites of all the queries that pass through one engine. */
 final class Sites {
   /** How long a site outlives its query's deadline, so that the origin, not the site, decides. */
   private static final long GRACE_MILLIS = 2000;
 
   /**
-   * How long an ended attempt is remembered. A later message revives it, and the origin ends it
-   * again.
+   * How long a finished attempt is remembered. A later message opens its site again, and the origin
+   * then repeats that it is finished.
    */
   private static final long TOMBSTONE_MILLIS = 5000;
+
+  /** Links do not say when they have drained, so a site that is held back looks this often. */
+  private static final long CONGESTION_RETRY_MILLIS = 10;
 
   /** Terms are kept both as they came and decoded. */
   private static final long TERMS_EXPANSION = 8;
 
   private final SiteContext context;
   private final EngineHost host;
-  private final MessageSink post;
+  private final MessageSink sink;
   private final NodeHealth health;
+  private final TimerQueue timers;
+  private final Accounts accounts;
   private final Lookahead lookahead;
   private final RunQueue runQueue;
-  private final Long2ObjectMap<SiteSlot> living = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** In order of expiry. */
-  private final Long2ObjectLinkedOpenHashMap<SiteSlot> tombstones =
+  /** By query, in order of expiry. Expired ones are dropped as new ones are added. */
+  private final Long2ObjectLinkedOpenHashMap<Tombstone> tombstones =
       new Long2ObjectLinkedOpenHashMap<>();
 
-  /** Those that wait for a congested link to drain. */
-  private final Set<SiteSlot> heldBack = new LinkedHashSet<>();
+  private record Tombstone(int attempt, long expiresAt) {}
 
-  Sites(SiteContext context, EngineHost host, MessageSink post, NodeHealth health) {
+  /** Opens memory accounts. If one is revoked, its action runs later, on the engine's thread. */
+  interface Accounts {
+    MemoryAccount open(int member, String asker, Runnable whenRevoked);
+  }
+
+  Sites(
+      SiteContext context,
+      EngineHost host,
+      MessageSink sink,
+      NodeHealth health,
+      TimerQueue timers,
+      Accounts accounts) {
+    this.accounts = accounts;
     this.context = context;
     this.host = host;
-    this.post = post;
+    this.sink = sink;
     this.health = health;
+    this.timers = timers;
     this.lookahead = context.snapshots().lookahead();
     this.runQueue = new RunQueue(context.limits().sliceFuel());
   }
 
-  void open(Message.Work first, Question question) {
-    if (create(first).site instanceof Site site) {
-      site.ask(question);
+  /** Opens the origin's own site, which evaluates the query's text. */
+  void ask(Message.Work first, Question question) {
+    if (open(context.node(), first) instanceof SiteSlot slot && slot.site != null) {
+      slot.site.ask(question);
       receive(context.node(), first);
     }
   }
 
   void receive(int sender, Message.Ledgered message) {
     SiteSlot slot =
-        message instanceof Message.Work work ? findOrCreate(work) : find(sender, message);
+        message instanceof Message.Work work ? findOrOpen(sender, work) : find(sender, message);
     if (slot != null && slot.site != null) {
-      if (deliver(slot, slot.site, sender, message)) {
-        schedule(slot, true);
-      }
+      deliver(slot, sender, message);
     } else if (slot != null) {
-      repeatTrouble(slot);
+      reportFault(slot);
     }
   }
 
   /** Each sealed batch is taken as if its sender had sent it here. */
   void receive(int origin, Message.Bundle bundle) {
-    SiteSlot slot = findOrCreate(bundle.work(0, new byte[0]));
+    SiteSlot slot = findOrOpen(origin, bundle);
     if (slot == null || slot.originNode != origin) {
       return;
     }
     if (!(slot.site instanceof Site site)) {
-      repeatTrouble(slot);
+      reportFault(slot);
       return;
     }
     for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {
       long context = Message.SealedBatch.context(bundle.query(), sealedBatch.id());
-      byte[] batch = post.seals().open(sealedBatch.node(), context, sealedBatch.sealed());
+      byte[] batch = sink.seals().open(sealedBatch.node(), context, sealedBatch.sealed());
       if (batch == null) {
         // Its key is from before this node started, and a new connection will bring it another.
         host.links().probe(sealedBatch.node());
-        giveUp(slot, Message.Fault.Cause.LINK_LOST, sealedBatch.node());
+        giveUp(slot, Cause.LINK_LOST, sealedBatch.node());
         return;
       }
-      if (!deliver(slot, site, sealedBatch.node(), bundle.work(sealedBatch.id(), batch))) {
-        return;
-      }
+      deliver(slot, sealedBatch.node(), bundle.work(sealedBatch.id(), batch));
     }
     if (bundle.isWide()) {
       site.joinWideRound();
     }
-    schedule(slot, true);
   }
 
-  void receive(int origin, Message.VersionPins versionPins) {
-    var noWork =
-        new Message.Work(
-            versionPins.query(),
-            versionPins.attempt(),
-            0,
-            versionPins.terms(),
-            CriticalPath.START,
-            versionPins.millisLeft(),
-            new byte[0]);
-    if (findOrCreate(noWork) instanceof SiteSlot slot
+  void receive(int origin, Message.VersionPins pins) {
+    if (findOrOpen(origin, pins) instanceof SiteSlot slot
         && slot.originNode == origin
         && slot.site != null) {
-      slot.site.pin(versionPins.versions());
+      slot.site.pin(pins.versions());
     }
+  }
+
+  /**
+   * A node whose directory lacks the origin may have no way to reach it. It tells the node that
+   * sent it work instead, and that node passes the fault on.
+   *
+   * @return whether this was such a fault
+   */
+  boolean passOn(int sender, Message.Fault fault) {
+    if (fault.cause() == Cause.ORIGIN_UNKNOWN
+        && slots.get(fault.query()) instanceof SiteSlot slot
+        && slot.attempt == fault.attempt()
+        && slot.hasSentTo(sender)) {
+      giveUp(slot, Cause.ORIGIN_UNKNOWN, sender);
+      return true;
+    }
+    return false;
   }
 
   void check(int sender, Message.Check check) {
@@ -130,48 +150,47 @@ final class Sites {
         for (int node : slot.site.usedLinks().toIntArray()) {
           host.links().probe(node);
           if (health.isSilent(node)) {
-            warn(slot, node);
+            reportSilence(slot, node);
           }
         }
       }
-      repeatTrouble(slot);
+      reportFault(slot);
     }
   }
 
   void finish(int sender, Message.Finish finish) {
-    SiteSlot slot = living.get(finish.query());
-    if (slot != null && (slot.originNode != sender || slot.attempt > finish.attempt())) {
-      return;
-    }
-    if (slot != null) {
+    if (slots.get(finish.query()) instanceof SiteSlot slot) {
+      if (slot.originNode != sender || slot.attempt > finish.attempt()) {
+        return;
+      }
       remove(slot);
     }
-    if (!isBuried(finish)) {
+    long now = host.nowMillis();
+    while (!tombstones.isEmpty() && tombstones.get(tombstones.firstLongKey()).expiresAt <= now) {
+      tombstones.removeFirst();
+    }
+    if (!isFinished(finish)) {
       tombstones.putAndMoveToLast(
-          finish.query(),
-          new SiteSlot(
-              finish.query(), finish.attempt(), sender, host.nowMillis() + TOMBSTONE_MILLIS));
+          finish.query(), new Tombstone(finish.attempt(), now + TOMBSTONE_MILLIS));
     }
   }
 
   /**
    * Whatever was sent to that node may not have arrived. The origin's own sites are left to their
-   * inquiries.
+   * coordinators.
    */
   void lost(int node) {
-    for (SiteSlot slot : living.values()) {
-      if (slot.site != null
-          && slot.originNode != context.node()
-          && slot.site.usedLinks().contains(node)) {
-        giveUp(slot, Message.Fault.Cause.LINK_LOST, node);
+    for (SiteSlot slot : slots.values()) {
+      if (slot.originNode != context.node() && slot.hasSentTo(node)) {
+        giveUp(slot, Cause.LINK_LOST, node);
       }
     }
   }
 
   void suspected(int node) {
-    for (SiteSlot slot : living.values()) {
-      if (slot.site != null && slot.site.usedLinks().contains(node)) {
-        warn(slot, node);
+    for (SiteSlot slot : slots.values()) {
+      if (slot.hasSentTo(node)) {
+        reportSilence(slot, node);
       }
     }
   }
@@ -182,162 +201,148 @@ final class Sites {
 
   /** Gives one site one slice. */
   void work() {
-    long now = host.nowMillis();
     SiteSlot slot = runQueue.next();
-    if (slot == null || !(slot.site instanceof Site site)) {
+    // A site that was sent only a duplicate has no work, and its report could outlive the query.
+    if (slot == null || !(slot.site instanceof Site site) || !site.hasWork()) {
       return;
     }
-    if (!site.hasWork()) {
-      return; // Only a duplicate came, and a report of nothing could outlive the query.
-    }
+    long now = host.nowMillis();
     long spent = site.fuelSpent();
     try {
-      site.work(post, now, Math.max(0, slot.expiresAt - GRACE_MILLIS - now));
+      site.work(sink, now, Math.max(0, slot.deadline - now));
     } catch (FaultException e) {
-      giveUp(slot, e.trouble(), e.subject());
+      giveUp(slot, e.kind(), e.subject());
     } catch (MemoryLimitException _) {
       giveUpAsTooBig(slot);
     } catch (RuntimeException e) {
       host.crashed(slot.query, e);
-      giveUp(slot, Message.Fault.Cause.INTERNAL_ERROR, site.busiestPeer());
+      giveUp(slot, Cause.INTERNAL_ERROR, site.busiestPeer());
     }
     runQueue.spent(site.fuelSpent() - spent);
     if (slot.site != null && site.hasWork()) {
       site.pause(host.nowMillis());
-      if (isCongested(site)) {
-        heldBack.add(slot);
-      } else {
-        schedule(slot, false);
-      }
-    }
-  }
-
-  void tick() {
-    long now = host.nowMillis();
-    List<SiteSlot> held = List.copyOf(heldBack);
-    heldBack.clear();
-    for (SiteSlot slot : held) {
-      if (slot.site != null && isCongested(slot.site)) {
-        heldBack.add(slot);
-      } else {
-        schedule(slot, false);
-      }
-    }
-    for (SiteSlot slot : living.values()) {
-      if (slot.memory != null && slot.memory.isRevoked()) {
-        giveUpAsTooBig(slot);
-      }
-    }
-    living.values().stream().filter(slot -> slot.expiresAt <= now).toList().forEach(this::remove);
-    while (!tombstones.isEmpty() && tombstones.get(tombstones.firstLongKey()).expiresAt <= now) {
-      tombstones.removeFirst();
+      continueUnlessCongested(slot);
     }
   }
 
   int size() {
-    return living.size();
-  }
-
-  /**
-   * Null if that attempt is over, or this node has lost its site, which the origin will hear of.
-   */
-  private @Nullable SiteSlot findOrCreate(Message.Work work) {
-    SiteSlot slot = living.get(work.query());
-    if (slot != null && slot.attempt >= work.attempt()) {
-      return slot.attempt == work.attempt() ? slot : null;
-    }
-    return isBuried(work) || work.terms().length == 0 ? null : create(work);
-  }
-
-  /** The slot has no site if there is no memory for one, and then the origin has been told. */
-  private SiteSlot create(Message.Work first) {
-    Terms terms = Terms.decode(first.terms());
-    MemoryAccount memory = context.memory().open(terms.route().originPeer(), terms.asker());
-    long deadline = host.nowMillis() + first.millisLeft();
-    var slot =
-        new SiteSlot(
-            first.query(), first.attempt(), terms.route().originNode(), deadline + GRACE_MILLIS);
-    slot.askedAt = deadline - terms.allowedMillis();
-    slot.memory = memory;
-    try {
-      memory.reserve(TERMS_EXPANSION * first.terms().length);
-      slot.site = new Site(context, lookahead, first, terms, memory, host.randomLong());
-    } catch (MemoryLimitException _) {
-      giveUp(slot, Message.Fault.Cause.TOO_BIG, terms.route().originPeer());
-    } catch (RuntimeException e) {
-      memory.close();
-      throw e;
-    }
-    if (living.get(first.query()) instanceof SiteSlot earlier) {
-      remove(earlier);
-    }
-    living.put(first.query(), slot);
-    return slot;
-  }
-
-  /** Returns false if there was no memory for the message, which ends the site. */
-  private boolean deliver(SiteSlot slot, Site site, int sender, Message.Ledgered message) {
-    try {
-      site.receive(sender, message, host.nowMillis());
-      return true;
-    } catch (MemoryLimitException _) {
-      giveUpAsTooBig(slot);
-      return false;
-    }
-  }
-
-  private boolean isBuried(Message message) {
-    return tombstones.get(message.query()) instanceof SiteSlot ended
-        && ended.attempt >= message.attempt();
+    return slots.size();
   }
 
   private @Nullable SiteSlot find(int origin, Message message) {
-    SiteSlot slot = living.get(message.query());
+    SiteSlot slot = slots.get(message.query());
     return slot != null && slot.attempt == message.attempt() && slot.originNode == origin
         ? slot
         : null;
   }
 
+  /** Null if that attempt is over, or can't have a site here, which the origin will hear of. */
+  private @Nullable SiteSlot findOrOpen(int sender, Message.Opening message) {
+    SiteSlot slot = slots.get(message.query());
+    if (slot != null && slot.attempt >= message.attempt()) {
+      return slot.attempt == message.attempt() ? slot : null;
+    }
+    return isFinished(message) || message.terms().length == 0 ? null : open(sender, message);
+  }
+
+  /** Replaces the site of any earlier attempt. The slot has a fault if there is no memory. */
+  private @Nullable SiteSlot open(int sender, Message.Opening first) {
+    Terms terms = Terms.decode(first.terms());
+    Route route = terms.route();
+    if (!(context.directory().get().peer(route.originPeer()) instanceof Peer origin
+        && origin.livesOn(route.originNode()))) {
+      var fault =
+          new Message.Fault(first.query(), first.attempt(), Cause.ORIGIN_UNKNOWN, context.node());
+      host.gaveUp(route.originNode(), fault);
+      sink.send(sender, fault);
+      return null;
+    }
+    if (slots.get(first.query()) instanceof SiteSlot earlier) {
+      remove(earlier);
+    }
+    long deadline = host.nowMillis() + first.millisLeft();
+    var slot = new SiteSlot(first.query(), first.attempt(), route.originNode(), deadline);
+    slot.askedAt = deadline - terms.allowedMillis();
+    slot.memory = accounts.open(origin.id(), terms.asker(), () -> giveUpAsTooBig(slot));
+    slot.expiry = timers.newTimer(() -> remove(slot));
+    slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
+    slots.put(first.query(), slot);
+    try {
+      slot.memory.reserve(TERMS_EXPANSION * first.terms().length);
+      slot.site = new Site(context, lookahead, first, terms, slot.memory, host.randomLong());
+    } catch (MemoryLimitException _) {
+      giveUp(slot, Cause.TOO_BIG, origin.id());
+    }
+    return slot;
+  }
+
+  private void deliver(SiteSlot slot, int sender, Message.Ledgered message) {
+    try {
+      if (slot.site != null) {
+        slot.site.receive(sender, message, host.nowMillis());
+        schedule(slot, true);
+      }
+    } catch (MemoryLimitException _) {
+      giveUpAsTooBig(slot);
+    }
+  }
+
+  private void remove(SiteSlot slot) {
+    slots.remove(slot.query);
+    requireNonNull(slot.expiry).cancel();
+    slot.closeSite();
+  }
+
+  private boolean isFinished(Message message) {
+    return tombstones.get(message.query()) instanceof Tombstone finished
+        && finished.attempt >= message.attempt()
+        && finished.expiresAt > host.nowMillis();
+  }
+
   private void schedule(SiteSlot slot, boolean isFresh) {
-    if (!heldBack.contains(slot)) {
+    if (!slot.isHeldBack) {
       runQueue.add(slot, isFresh, host.nowMillis());
     }
   }
 
-  private boolean isCongested(Site site) {
-    return site.usedLinks().intStream().anyMatch(host.links()::isCongested);
+  private void continueUnlessCongested(SiteSlot slot) {
+    if (slot.site == null) {
+      return;
+    }
+    slot.isHeldBack = slot.site.usedLinks().intStream().anyMatch(host.links()::isCongested);
+    if (slot.isHeldBack) {
+      timers
+          .newTimer(() -> continueUnlessCongested(slot))
+          .runNoLaterThan(host.nowMillis() + CONGESTION_RETRY_MILLIS);
+    } else {
+      schedule(slot, false);
+    }
   }
 
-  /** The origin watches its own links. */
-  private void warn(SiteSlot slot, int silent) {
+  /** The origin watches its own links, so it is told only of those between two other nodes. */
+  private void reportSilence(SiteSlot slot, int silent) {
     if (slot.originNode != context.node() && slot.originNode != silent) {
-      post.send(
-          slot.originNode,
-          new Message.Fault(slot.query, slot.attempt, Message.Fault.Cause.LINK_SILENT, silent));
+      sink.send(
+          slot.originNode, new Message.Fault(slot.query, slot.attempt, Cause.LINK_SILENT, silent));
     }
   }
 
   private void giveUpAsTooBig(SiteSlot slot) {
     if (slot.site != null) {
-      giveUp(slot, Message.Fault.Cause.TOO_BIG, slot.site.busiestPeer());
+      giveUp(slot, Cause.TOO_BIG, slot.site.busiestPeer());
     }
   }
 
-  private void giveUp(SiteSlot slot, Message.Fault.Cause cause, int subject) {
+  private void giveUp(SiteSlot slot, Cause cause, int subject) {
     slot.closeSite();
-    slot.trouble = new Message.Fault(slot.query, slot.attempt, cause, subject);
-    host.gaveUp(slot.originNode, slot.trouble);
-    repeatTrouble(slot);
+    slot.fault = new Message.Fault(slot.query, slot.attempt, cause, subject);
+    host.gaveUp(slot.originNode, slot.fault);
+    reportFault(slot);
   }
 
-  private void repeatTrouble(SiteSlot slot) {
-    if (slot.trouble != null) {
-      post.send(slot.originNode, slot.trouble);
+  private void reportFault(SiteSlot slot) {
+    if (slot.fault != null) {
+      sink.send(slot.originNode, slot.fault);
     }
-  }
-
-  private void remove(SiteSlot slot) {
-    slot.closeSite();
-    living.remove(slot.query);
   }
 }

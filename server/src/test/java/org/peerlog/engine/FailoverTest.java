@@ -148,7 +148,7 @@ class FailoverTest {
   }
 
   @Test
-  void aNodeThatIsKnownOnlyByItsTroubleIsToldThatTheAttemptIsOver() {
+  void aNodeThatIsKnownOnlyByItsFaultIsToldThatTheAttemptIsOver() {
     peers.hold((_, to) -> to == 0);
     var answer = peers.start("?- p@b(X).", false, false);
     peers.pass(20);
@@ -171,6 +171,63 @@ class FailoverTest {
         });
     assertComplete(fan.asOwner("at(b). at(c). at(d). q(X) :- at(S), p@S(X). ?- q(X)."), 2);
     assertThat(fan.hasProbed(2, 0)).isTrue();
+  }
+
+  @Test
+  void aNodeWhoseDirectoryLacksTheOriginIsPassedOverAtOnce() {
+    peers.forgetOriginAt(node -> node == 4);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(20);
+    assertComplete(answer, 2);
+  }
+
+  @Test
+  void aPeerWhoseDirectoriesBothLackTheOriginIsNamedWithTheCause() {
+    peers.forgetOriginAt(node -> node >= 4);
+    var answer = peers.asAuditor("?- p@b(X).");
+    assertThat(answer.missing()).containsExactly("c unreachable");
+    assertThat(answer.verdict().missing().getFirst().detail()).contains("does not list a");
+  }
+
+  @Test
+  void aQueryCompletesOnceTheNewDirectoryArrives() {
+    peers.forgetOriginAt(node -> node >= 4);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(100);
+    peers.forgetOriginAt(_ -> false);
+    peers.pass(500);
+    assertComplete(answer, 4);
+  }
+
+  @Test
+  void theClientHearsAtOnceOfAPeerThatIsDownAndAgainWhenItIsBack() {
+    peers.origin().lost(4);
+    peers.origin().lost(5);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(20);
+    assertThat(answer.notices).containsExactly("c unreachable");
+    peers.pass(3000);
+    peers.origin().restored(5);
+    assertThat(peers.finish(answer).notices).containsExactly("c unreachable", "");
+  }
+
+  @Test
+  void theClientHearsWithinASecondOfAPeerThatIsSlow() {
+    var answer = askWhileHolding(4);
+    peers.pass(500);
+    assertThat(answer.notices).isEmpty();
+    peers.pass(480);
+    assertThat(answer.notices).containsExactly("c slow");
+    peers.pass(3000);
+    peers.release();
+    assertThat(peers.finish(answer).notices).containsExactly("c slow", "");
+  }
+
+  @Test
+  void anEngineWhoseQueriesAreOverHasNothingToWakeFor() {
+    assertComplete(peers.asAuditor("?- p@b(X)."), 1);
+    assertThat(IntStream.range(0, 6).mapToLong(node -> peers.node(node).wakesAt()))
+        .containsOnly(Long.MAX_VALUE);
   }
 
   private Peers.Answer askWhileHolding(Integer... nodes) {

@@ -215,7 +215,6 @@ public final class MessageFuzzer {
       }
       for (int step = 0; step < MOST_STEPS_IN_A_TICK && step(); step++) {}
       nowMillis += TICK_MILLIS;
-      engines.forEach(Engine::tick);
     }
     return answer.verdict;
   }

@@ -27,6 +27,7 @@ import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.api.Wait;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
@@ -65,11 +66,16 @@ final class Peers {
   private final List<Runnable> held = new ArrayList<>();
   private final List<String> disclosed = new ArrayList<>();
   private IntPredicate isCongested = _ -> false;
+  private IntPredicate lacksOrigin = _ -> false;
   private boolean othersServe = true;
   private boolean hasSeals;
 
   static final class Answer implements AnswerListener {
     final List<List<Value>> cells = new ArrayList<>();
+
+    /** Each notice as "peer reason", joined by commas. */
+    final List<String> notices = new ArrayList<>();
+
     private final int width;
     private @Nullable Verdict verdict;
 
@@ -93,6 +99,14 @@ final class Peers {
     @Override
     public void verdict(Verdict reached) {
       verdict = reached;
+    }
+
+    @Override
+    public void waiting(List<Wait> peers) {
+      notices.add(
+          peers.stream()
+              .map(each -> each.peer() + " " + each.reason().code())
+              .collect(Collectors.joining(", ")));
     }
 
     boolean isOver() {
@@ -139,11 +153,12 @@ final class Peers {
                 .toList());
     programs.forEach(_ -> heard.add(new StringBuilder()));
     for (int node = 0; node < 2 * rules.length; node++) {
+      int id = node;
       memories.add(new MemoryBudget(memoryBytes));
       var context =
           new SiteContext(
               node,
-              () -> directory,
+              () -> directoryAt(id),
               this::open,
               Planner::new,
               this::log,
@@ -196,7 +211,6 @@ final class Peers {
     }
     nowMillis++;
     engines.forEach(Engine::work);
-    engines.forEach(Engine::tick);
   }
 
   void pass(int millis) {
@@ -237,6 +251,20 @@ final class Peers {
   /** From now on, the links to these nodes say that they are congested. */
   void congest(IntPredicate which) {
     isCongested = which;
+  }
+
+  /** From now on, the directory of these nodes lists neither peer a nor its nodes. */
+  void forgetOriginAt(IntPredicate nodes) {
+    lacksOrigin = nodes;
+  }
+
+  private Directory directoryAt(int node) {
+    return lacksOrigin.test(node)
+        ? new Directory(
+            0,
+            directory.nodes().stream().filter(each -> each.id() >= 2).toList(),
+            directory.peers().stream().filter(each -> each.id() != 0).toList())
+        : directory;
   }
 
   /** Each as "peer relation bindings tuples". */
@@ -328,6 +356,9 @@ final class Peers {
 
     @Override
     public void send(int to, byte[] honest) {
+      if (to < 2 && lacksOrigin.test(node)) {
+        return; // It has no address for that node.
+      }
       byte[] frame = new Codec().encode(tamper.apply(Codec.decode(honest)));
       heard.get(to / 2).append(new String(frame, ISO_8859_1));
       (isHeld.test(node, to) ? held : network).add(() -> engines.get(to).receive(node, frame));

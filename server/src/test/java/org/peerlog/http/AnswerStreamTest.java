@@ -25,6 +25,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.api.Wait;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.value.Invariants;
@@ -68,6 +69,23 @@ class AnswerStreamTest {
                   """));
       assertThat(lines.hasNext()).isFalse();
       assertThat(asked.cancelled()).isFalse();
+    }
+  }
+
+  @Test
+  void theClientIsToldWhomTheQueryWaitsForAfterTheRowsSoFar() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      var answer = api.query(QUERY);
+      TestApi.Asked asked = api.asked();
+      produce(asked, 1);
+      asked.listener().waiting(List.of(new Wait("smelt", Wait.Reason.SLOW)));
+      Iterator<JsonNode> lines = answer.get();
+      assertThat(lines.next().has("columns")).isTrue();
+      assertThat(lines.next().get("rows")).hasSize(1);
+      assertThat(lines.next())
+          .isEqualTo(parse("{\"waiting\": [{\"peer\": \"smelt\", \"reason\": \"slow\"}]}"));
+      asked.listener().verdict(COMPLETE);
+      assertThat(lines.next().has("status")).isTrue();
     }
   }
 

@@ -21,7 +21,6 @@ import org.peerlog.transport.Seals;
 
 /** One process: an engine, the worker that turns it, and a clock that agrees with no other. */
 final class SimulatedNode implements EngineHost, Links, Seals {
-  private static final long TICK = 25 * MILLISECOND;
   private static final Engine.Footprint NOTHING = new Engine.Footprint(0, 0);
 
   final int id;
@@ -54,7 +53,6 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   private int pauses;
   private long resumedAt;
   private boolean turnPlanned;
-  private boolean tickPlanned;
   private long alarmAt = Long.MAX_VALUE;
 
   SimulatedNode(
@@ -140,7 +138,6 @@ final class SimulatedNode implements EngineHost, Links, Seals {
       memory = new MemoryBudget(memoryBytes);
       engine = new Engine(context.apply(memory), this);
       turnPlanned = false;
-      tickPlanned = false;
       alarmAt = Long.MAX_VALUE;
       audits.forEach(audit -> audit.abandoned = true);
       network.crashed(this, silently);
@@ -202,10 +199,6 @@ final class SimulatedNode implements EngineHost, Links, Seals {
             alarmAt = engine.wakesAt();
             later((alarmAt - nowMillis()) * MILLISECOND, this::ring);
           }
-          if (!tickPlanned && !isEmpty()) {
-            tickPlanned = true;
-            later(TICK, this::tick);
-          }
         });
   }
 
@@ -219,13 +212,12 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     handle(_ -> {});
   }
 
-  private void tick() {
-    tickPlanned = false;
-    handle(Engine::tick);
-  }
-
   boolean isEmpty() {
     return footprint().equals(NOTHING) && memory.heldBytes() == 0;
+  }
+
+  boolean hasTimers() {
+    return engine.wakesAt() != Long.MAX_VALUE;
   }
 
   Engine.Footprint footprint() {

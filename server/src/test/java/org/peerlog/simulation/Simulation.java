@@ -194,6 +194,12 @@ final class Simulation {
         throw new AssertionError("n" + node.id + " still holds " + node.footprint());
       }
     }
+    scheduler.runUntil(scheduler.now() + SECOND, () -> false);
+    for (SimulatedNode node : network.nodes) {
+      if (node.isEmpty() && node.hasTimers()) {
+        throw new AssertionError("n" + node.id + " holds nothing, and yet wants to wake");
+      }
+    }
   }
 
   private List<Peer> peers() {

@@ -80,6 +80,8 @@ class ConsoleTroubleIT extends ConsoleFixture {
 
       console.page().getByLabel("Deadline").selectOption("3 s");
       console.button("Ask").click();
+      assertThat(console.page().getByLabel("Awaited peers"))
+          .containsText("carbonloom cannot be reached");
       console.awaitVerdict("Incomplete");
       assertThat(console.find(".missing")).containsText("carbonloom could not be reached");
       Path csv = console.export("CSV", downloads);

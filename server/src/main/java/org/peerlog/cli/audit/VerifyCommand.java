@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
@@ -41,7 +42,8 @@ public final class VerifyCommand implements Callable<Integer> {
     AuditRecord record = AuditRecord.read(file);
     PeerClient peer = target.connectTo(record.peer());
     Query query = Query.of(record.query()).asOf(record.versions()).within(deadline);
-    Answer answer = new Source("query", record.query()).send(_ -> peer.ask(query));
+    Answer answer =
+        new Source("query", record.query()).send(_ -> peer.ask(query, Verdicts::reportWaiting));
     Finding finding = Finding.of(record, answer);
     Screen.say(finding.message());
     if (!finding.difference().isEmpty()) {

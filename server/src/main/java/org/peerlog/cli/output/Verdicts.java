@@ -1,10 +1,15 @@
 package org.peerlog.cli.output;
 
+import java.util.List;
+import java.util.stream.Collectors;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.Verdict;
+import org.peerlog.client.Wait;
 
 /** Tells a person, and a script, whether an answer is whole. */
 public final class Verdicts {
+  private static final int MOST_NAMED = 5;
+
   private Verdicts() {}
 
   /** The verdict of a complete or incomplete answer. Any other outcome ends the command. */
@@ -20,6 +25,22 @@ public final class Verdicts {
                   + " s");
       case Outcome.Failed(String reason) -> throw new Failure(Exit.FAILED, "no answer: " + reason);
     };
+  }
+
+  /** Says why no verdict has come yet. It goes to standard error, so a pipe gets only rows. */
+  public static void reportWaiting(List<Wait> peers) {
+    if (peers.isEmpty()) {
+      return;
+    }
+    String named =
+        peers.stream()
+            .limit(MOST_NAMED)
+            .map(each -> each.peer() + " (" + each.reason() + ")")
+            .collect(Collectors.joining(", "));
+    int others = peers.size() - MOST_NAMED;
+    Screen.note(
+        Screen.harmless(
+            "Waiting for " + named + (others > 0 ? " and " + others + " more" : "") + "..."));
   }
 
   /** Prints the verdict, and returns its exit code. */

@@ -54,7 +54,8 @@ public final class ExplainCommand implements Callable<Integer> {
   }
 
   static int printWork(PeerClient peer, Query query) throws IOException {
-    Verdict verdict = Verdicts.require(peer.ask(query.profiled()).outcome());
+    Verdict verdict =
+        Verdicts.require(peer.ask(query.profiled(), Verdicts::reportWaiting).outcome());
     var work = new ArrayList<Work>();
     verdict
         .json()

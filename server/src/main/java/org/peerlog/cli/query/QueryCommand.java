@@ -59,7 +59,7 @@ public final class QueryCommand implements Callable<Integer> {
     Source source = options.source();
     PeerClient peer = target.connect();
     Instant askedAt = Instant.now();
-    Answer answer = source.send(text -> peer.ask(options.query(text)));
+    Answer answer = source.send(text -> peer.ask(options.query(text), Verdicts::reportWaiting));
     Verdict verdict = Verdicts.require(answer.outcome());
     if (record != null) {
       AuditRecord.of(peer.peer(), source.text(), askedAt, answer).write(record);

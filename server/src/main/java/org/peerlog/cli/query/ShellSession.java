@@ -95,7 +95,7 @@ final class ShellSession {
     var source = new Source("query", text);
     Query query = Query.of(text).within(deadline);
     Instant at = Instant.now();
-    Answer answer = source.send(_ -> peer.ask(query));
+    Answer answer = source.send(_ -> peer.ask(query, Verdicts::reportWaiting));
     Verdict verdict = Verdicts.require(answer.outcome());
     last = new Asked(source, query, at, answer);
     learn(RELATION, text);

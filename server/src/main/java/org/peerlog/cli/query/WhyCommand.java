@@ -53,7 +53,7 @@ public final class WhyCommand implements Callable<Integer> {
     Source source = options.source();
     PeerClient peer = target.connect();
     Query query = options.query(source.text());
-    return prove(peer, query, source.send(_ -> peer.ask(query)), wanted);
+    return prove(peer, query, source.send(_ -> peer.ask(query, Verdicts::reportWaiting)), wanted);
   }
 
   /** Prints a proof for the first few rows that match. */

@@ -1,5 +1,6 @@
 package org.peerlog.engine.api;
 
+import java.util.List;
 import org.peerlog.value.Value;
 
 /**
@@ -14,6 +15,9 @@ public interface AnswerListener {
 
   /** A site has reported, at the end of a chain of messages that has queued for so long. */
   default void progress(long queuedMillis) {}
+
+  /** The peers that the query now waits for, in place of any earlier list. It may be empty. */
+  default void waiting(List<Wait> peers) {}
 
   /** The query has done all that it can, and waits for a peer to come back. */
   default void awaitsPeer() {}

@@ -10,6 +10,10 @@ public record Missing(String peer, Reason reason, String detail) {
         peer.name().toString(), Reason.UNREACHABLE, "neither of its copies could be reached");
   }
 
+  public boolean isUnreachable() {
+    return reason == Reason.UNREACHABLE;
+  }
+
   public enum Reason {
     UNREACHABLE,
     DEADLINE,

@@ -2,7 +2,6 @@ package org.peerlog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,41 +31,47 @@ final class Attempt {
   final Route route;
   final long startedAt;
 
-  private final CoordinatorContext office;
+  private final CoordinatorContext context;
   private final long query;
-  private final ResultCollector tally;
+  private final long deadline;
+  private final ResultCollector results;
   private final byte[] terms;
   private final Ledger ledger = new Ledger();
   private final BatchRelay batchRelay = new BatchRelay();
-  private final ArrayDeque<BatchRelay.Sack> leaving = new ArrayDeque<>(0);
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final Set<Missing> missing = new LinkedHashSet<>();
   private long nextId;
-  private long leavingBytes;
-  private boolean isWide;
   private long stallMillis = STALL_MILLIS;
   private long movedAt;
   private long checkAt;
 
-  Attempt(CoordinatorContext office, long query, int number, Terms terms, ResultCollector tally) {
-    this.office = office;
+  Attempt(
+      CoordinatorContext context,
+      long query,
+      int number,
+      Terms terms,
+      long deadline,
+      ResultCollector results) {
+    this.deadline = deadline;
+    this.context = context;
     this.query = query;
     this.number = number;
-    this.tally = tally;
+    this.results = results;
     this.terms = terms.encode();
-    this.nextId = office.freshId();
+    this.nextId = context.freshId();
     this.route = terms.route();
-    this.startedAt = office.nowMillis();
+    this.startedAt = context.nowMillis();
     this.movedAt = startedAt;
     this.checkAt = startedAt + stallMillis;
   }
 
-  void start(Question question, Pinning pinning, long millisLeft) {
+  void start(Question question, Pinning pinning) {
+    long millisLeft = millisLeft();
     long id = nextId++;
     ledger.produce(
-        office.node(), new Message.Produced(id, office.node(), 0, question.origin().id()));
-    nodes.add(office.node());
-    office.openSite(
+        context.node(), new Message.Produced(id, context.node(), 0, question.origin().id()));
+    nodes.add(context.node());
+    context.openSite(
         new Message.Work(query, number, id, terms, CriticalPath.START, millisLeft, new byte[0]),
         question);
     for (int node : pinning.versionPins().keySet()) {
@@ -79,8 +84,8 @@ final class Attempt {
   }
 
   /**
-   * Returns false if the attempt is spoilt: a node lost its tables, or a peer was seen at two
-   * versions.
+   * Returns false if the attempt can't go on, because a node lost its tables, or a peer was seen at
+   * two versions.
    */
   boolean receive(int node, Message.Report report, AnswerListener listener) {
     if (ledger.isDuplicate(node, report)) {
@@ -90,32 +95,33 @@ final class Attempt {
     if (!ledger.receive(node, report)) {
       return false;
     }
-    sort(node, report);
+    // A sealed batch goes on before its report is applied, as it would have if sent directly.
+    batchRelay.receive(node, report.sealedBatches(), report.criticalPath(), context.nowMillis());
     while (ledger.applyNext() instanceof Ledger.Applied(int sender, Message.Report applied)) {
-      if (!tally.add(applied)) {
+      if (!results.add(applied)) {
         return false;
       }
       stallMillis = STALL_MILLIS;
-      movedAt = office.nowMillis();
+      movedAt = context.nowMillis();
       checkAt = movedAt + stallMillis;
       applied.failures().forEach(failure -> missing.add(failure.missing()));
       for (Message.Produced message : applied.produced()) {
         nodes.add(message.node());
         // Only now may the origin's site see this batch: the versions that it rests on are known.
-        if (message.node() == office.node() && sender != office.node()) {
-          office.deliver(
+        if (message.node() == context.node() && sender != context.node()) {
+          context.deliver(
               sender,
               new Message.Work(
                   query, number, message.id(), terms, applied.criticalPath(), 0, applied.batch()));
         }
       }
-      tally.deliver(applied.rows(), listener);
+      results.deliver(applied.rows(), listener);
       listener.progress(applied.criticalPath().queuedMillis());
     }
     for (Ledger.Release release : ledger.takeReleases()) {
       long id = nextId++;
       ledger.produce(
-          office.node(), new Message.Produced(id, release.node(), release.level(), ANY_PEER));
+          context.node(), new Message.Produced(id, release.node(), release.level(), ANY_PEER));
       send(
           release.node(),
           new Message.Release(query, number, id, release.level(), release.throughReport()));
@@ -123,55 +129,41 @@ final class Attempt {
     return true;
   }
 
-  /** A sealed batch goes on before its report is applied, as it would have if sent directly. */
-  private void sort(int node, Message.Report report) {
-    long wasDueAt = batchRelay.dueAt();
-    batchRelay.receive(node, report.sealedBatches(), report.criticalPath(), office.nowMillis());
-    if (batchRelay.dueAt() < wasDueAt) {
-      office.wakeAt(query, Math.max(office.nowMillis(), batchRelay.dueAt()));
-    }
+  long wakesAt() {
+    return Math.min(checkAt, batchRelay.dueAt());
   }
 
-  /** A bundle waits for a congested link, or one member could flood the link to another. */
-  void sendRoundIfDue(long millisLeft) {
-    long now = office.nowMillis();
-    if (batchRelay.dueAt() <= now) {
-      BatchRelay.Round round = batchRelay.takeRound(now);
-      isWide = round.isWide();
-      for (BatchRelay.Sack sack : round.sacks()) {
-        leaving.add(sack);
-        leavingBytes += sack.bytes;
-      }
-    }
-    for (int left = leaving.size(); left > 0; left--) {
-      BatchRelay.Sack sack = leaving.remove();
-      nodes.add(sack.node);
-      if (office.isCongested(sack.node)) {
-        leaving.add(sack);
-        continue;
-      }
-      leavingBytes -= sack.bytes;
-      byte[] needed = termsFor(sack.node);
+  void relayBatches(long now) {
+    for (BatchRelay.Outgoing each : batchRelay.takeDue(now, context.links()::isCongested)) {
+      nodes.add(each.node);
+      byte[] needed = ledger.hasHeardFrom(each.node) ? Terms.KNOWN : terms;
       send(
-          sack.node,
+          each.node,
           new Message.Bundle(
-              query, number, needed, sack.criticalPath, millisLeft, isWide, sack.sealedBatches));
+              query,
+              number,
+              needed,
+              each.criticalPath,
+              millisLeft(),
+              batchRelay.isWide(),
+              each.sealedBatches));
     }
   }
 
   long memoryBytes() {
-    return ledger.memoryBytes() + batchRelay.memoryBytes() + leavingBytes;
+    return ledger.memoryBytes() + batchRelay.memoryBytes();
   }
 
-  private byte[] termsFor(int node) {
-    return ledger.hasHeardFrom(node) ? Terms.KNOWN : terms;
+  /** Whether nothing is in flight, no negation or aggregate is undecided, and no call failed. */
+  boolean isComplete() {
+    return ledger.isSettled() && !ledger.hasWaits() && missing.isEmpty();
   }
 
   boolean isSettled() {
     return ledger.isSettled();
   }
 
-  /** A node's trouble may outrun the report that names it, and it too must be told of the end. */
+  /** A node's fault may outrun the report that names it, and it too must be told of the end. */
   void involve(int node) {
     nodes.add(node);
   }
@@ -180,32 +172,36 @@ final class Attempt {
     return nodes.contains(node);
   }
 
+  boolean involvesSuspect() {
+    return context.health().suspectsAnyOf(nodes);
+  }
+
   List<Missing> missing() {
     return List.copyOf(missing);
   }
 
-  /** The peers that still owe work. */
-  IntSet debtors() {
+  /** The peers that have been sent work and have not reported it done. */
+  IntSet awaitedPeers() {
     IntSet peers = new IntLinkedOpenHashSet();
-    ledger.debts().forEach(debt -> peers.add(debt.message().peer()));
+    ledger.outstanding().forEach(each -> peers.add(each.message().peer()));
     peers.remove(ANY_PEER);
     return peers;
   }
 
   /** The longest that any node at either end of an outstanding message has been suspected. */
   long suspectedMillis(long now) {
-    NodeHealth health = office.health();
+    NodeHealth health = context.health();
     long longest = -1;
-    for (Ledger.Debt debt : ledger.debts()) {
-      longest = Math.max(longest, health.suspectedMillis(debt.sender(), now));
-      longest = Math.max(longest, health.suspectedMillis(debt.message().node(), now));
+    for (Ledger.Outstanding each : ledger.outstanding()) {
+      longest = Math.max(longest, health.suspectedMillis(each.sender(), now));
+      longest = Math.max(longest, health.suspectedMillis(each.message().node(), now));
     }
     return longest;
   }
 
   boolean hasOutstanding(int sender, int receiver) {
-    return ledger.debts().stream()
-        .anyMatch(debt -> debt.sender() == sender && debt.message().node() == receiver);
+    return ledger.outstanding().stream()
+        .anyMatch(each -> each.sender() == sender && each.message().node() == receiver);
   }
 
   long stalledMillis(long now) {
@@ -216,44 +212,52 @@ final class Attempt {
    * Finds out why nothing moves, if nothing does. A fault can only hide at one end of an
    * outstanding message, or between them. Nothing is probed while a query makes progress, so a
    * healthy mesh carries no heartbeats.
+   *
+   * @return whether a check was due
    */
-  void checkIfStalled() {
-    if (office.nowMillis() < checkAt) {
-      return;
+  boolean probeIfStalled(long now) {
+    if (now < checkAt) {
+      return false;
     }
     stallMillis = Math.min(2 * stallMillis, MAX_STALL_MILLIS);
-    checkAt = office.nowMillis() + stallMillis;
+    checkAt = now + stallMillis;
     IntSet suspects = new IntLinkedOpenHashSet();
-    for (Ledger.Debt debt : ledger.debts()) {
-      int node = debt.message().node();
-      suspects.add(debt.sender());
+    for (Ledger.Outstanding each : ledger.outstanding()) {
+      int node = each.message().node();
+      suspects.add(each.sender());
       // The other copy is probed as well, so that the next attempt need not stall to find that it
       // too is gone.
       if (suspects.add(node)
-          && office.directory().peer(debt.message().peer()) instanceof Peer peer
-          && peer.partnerOf(node) != office.node()) {
-        office.probe(peer.partnerOf(node));
+          && context.directory().peer(each.message().peer()) instanceof Peer peer
+          && peer.partnerOf(node) != context.node()) {
+        context.links().probe(peer.partnerOf(node));
       }
     }
-    suspects.remove(office.node());
+    suspects.remove(context.node());
     suspects.forEach(
         node -> {
           send(node, new Message.Check(query, number));
-          office.probe(node);
+          context.links().probe(node);
         });
+    return true;
   }
 
+  /** Tells every node that took part to drop its site. */
   void finish() {
     var finish = new Message.Finish(query, number);
     boolean canWait = ledger.isSettled() && nodes.size() > FEW_NODES;
     for (int node : nodes) {
-      if (node == office.node() || !office.health().isLost(node)) {
-        tally.addFrame(canWait ? office.sendLater(node, finish) : office.send(node, finish));
+      if (node == context.node() || !context.health().isLost(node)) {
+        results.addFrame(canWait ? context.sendLater(node, finish) : context.send(node, finish));
       }
     }
   }
 
+  private long millisLeft() {
+    return Math.max(0, deadline - context.nowMillis());
+  }
+
   private void send(int node, Message message) {
-    tally.addFrame(office.send(node, message));
+    results.addFrame(context.send(node, message));
   }
 }

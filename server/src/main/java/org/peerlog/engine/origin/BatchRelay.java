@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 
@@ -26,17 +27,26 @@ final class BatchRelay {
 
   private static final long LONGEST_ROUND_MILLIS = 200;
 
-  /** A round of this many leaves at once, and a sack of this many takes no more. */
+  /** A round of this many leaves at once, and a bundle of this many takes no more. */
   private static final int MOST_BYTES = 1 << 20;
 
-  /** By addressee. */
-  private final Int2ObjectMap<Sack> sacks = new Int2ObjectLinkedOpenHashMap<>(0);
+  /** Links do not say when they have drained, so a bundle that is held back looks this often. */
+  private static final long CONGESTION_RETRY_MILLIS = 10;
 
-  private final List<Sack> full = new ArrayList<>(0);
+  /** By addressee. */
+  private final Int2ObjectMap<Outgoing> gathering = new Int2ObjectLinkedOpenHashMap<>(0);
+
+  private final List<Outgoing> full = new ArrayList<>(0);
 
   /** The nodes that have not reported since they were sent a bundle in the last round. */
   private final IntSet awaited = new IntOpenHashSet(0);
 
+  /** Bundles of earlier rounds whose links were congested. */
+  private final List<Outgoing> heldBack = new ArrayList<>(0);
+
+  private long heldBackBytes;
+  private long retryAt = Long.MAX_VALUE;
+  private boolean isWide;
   private int lastRoundNodes;
   private long leftAt;
   private long givesUpAt;
@@ -44,21 +54,16 @@ final class BatchRelay {
   private long bytes;
 
   /** What one node is to get, as one {@link Message.Bundle}. Each sealed batch names its sender. */
-  static final class Sack {
+  static final class Outgoing {
     final int node;
     final List<Message.SealedBatch> sealedBatches = new ArrayList<>(4);
     CriticalPath criticalPath = CriticalPath.START;
     long bytes;
 
-    private Sack(int node) {
+    private Outgoing(int node) {
       this.node = node;
     }
   }
-
-  /**
-   * @param isWide whether sorting saved enough frames to be worth the extra hop again
-   */
-  record Round(List<Sack> sacks, boolean isWide) {}
 
   /** For each report, even one without sealed batches. */
   void receive(
@@ -67,21 +72,58 @@ final class BatchRelay {
       givesUpAt = Math.min(givesUpAt, leftAt + 3 * (now - leftAt) + SLACK_MILLIS);
     }
     for (Message.SealedBatch sealedBatch : reported) {
-      Sack sack = sacks.computeIfAbsent(sealedBatch.node(), Sack::new);
-      sack.sealedBatches.add(
+      Outgoing bundle = gathering.computeIfAbsent(sealedBatch.node(), Outgoing::new);
+      bundle.sealedBatches.add(
           new Message.SealedBatch(sender, sealedBatch.id(), sealedBatch.sealed()));
-      sack.criticalPath = sack.criticalPath.longest(criticalPath);
+      bundle.criticalPath = bundle.criticalPath.longest(criticalPath);
       sealedBatches++;
       bytes += sealedBatch.memoryBytes();
-      sack.bytes += sealedBatch.memoryBytes();
-      if (sack.bytes > MOST_BYTES) {
-        full.add(sacks.remove(sack.node));
+      bundle.bytes += sealedBatch.memoryBytes();
+      if (bundle.bytes > MOST_BYTES) {
+        full.add(gathering.remove(bundle.node));
       }
     }
   }
 
-  /** When the next round should leave, or {@link Long#MAX_VALUE} if there is nothing to send. */
+  /** When to call {@link #takeDue}, or {@link Long#MAX_VALUE} if there is nothing to send. */
   long dueAt() {
+    return Math.min(roundDueAt(), retryAt);
+  }
+
+  /** A bundle waits for a congested link, or one member could flood the link to another. */
+  List<Outgoing> takeDue(long now, IntPredicate isCongested) {
+    if (dueAt() > now) {
+      return List.of();
+    }
+    List<Outgoing> candidates = new ArrayList<>(heldBack);
+    if (roundDueAt() <= now) {
+      candidates.addAll(takeRound(now));
+    }
+    heldBack.clear();
+    heldBackBytes = 0;
+    List<Outgoing> leaving = new ArrayList<>(candidates.size());
+    for (Outgoing bundle : candidates) {
+      if (isCongested.test(bundle.node)) {
+        heldBack.add(bundle);
+        heldBackBytes += bundle.bytes;
+      } else {
+        leaving.add(bundle);
+      }
+    }
+    retryAt = heldBack.isEmpty() ? Long.MAX_VALUE : now + CONGESTION_RETRY_MILLIS;
+    return leaving;
+  }
+
+  /** Whether the last round saved enough frames for the extra hop to be worth taking again. */
+  boolean isWide() {
+    return isWide;
+  }
+
+  long memoryBytes() {
+    return bytes + heldBackBytes;
+  }
+
+  private long roundDueAt() {
     if (sealedBatches == 0) {
       return Long.MAX_VALUE;
     }
@@ -89,23 +131,19 @@ final class BatchRelay {
     return isReady ? Long.MIN_VALUE : givesUpAt;
   }
 
-  long memoryBytes() {
-    return bytes;
-  }
-
-  Round takeRound(long now) {
-    List<Sack> leaving = new ArrayList<>(full);
-    leaving.addAll(sacks.values());
-    var round = new Round(leaving, 2 * sealedBatches >= 3 * leaving.size());
+  private List<Outgoing> takeRound(long now) {
+    List<Outgoing> leaving = new ArrayList<>(full);
+    leaving.addAll(gathering.values());
+    isWide = 2 * sealedBatches >= 3 * leaving.size();
     awaited.clear();
-    leaving.forEach(sack -> awaited.add(sack.node));
+    leaving.forEach(bundle -> awaited.add(bundle.node));
     lastRoundNodes = awaited.size();
     leftAt = now;
     givesUpAt = now + LONGEST_ROUND_MILLIS;
     full.clear();
-    sacks.clear();
+    gathering.clear();
     sealedBatches = 0;
     bytes = 0;
-    return round;
+    return leaving;
   }
 }

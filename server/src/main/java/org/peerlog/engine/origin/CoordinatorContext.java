@@ -4,7 +4,8 @@ import org.peerlog.directory.Directory;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
-import org.peerlog.memory.MemoryBudget;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.transport.Links;
 
 /** What a {@link QueryCoordinator} needs from the engine that it runs in. */
 public interface CoordinatorContext extends MessageSink {
@@ -14,25 +15,18 @@ public interface CoordinatorContext extends MessageSink {
 
   NodeHealth health();
 
-  MemoryBudget memory();
+  /** Should the account be revoked, {@link QueryCoordinator#shed} is called. */
+  MemoryAccount openAccount(long query, Question question);
 
   long nowMillis();
-
-  /**
-   * Asks for {@link QueryCoordinator#wake}, which comes after any frames that are already waiting.
-   */
-  void wakeAt(long query, long millis);
 
   /** Like {@link #send}, for a message that nothing waits for. */
   int sendLater(int node, Message message);
 
   long freshId();
 
-  /** See {@link Links#probe}. */
-  void probe(int node);
-
-  /** See {@link Links#isCongested}. */
-  boolean isCongested(int node);
+  /** For probes and congestion only. Messages leave by {@link #send}. */
+  Links links();
 
   /** Opens the origin's own site for an attempt, in place of any earlier one. */
   void openSite(Message.Work first, Question question);

@@ -1,5 +1,7 @@
 package org.peerlog.engine.origin;
 
+import static org.peerlog.value.Invariants.check;
+
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -24,14 +26,14 @@ import org.peerlog.engine.wire.Message;
  * nothing is in flight, whatever was delayed, reordered or duplicated.
  */
 final class Ledger {
-  private final Long2ObjectMap<Debt> outstanding = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<Outstanding> outstanding = new Long2ObjectLinkedOpenHashMap<>();
   private final LevelCounts outstandingByLevel = new LevelCounts();
-  private final Int2ObjectMap<Account> accounts = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<SiteReports> sites = new Int2ObjectLinkedOpenHashMap<>();
 
   /** By the id of the unknown message that each one's next report consumed. */
-  private final Long2ObjectMap<Account> blocked = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<SiteReports> blocked = new Long2ObjectOpenHashMap<>();
 
-  private final ArrayDeque<Account> ready = new ArrayDeque<>();
+  private final ArrayDeque<SiteReports> ready = new ArrayDeque<>();
 
   /** For each level, the nodes with waits there, and the report that last said so. */
   private final TreeMap<Integer, Int2IntLinkedOpenHashMap> waiting = new TreeMap<>();
@@ -39,32 +41,34 @@ final class Ledger {
   private int deepestFailure = -1;
   private long heldBytes;
 
-  record Debt(int sender, Message.Produced message) {}
+  record Outstanding(int sender, Message.Produced message) {}
 
   record Applied(int node, Message.Report report) {}
 
   record Release(int node, int level, int throughReport) {}
 
-  private static final class Account {
+  /** The reports of one site that have arrived and wait for their turn. */
+  private static final class SiteReports {
     final int node;
     final long site;
     final Int2ObjectMap<Message.Report> held = new Int2ObjectOpenHashMap<>(2);
     int next;
     int[] waitingLevels = {};
 
-    Account(int node, long site) {
+    SiteReports(int node, long site) {
       this.node = node;
       this.site = site;
     }
   }
 
   void produce(int sender, Message.Produced message) {
-    if (outstanding.put(message.id(), new Debt(sender, message)) instanceof Debt repeated) {
+    if (outstanding.put(message.id(), new Outstanding(sender, message))
+        instanceof Outstanding repeated) {
       outstandingByLevel.add(repeated.message.level(), -1);
     }
     outstandingByLevel.add(message.level(), 1);
-    if (!blocked.isEmpty() && blocked.remove(message.id()) instanceof Account account) {
-      ready.add(account);
+    if (!blocked.isEmpty() && blocked.remove(message.id()) instanceof SiteReports reports) {
+      ready.add(reports);
     }
   }
 
@@ -73,44 +77,44 @@ final class Ledger {
    * node has lost its tables.
    */
   boolean receive(int node, Message.Report report) {
-    Account account = accounts.get(node);
-    if (account == null) {
-      account = new Account(node, report.site());
-      accounts.put(node, account);
+    SiteReports reports = sites.get(node);
+    if (reports == null) {
+      reports = new SiteReports(node, report.site());
+      sites.put(node, reports);
     }
-    if (account.site != report.site()) {
+    if (reports.site != report.site()) {
       return false;
     }
-    account.held.put(report.sequence(), report);
+    reports.held.put(report.sequence(), report);
     heldBytes += report.memoryBytes();
-    if (report.sequence() == account.next) {
-      ready.add(account);
+    if (report.sequence() == reports.next) {
+      ready.add(reports);
     }
     return true;
   }
 
   boolean hasHeardFrom(int node) {
-    return accounts.containsKey(node);
+    return sites.containsKey(node);
   }
 
   boolean isDuplicate(int node, Message.Report report) {
-    return accounts.get(node) instanceof Account account
-        && account.site == report.site()
-        && (report.sequence() < account.next || account.held.containsKey(report.sequence()));
+    return sites.get(node) instanceof SiteReports reports
+        && reports.site == report.site()
+        && (report.sequence() < reports.next || reports.held.containsKey(report.sequence()));
   }
 
   /** Applies one report whose turn has come, if there is one. */
   @Nullable Applied applyNext() {
-    while (ready.poll() instanceof Account account) {
-      Message.Report report = account.held.get(account.next);
-      if (report != null && causesAreKnown(account, report)) {
-        account.held.remove(account.next++);
+    while (ready.poll() instanceof SiteReports reports) {
+      Message.Report report = reports.held.get(reports.next);
+      if (report != null && causesAreKnown(reports, report)) {
+        reports.held.remove(reports.next++);
         heldBytes -= report.memoryBytes();
-        if (!account.held.isEmpty()) {
-          ready.add(account);
+        if (!reports.held.isEmpty()) {
+          ready.add(reports);
         }
-        apply(account, report);
-        return new Applied(account.node, report);
+        apply(reports, report);
+        return new Applied(reports.node, report);
       }
     }
     return null;
@@ -136,52 +140,59 @@ final class Ledger {
    * on a failure.
    */
   boolean isSettled() {
+    check(
+        outstanding.isEmpty() == (outstandingByLevel.deepest() < 0),
+        "the counts by level disagree with the outstanding messages");
     return outstanding.isEmpty();
+  }
+
+  boolean hasWaits() {
+    return !waiting.isEmpty();
   }
 
   long memoryBytes() {
     return heldBytes + (long) Message.ENTRY_BYTES * outstanding.size();
   }
 
-  Collection<Debt> debts() {
+  Collection<Outstanding> outstanding() {
     return outstanding.values();
   }
 
-  private boolean causesAreKnown(Account account, Message.Report report) {
+  private boolean causesAreKnown(SiteReports reports, Message.Report report) {
     for (long id : report.consumed()) {
       if (!outstanding.containsKey(id)) {
-        blocked.put(id, account);
+        blocked.put(id, reports);
         return false;
       }
     }
     return true;
   }
 
-  private void apply(Account account, Message.Report report) {
+  private void apply(SiteReports reports, Message.Report report) {
     for (long id : report.consumed()) {
-      if (outstanding.remove(id) instanceof Debt debt) {
-        outstandingByLevel.add(debt.message.level(), -1);
+      if (outstanding.remove(id) instanceof Outstanding done) {
+        outstandingByLevel.add(done.message.level(), -1);
       }
     }
     for (Message.Produced message : report.produced()) {
-      produce(account.node, message);
+      produce(reports.node, message);
     }
     for (Message.Failure failure : report.failures()) {
       deepestFailure = Math.max(deepestFailure, failure.level());
     }
-    for (int level : account.waitingLevels) {
+    for (int level : reports.waitingLevels) {
       waiting.computeIfPresent(
           level,
           (_, nodes) -> {
-            nodes.remove(account.node);
+            nodes.remove(reports.node);
             return nodes.isEmpty() ? null : nodes;
           });
     }
-    account.waitingLevels = report.waiting();
+    reports.waitingLevels = report.waiting();
     for (int level : report.waiting()) {
       waiting
           .computeIfAbsent(level, _ -> new Int2IntLinkedOpenHashMap())
-          .put(account.node, report.sequence());
+          .put(reports.node, report.sequence());
     }
   }
 }

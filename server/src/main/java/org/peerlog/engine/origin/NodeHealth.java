@@ -13,7 +13,7 @@ import org.peerlog.directory.Peer;
  * all, if its link is lost or the suspicion has lasted.
  */
 public final class NodeHealth {
-  /** How long a node is avoided after trouble that no event will say is over. */
+  /** How long a node is avoided after a fault that no event will say is over. */
   private static final long SHUN_MILLIS = 2000;
 
   /** So a peer with two silent copies is known in about a second, however patient links are. */
@@ -56,8 +56,8 @@ public final class NodeHealth {
     return isDown(peer.primary(), now) && isDown(peer.replica(), now);
   }
 
-  boolean hasSuspects() {
-    return !suspectedAt.isEmpty();
+  boolean suspectsAnyOf(IntSet nodes) {
+    return !suspectedAt.isEmpty() && suspectedAt.keySet().intStream().anyMatch(nodes::contains);
   }
 
   /** Negative if it is not suspected. */

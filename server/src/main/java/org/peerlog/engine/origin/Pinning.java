@@ -15,17 +15,16 @@ import org.peerlog.value.Value;
 /**
  * How one attempt's sites learn which versions to read. The terms reach every site before it works,
  * but are repeated in frame after frame. So when earlier attempts have seen many peers, each node
- * is briefed on its own instead.
+ * is sent the versions of its own peers in a {@link Message.VersionPins} instead.
  *
- * <p>Work may overtake a version pins, and read a later version. No answer depends on that race:
- * the {@link ResultCollector} refuses the report, and the next attempt has every version in its
- * terms.
+ * <p>Work may overtake that message, and read a later version. No answer depends on that race: the
+ * {@link ResultCollector} refuses the report, and the next attempt has every version in its terms.
  *
  * @param inTerms by peer
  * @param versionPins by node
  */
 record Pinning(Int2ObjectMap<Pin> inTerms, Int2ObjectMap<List<Message.Version>> versionPins) {
-  /** So few take less room in all the frames than version pins would. */
+  /** So few take less room in all the frames than separate messages would. */
   private static final int FEW_PEERS = 8;
 
   /**
@@ -35,7 +34,7 @@ record Pinning(Int2ObjectMap<Pin> inTerms, Int2ObjectMap<List<Message.Version>> 
   static Pinning of(
       Map<String, Long> asOf,
       List<Message.Version> seen,
-      boolean mayBrief,
+      boolean maySendApart,
       Route route,
       Directory directory) {
     var pinning =
@@ -49,7 +48,7 @@ record Pinning(Int2ObjectMap<Pin> inTerms, Int2ObjectMap<List<Message.Version>> 
     for (Message.Version each : seen) {
       int node =
           directory.peer(each.peer()) instanceof Peer peer ? route.nodeOf(peer) : Route.NOWHERE;
-      if (mayBrief
+      if (maySendApart
           && seen.size() > FEW_PEERS
           && node != Route.NOWHERE
           && !pinning.inTerms.containsKey(each.peer())) {

@@ -1,15 +1,18 @@
 package org.peerlog.engine.origin;
 
-import static java.util.Objects.requireNonNull;
+import static org.peerlog.value.Invariants.check;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.origin.CoordinatorState.AwaitingPeer;
+import org.peerlog.engine.origin.CoordinatorState.Done;
+import org.peerlog.engine.origin.CoordinatorState.Retrying;
+import org.peerlog.engine.origin.CoordinatorState.Running;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
@@ -17,8 +20,9 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Value;
 
 /**
- * One query at its origin, from the question to the verdict. A fault starts a new attempt: the same
- * versions, other copies, and no row sent twice.
+ * One query at its origin, from the question to the verdict. A fault starts a new attempt, which
+ * reads the same versions from other copies and sends no row twice. {@link CoordinatorState} lists
+ * the states. After each event, the engine asks {@link #wakesAt} when to call {@link #wake}.
  *
  * <p>Invariant: the verdict is complete only when one attempt's ledger is settled with nothing
  * missing.
@@ -32,170 +36,178 @@ public final class QueryCoordinator {
   private static final long MAX_BACKOFF_MILLIS = 1000;
   private static final long POLL_MILLIS = 200;
 
-  private final CoordinatorContext office;
+  /** How often an attempt that involves a suspected node considers starting over without it. */
+  private static final long HEDGE_REVIEW_MILLIS = 25;
+
+  /** The client is told whom the query waits for once nothing has moved for this long. */
+  private static final long SLOW_MILLIS = 700;
+
+  private final CoordinatorContext context;
   private final long query;
   private final Question question;
   private final AnswerListener listener;
   private final long startedAt;
   private final long deadline;
   private final MemoryAccount memory;
-  private final ResultCollector tally;
+  private final ResultCollector results;
   private final RoutePlanner routePlanner;
   private final Blame blame;
+  private final WaitNotices notices;
   private final Hedging hedging = new Hedging();
 
-  /** Null between attempts. */
-  private @Nullable Attempt attempt;
+  private CoordinatorState state;
+  private int attempts;
+  private long reviewHedgeAt;
 
   /** What is reserved for the attempt's reports and sealed batches. */
   private long attemptBytes;
 
-  private int attempts;
-  private long retryAt;
-  private boolean over;
-  private boolean wasSpoilt;
+  /** A site has lost its tables or read another version, so pins must now travel in the terms. */
+  private boolean sawInconsistency;
 
   /** Set once a call has fitted no mode, which may be the doing of a peer's planner. */
   private boolean asWritten;
 
-  /** From the last attempt that ran to its end, if that lacked a peer that may yet come back. */
-  private List<Missing> lastMissing = List.of();
-
-  private boolean awaitsReturn;
-
   public QueryCoordinator(
-      CoordinatorContext office, long query, Question question, AnswerListener listener) {
-    this.office = office;
+      CoordinatorContext context, long query, Question question, AnswerListener listener) {
+    this.context = context;
     this.query = query;
     this.question = question;
     this.listener = listener;
-    startedAt = office.nowMillis();
+    startedAt = context.nowMillis();
     deadline = startedAt + question.timeLeft().toMillis();
-    memory = office.memory().open(question.origin().id(), question.asker().name());
-    tally = new ResultCollector(question.answerWidth(), memory);
-    routePlanner = new RoutePlanner(office.node(), question.origin().id(), office.health());
-    blame = new Blame(office, query, question.origin().id());
+    memory = context.openAccount(query, question);
+    results = new ResultCollector(question.answerWidth(), memory);
+    routePlanner = new RoutePlanner(context.node(), question.origin().id(), context.health());
+    blame = new Blame(context, query, question.origin().id());
+    notices = new WaitNotices(listener);
+    state = new Retrying(startedAt);
+    reviewHedgeAt = startedAt;
   }
 
-  public void start() {
-    long now = office.nowMillis();
+  public void startAttempt() {
+    long now = context.nowMillis();
     Route route = routePlanner.route(now);
     var pinning =
-        Pinning.of(question.asOf(), tally.versions(), !wasSpoilt, route, office.directory());
-    attempt =
-        new Attempt(
-            office,
-            query,
-            attempts++,
-            new Terms(
-                route,
-                question.asker().name(),
-                question.waited().plus(question.timeLeft()).toMillis(),
-                pinning.inTerms(),
-                asWritten),
-            tally);
-    attempt.start(question, pinning, Math.max(0, deadline - now));
+        Pinning.of(
+            question.asOf(), results.versions(), !sawInconsistency, route, context.directory());
+    long allowedMillis = question.waited().plus(question.timeLeft()).toMillis();
+    var terms =
+        new Terms(route, question.asker().name(), allowedMillis, pinning.inTerms(), asWritten);
+    var attempt = new Attempt(context, query, attempts++, terms, deadline, results);
+    become(new Running(attempt));
+    attempt.start(question, pinning);
   }
 
-  public boolean isOver() {
-    return over;
+  public boolean isDone() {
+    return state instanceof Done;
   }
 
-  public boolean isAt(int number) {
-    return attempt != null && attempt.number == number;
+  public boolean isRunning(int number) {
+    return state instanceof Running(Attempt attempt) && attempt.number == number;
   }
 
   /**
    * @param bytes the report's size on the wire; 0 from the origin's own site
    */
   public void receive(int node, Message.Report report, int bytes) {
-    Attempt current = requireNonNull(attempt);
-    tally.addFrame(bytes);
-    if (!lastMissing.isEmpty()) {
-      report.peers().forEach(work -> absolve(blame.nameOf(work.peer())));
+    Attempt attempt = runningAttempt();
+    results.addFrame(bytes);
+    if (!isAboutItsOwnPeers(node, report)) {
+      routePlanner.linkLost(context.node(), node, context.nowMillis());
+      retry();
+      return;
     }
-    if (!speaksForItself(node, report)) {
-      routePlanner.linkLost(office.node(), node, office.nowMillis());
+    if (notices.isWaiting() || blame.hasAbsentPeers()) {
+      List<String> peers = report.peers().stream().map(work -> blame.nameOf(work.peer())).toList();
+      peers.forEach(blame::cameBack);
+      notices.heardFrom(peers);
+    }
+    if (!attempt.receive(node, report, listener)) {
+      sawInconsistency = true;
       retry();
-    } else if (!current.receive(node, report, listener)) {
-      wasSpoilt = true;
-      retry();
-    } else if (current.isSettled()) {
-      settle(current.missing());
+    } else if (attempt.isSettled()) {
+      settle(attempt.missing());
     } else {
-      long needed = current.memoryBytes();
+      long needed = attempt.memoryBytes();
       memory.resize(attemptBytes, needed);
       attemptBytes = needed;
     }
   }
 
-  public void receive(int node, Message.Fault trouble) {
-    requireNonNull(attempt).involve(node);
-    int subject = trouble.subject();
-    switch (trouble.cause()) {
+  public void receive(int node, Message.Fault fault) {
+    Attempt attempt = runningAttempt();
+    attempt.involve(node);
+    int subject = fault.subject();
+    long now = context.nowMillis();
+    switch (fault.cause()) {
       case LINK_SILENT -> {
-        lookInto(subject);
-        hedgeRoundLink(requireNonNull(attempt), node, subject);
+        probeUnlessSilent(subject);
+        hedgeAroundLink(attempt, node, subject);
       }
       case LINK_LOST -> {
-        lookInto(subject);
-        if (!office.health().isDown(subject, office.nowMillis())) {
-          routePlanner.linkLost(node, subject, office.nowMillis());
+        probeUnlessSilent(subject);
+        if (!context.health().isDown(subject, now)) {
+          routePlanner.linkLost(node, subject, now);
         }
         retry();
       }
       case COPY_UNAVAILABLE -> {
         if (subject == question.origin().id()) {
           end(List.of(blame.originStopped()));
-        } else if (routePlanner.copyUnavailable(subject, node, office.nowMillis())) {
-          // An attempt finds one such copy, so backing off would put off naming a node's peers.
-          abandonAttempt();
-          start();
         } else {
-          retry();
+          retry(routePlanner.copyUnavailable(subject, node, now));
         }
       }
+      case ORIGIN_UNKNOWN -> retry(routePlanner.lacksOrigin(subject));
       case TOO_BIG -> giveUp(blame.tooBig(subject));
       case INTERNAL_ERROR -> giveUp(blame.internalError(subject));
     }
   }
 
   public void receive(Message.Serving serving) {
-    if (awaitsReturn && serving.attempt() == attempts) {
-      awaitsReturn = false;
-      routePlanner.forgive();
-      start();
+    if (state instanceof AwaitingPeer && serving.attempt() == attempts) {
+      routePlanner.forgetFaults();
+      startAttempt();
     }
   }
 
   public void lost(int node) {
-    if (attempt != null && attempt.involves(node)) {
+    if (state instanceof Running(Attempt attempt) && attempt.involves(node)) {
       retry();
     }
   }
 
-  public void wake() {
-    if (attempt != null) {
-      attempt.sendRoundIfDue(Math.max(0, deadline - office.nowMillis()));
-    }
+  /** When something will be due even if no event comes. */
+  public long wakesAt() {
+    long next =
+        switch (state) {
+          case Retrying(long startAt) -> startAt;
+          case Running(Attempt attempt) ->
+              Math.min(
+                  attempt.wakesAt(), attempt.involvesSuspect() ? reviewHedgeAt : Long.MAX_VALUE);
+          case AwaitingPeer(long pollAt) -> pollAt;
+          case Done _ -> Long.MAX_VALUE;
+        };
+    // The clock rounds down, so the deadline has surely passed only a millisecond later.
+    return Math.min(next, deadline + 1);
   }
 
-  public void tick() {
-    long now = office.nowMillis();
-    if (memory.isRevoked()) {
-      shed();
-    } else if (now > deadline) { // The clock rounds down, so only now has it surely passed.
-      end(lastMissing.isEmpty() ? blame.atDeadline(attempt) : lastMissing);
-    } else if (attempt != null && isHeldUpBySuspect(attempt, now)) {
-      hedge();
-    } else if (attempt != null) {
-      wake();
-      attempt.checkIfStalled();
-    } else if (now >= retryAt && awaitsReturn) {
-      lastMissing.forEach(this::poll);
-      retryAt = now + POLL_MILLIS;
-    } else if (now >= retryAt) {
-      start();
+  /** Does whatever is due, which may be nothing. */
+  public void wake() {
+    long now = context.nowMillis();
+    if (now > deadline) {
+      end(blame.atDeadline(state instanceof Running(Attempt attempt) ? attempt : null));
+      return;
+    }
+    switch (state) {
+      case Running(Attempt attempt) -> wake(attempt, now);
+      case Retrying(long startAt) when now >= startAt -> startAttempt();
+      case AwaitingPeer(long pollAt) when now >= pollAt -> {
+        blame.absent().forEach(this::poll);
+        become(new AwaitingPeer(now + POLL_MILLIS));
+      }
+      case Retrying _, AwaitingPeer _, Done _ -> {}
     }
   }
 
@@ -203,19 +215,62 @@ public final class QueryCoordinator {
    * Ends because its reports, or the rows that are kept so that none is sent twice, are too many.
    */
   public void shed() {
-    giveUp(blame.tooBig(question.origin().id()));
+    if (!isDone()) {
+      giveUp(blame.tooBig(question.origin().id()));
+    }
+  }
+
+  /** Ends because handling an event met a bug, after which no state here can be trusted. */
+  public void crash() {
+    if (!isDone()) {
+      end(List.of(blame.internalError(question.origin().id())));
+    }
   }
 
   /** Ends without a verdict, since nobody is listening. */
   public void cancel() {
-    abandonAttempt();
-    memory.close();
-    over = true;
+    become(new Done());
+  }
+
+  /** Every change of state passes through here, so no attempt is left without telling its sites. */
+  private void become(CoordinatorState next) {
+    CoordinatorState previous = state;
+    check(previous.mayBecome(next), "a query can't go from %s to %s", previous, next);
+    state = next;
+    if (previous instanceof Running(Attempt attempt)) {
+      attempt.finish();
+      memory.release(attemptBytes);
+      attemptBytes = 0;
+    }
+    if (next instanceof Done) {
+      memory.close();
+    }
+  }
+
+  private Attempt runningAttempt() {
+    if (state instanceof Running(Attempt attempt)) {
+      return attempt;
+    }
+    throw new IllegalStateException("a query that is " + state + " has no attempt");
+  }
+
+  private void wake(Attempt attempt, long now) {
+    if (now >= reviewHedgeAt && attempt.involvesSuspect()) {
+      reviewHedgeAt = now + HEDGE_REVIEW_MILLIS;
+      if (isHeldUpBySuspect(attempt, now)) {
+        hedge();
+        return;
+      }
+    }
+    attempt.relayBatches(now);
+    if (attempt.probeIfStalled(now) && attempt.stalledMillis(now) >= SLOW_MILLIS) {
+      notices.waitFor(blame.waits(attempt));
+    }
   }
 
   /** A peer that is not in the directory may have joined just now. */
-  private boolean speaksForItself(int node, Message.Report report) {
-    Directory directory = office.directory();
+  private boolean isAboutItsOwnPeers(int node, Message.Report report) {
+    Directory directory = context.directory();
     for (Message.PeerWork work : report.peers()) {
       if (directory.peer(work.peer()) instanceof Peer peer && !peer.livesOn(node)) {
         return false;
@@ -224,48 +279,31 @@ public final class QueryCoordinator {
     return true;
   }
 
-  /** A peer that is back is no longer named, unless its absence is all that made the query late. */
-  private void absolve(String peer) {
-    List<Missing> others =
-        lastMissing.stream()
-            .filter(each -> !isUnreachable(each) || !each.peer().equals(peer))
-            .toList();
-    if (others.stream().anyMatch(QueryCoordinator::isUnreachable)) {
-      lastMissing = others;
-    }
-  }
-
-  private static boolean isUnreachable(Missing missing) {
-    return missing.reason() == Missing.Reason.UNREACHABLE;
-  }
-
+  /** The attempt has done all that it can. An unreachable peer is awaited until the deadline. */
   private void settle(List<Missing> missing) {
     if (!asWritten && missing.stream().anyMatch(each -> each.reason() == Missing.Reason.NO_MODE)) {
       asWritten = true;
-      abandonAttempt();
-      start();
+      retry(/* atOnce= */ true);
       return;
     }
-    if (missing.stream().noneMatch(QueryCoordinator::isUnreachable)) {
+    if (missing.stream().noneMatch(Missing::isUnreachable)) {
       end(missing);
       return;
     }
-    abandonAttempt();
-    lastMissing = missing;
-    awaitsReturn = true;
+    notices.waitFor(blame.waits(runningAttempt()));
+    blame.settledWithout(missing, routePlanner::lacksOriginAt);
+    long pause = Math.min(BACKOFF_MILLIS * attempts, MAX_BACKOFF_MILLIS);
+    become(new AwaitingPeer(context.nowMillis() + pause));
     listener.awaitsPeer();
-    retryAt = office.nowMillis() + backoffMillis();
   }
 
-  /**
-   * A node may be up long before its copy serves, and a whole attempt is a dear way to find out.
-   */
+  /** A node may be up long before its copy serves, and a poll costs less than a whole attempt. */
   private void poll(Missing missing) {
-    if (isUnreachable(missing)
-        && office.directory().peer(Value.of(missing.peer())) instanceof Peer peer) {
+    if (missing.isUnreachable()
+        && context.directory().peer(Value.of(missing.peer())) instanceof Peer peer) {
       for (int node : List.of(peer.primary(), peer.replica())) {
-        if (!office.health().isDown(node, office.nowMillis())) {
-          tally.addFrame(office.send(node, new Message.Poll(query, attempts, peer.id())));
+        if (!context.health().isDown(node, context.nowMillis())) {
+          results.addFrame(context.send(node, new Message.Poll(query, attempts, peer.id())));
         }
       }
     }
@@ -275,30 +313,30 @@ public final class QueryCoordinator {
    * Others may always find a dead node before this ledger stalls. The origin must see for itself,
    * or it would try one link to that node after another.
    */
-  private void lookInto(int node) {
-    if (node != office.node() && !office.health().isSilent(node)) {
-      office.probe(node);
+  private void probeUnlessSilent(int node) {
+    if (node != context.node() && !context.health().isSilent(node)) {
+      context.links().probe(node);
     }
   }
 
-  /** An attempt that owes nothing to a suspect goes on, and so does one with no better route. */
-  private boolean isHeldUpBySuspect(Attempt current, long now) {
-    long suspected = office.health().hasSuspects() ? current.suspectedMillis(now) : -1;
-    if (suspected < 0 || !hedging.isDue(suspected, now - current.startedAt)) {
+  /** An attempt that waits for no suspect goes on, and so does one with no better route. */
+  private boolean isHeldUpBySuspect(Attempt attempt, long now) {
+    long suspected = attempt.suspectedMillis(now);
+    if (suspected < 0 || !hedging.isDue(suspected, now - attempt.startedAt)) {
       return false;
     }
     Route next = routePlanner.route(now);
-    return !next.suspected().equals(current.route.suspected())
-        || !next.down().equals(current.route.down());
+    return !next.suspected().equals(attempt.route.suspected())
+        || !next.down().equals(attempt.route.down());
   }
 
   /** If the origin suspects that node too, the link is not what is at fault. */
-  private void hedgeRoundLink(Attempt current, int reporter, int silent) {
-    long now = office.nowMillis();
-    if (!office.health().isSilent(silent)
-        && current.hasOutstanding(reporter, silent)
-        && hedging.isDue(current.stalledMillis(now), now - current.startedAt)
-        && routePlanner.hasWayRound(reporter, silent)) {
+  private void hedgeAroundLink(Attempt attempt, int reporter, int silent) {
+    long now = context.nowMillis();
+    if (!context.health().isSilent(silent)
+        && attempt.hasOutstanding(reporter, silent)
+        && hedging.isDue(attempt.stalledMillis(now), now - attempt.startedAt)
+        && routePlanner.hasWayAround(reporter, silent)) {
       routePlanner.linkLost(reporter, silent, now);
       hedge();
     }
@@ -310,38 +348,38 @@ public final class QueryCoordinator {
   }
 
   private void retry() {
-    abandonAttempt();
-    if (attempts < PROMPT_ATTEMPTS) {
-      start();
-    } else {
-      // Doubles, since attempts that fail under load would otherwise be the load.
-      int doublings = Math.min(attempts - PROMPT_ATTEMPTS, MOST_DOUBLINGS);
-      retryAt = office.nowMillis() + (BACKOFF_MILLIS << doublings);
-    }
+    retry(/* atOnce= */ false);
   }
 
-  private long backoffMillis() {
-    return Math.min(BACKOFF_MILLIS * attempts, MAX_BACKOFF_MILLIS);
+  /**
+   * The pause doubles, since attempts that fail under load would otherwise be the load.
+   *
+   * @param atOnce whether the next attempt is sure to differ. Each finds only one unusable copy, so
+   *     a pause after each would put off naming all the peers that are missing.
+   */
+  private void retry(boolean atOnce) {
+    int doublings = Math.min(attempts - PROMPT_ATTEMPTS, MOST_DOUBLINGS);
+    long pause = atOnce || doublings < 0 ? 0 : BACKOFF_MILLIS << doublings;
+    become(new Retrying(context.nowMillis() + pause));
+    if (pause == 0) {
+      startAttempt();
+    }
   }
 
   /** Nobody is called unreachable before the deadline, since they may yet come back. */
   private void giveUp(Missing cause) {
-    Stream<Missing> lasting =
-        (attempt == null ? lastMissing : attempt.missing())
-            .stream().filter(each -> !isUnreachable(each));
+    List<Missing> known =
+        state instanceof Running(Attempt attempt) ? attempt.missing() : blame.absent();
+    Stream<Missing> lasting = known.stream().filter(each -> !each.isUnreachable());
     end(Stream.concat(lasting, Stream.of(cause)).toList());
   }
 
   private void end(List<Missing> missing) {
-    cancel();
+    check(
+        !missing.isEmpty() || runningAttempt().isComplete(),
+        "a query was about to be called complete with work outstanding");
+    become(new Done());
     listener.verdict(
-        tally.verdict(missing, blame::nameOf, attempts, office.nowMillis() - startedAt));
-  }
-
-  private void abandonAttempt() {
-    if (attempt != null) {
-      attempt.finish();
-      attempt = null;
-    }
+        results.verdict(missing, blame::nameOf, attempts, context.nowMillis() - startedAt));
   }
 }

@@ -17,6 +17,9 @@ final class RoutePlanner {
   private final NodeHealth health;
   private final LongSet unavailable = new LongOpenHashSet(0);
 
+  /** The nodes whose directory does not list the origin. */
+  private final IntSet lackOrigin = new IntOpenHashSet(0);
+
   /** How often each link between two other nodes has failed. */
   private final Map<Cut, Integer> cuts = new LinkedHashMap<>();
 
@@ -30,9 +33,18 @@ final class RoutePlanner {
 
   /** Returns whether that is news. */
   boolean copyUnavailable(int peer, int node, long now) {
-    health.shun(
-        node, now); // It has probably just started, and its other copies are no further along.
+    // The node has probably just started, and its other copies are no further along.
+    health.shun(node, now);
     return unavailable.add(Route.copy(peer, node));
+  }
+
+  /** Returns whether that is news. */
+  boolean lacksOrigin(int node) {
+    return lackOrigin.add(node);
+  }
+
+  boolean lacksOriginAt(int node) {
+    return lackOrigin.contains(node);
   }
 
   void linkLost(int reporter, int silent, long now) {
@@ -41,23 +53,25 @@ final class RoutePlanner {
     health.shun(cut.silent, now);
   }
 
-  /** Whether that link can be gone round without giving up an end, which suspicion may not do. */
-  boolean hasWayRound(int reporter, int silent) {
+  /** Whether that link can be avoided without giving up an end, which suspicion may not do. */
+  boolean hasWayAround(int reporter, int silent) {
     return cuts.getOrDefault(cutBetween(reporter, silent), 0) + 1 < FAILURES_TO_GIVE_UP;
   }
 
   /** Gives another chance to all that is not known to be down. */
-  void forgive() {
+  void forgetFaults() {
     unavailable.clear();
+    lackOrigin.clear();
     cuts.clear();
   }
 
   /**
-   * Goes round a cut by one end's other copies, then by the other's, then by both. If it is met
-   * even so, one end is given up.
+   * Avoids a failed link by using the other copies of one end's peers, then of the other end's,
+   * then of both. If it is met even so, one end is given up.
    */
   Route route(long now) {
     IntSet down = health.down(now);
+    down.addAll(lackOrigin);
     IntSet shunned = cuts.isEmpty() ? health.shunned(now) : new IntOpenHashSet();
     cuts.forEach(
         (cut, failures) -> {

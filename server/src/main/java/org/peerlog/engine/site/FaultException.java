@@ -4,17 +4,17 @@ import org.peerlog.engine.wire.Message;
 
 /** Ends a site's attempt: the origin decides what happens next. */
 public final class FaultException extends RuntimeException {
-  private final Message.Fault.Cause trouble;
+  private final Message.Fault.Cause kind;
   private final int subject;
 
-  FaultException(Message.Fault.Cause trouble, int subject) {
-    super(trouble.name(), null, false, false);
-    this.trouble = trouble;
+  FaultException(Message.Fault.Cause kind, int subject) {
+    super(kind.name(), null, false, false);
+    this.kind = kind;
     this.subject = subject;
   }
 
-  public Message.Fault.Cause trouble() {
-    return trouble;
+  public Message.Fault.Cause kind() {
+    return kind;
   }
 
   public int subject() {

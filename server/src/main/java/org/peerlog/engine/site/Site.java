@@ -97,7 +97,7 @@ public final class Site {
   public Site(
       SiteContext context,
       Lookahead lookahead,
-      Message.Work first,
+      Message.Opening first,
       Terms terms,
       MemoryAccount memory,
       long id) {

@@ -19,6 +19,13 @@ public sealed interface Message {
     long id();
   }
 
+  /** May be the first message of an attempt to reach a node, and so has all that opens a site. */
+  sealed interface Opening extends Message {
+    byte[] terms();
+
+    long millisLeft();
+  }
+
   /**
    * Subqueries and answers.
    *
@@ -34,7 +41,7 @@ public sealed interface Message {
       CriticalPath criticalPath,
       long millisLeft,
       byte[] batch)
-      implements Ledgered {}
+      implements Ledgered, Opening {}
 
   /**
    * From the origin: the sealed batches that it has gathered for one node, each standing for a
@@ -51,7 +58,7 @@ public sealed interface Message {
       long millisLeft,
       boolean isWide,
       List<SealedBatch> sealedBatches)
-      implements Message {
+      implements Opening {
     /** What an opened sealed batch stands for. */
     public Work work(long id, byte[] batch) {
       return new Work(query, attempt, id, terms, criticalPath, millisLeft, batch);
@@ -60,7 +67,7 @@ public sealed interface Message {
 
   /** From the origin, as a later attempt starts: the versions that were seen of your peers. */
   record VersionPins(long query, int attempt, byte[] terms, long millisLeft, List<Version> versions)
-      implements Message {}
+      implements Opening {}
 
   /**
    * From the origin: the calls that were awaited at this level, as of that report, are complete.
@@ -120,10 +127,12 @@ public sealed interface Message {
       /** A bug, met while working for the subject, a peer. */
       INTERNAL_ERROR,
       /** The subject, a node, is slow to answer. The site carries on, and the origin decides. */
-      LINK_SILENT;
+      LINK_SILENT,
+      /** The directory of the subject, a node, does not list the origin. It has opened no site. */
+      ORIGIN_UNKNOWN;
 
       boolean isAboutNode() {
-        return this == LINK_LOST || this == LINK_SILENT;
+        return this == LINK_LOST || this == LINK_SILENT || this == ORIGIN_UNKNOWN;
       }
     }
   }

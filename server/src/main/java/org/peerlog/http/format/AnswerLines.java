@@ -14,6 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.api.Wait;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -82,6 +83,25 @@ public final class AnswerLines {
       }
     }
     return true;
+  }
+
+  /** A line that says which peers the query is waiting for. */
+  public void waiting(List<Wait> peers) {
+    try {
+      endRows();
+      json.writeStartObject();
+      json.writeArrayFieldStart("waiting");
+      for (Wait wait : peers) {
+        json.writeStartObject();
+        json.writeStringField("peer", wait.peer());
+        json.writeStringField("reason", wait.reason().code());
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+      endLine();
+    } catch (IOException e) {
+      throw impossible(e);
+    }
   }
 
   public int size() {

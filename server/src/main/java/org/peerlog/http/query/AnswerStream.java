@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.api.Wait;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.QueryRequest;
@@ -122,6 +123,14 @@ final class AnswerStream implements Queries.Client {
     if (spool.hasUncutRows() && !isWakingSoon) {
       isWakingSoon = true;
       onLoop(this::linger);
+    }
+  }
+
+  @Override
+  public synchronized void waiting(List<Wait> peers) {
+    if (!isOver) {
+      spool.waiting(peers);
+      onLoop(this::send);
     }
   }
 

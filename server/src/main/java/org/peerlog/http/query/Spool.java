@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.api.Wait;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.value.Value;
 
@@ -38,6 +39,11 @@ final class Spool {
       }
     }
     return filled;
+  }
+
+  void waiting(List<Wait> peers) {
+    lines.waiting(peers);
+    cut();
   }
 
   boolean hasUncutRows() {

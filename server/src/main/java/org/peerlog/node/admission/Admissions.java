@@ -23,6 +23,7 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.api.Wait;
 import org.peerlog.value.Value;
 
 /**
@@ -197,6 +198,11 @@ public final class Admissions implements Queries {
     @Override
     public void progress(long queuedMillis) {
       requireNonNull(ticket).progress(queuedMillis, clockMillis.getAsLong());
+    }
+
+    @Override
+    public void waiting(List<Wait> peers) {
+      requireNonNull(client).waiting(peers);
     }
 
     @Override

@@ -92,7 +92,6 @@ final class Worker implements EngineHost {
       long now = System.nanoTime();
       if (now - nextTick >= 0) {
         nextTick = now + TICK_NANOS;
-        guarded(Engine::tick);
         footprint = engine.footprint();
         afterTick.accept(this);
       }
@@ -145,6 +144,11 @@ final class Worker implements EngineHost {
   }
 
   @Override
+  public void wake() {
+    submit(_ -> {});
+  }
+
+  @Override
   public long randomLong() {
     return ThreadLocalRandom.current().nextLong();
   }
@@ -155,19 +159,20 @@ final class Worker implements EngineHost {
   }
 
   @Override
-  public void gaveUp(int originNode, Message.Fault trouble) {
+  public void gaveUp(int originNode, Message.Fault fault) {
     log.info(
         "query {} from node {}: gave up attempt {} here, since {} {}",
-        HexFormat.of().toHexDigits(trouble.query()),
+        HexFormat.of().toHexDigits(fault.query()),
         originNode,
-        trouble.attempt() + 1,
-        switch (trouble.cause()) {
+        fault.attempt() + 1,
+        switch (fault.cause()) {
           case LINK_LOST, LINK_SILENT -> "frames were lost between this node and node";
           case COPY_UNAVAILABLE -> "this node has no serving copy of peer";
+          case ORIGIN_UNKNOWN -> "its origin is not in the directory of node";
           case TOO_BIG -> "it ran out of memory at peer";
           case INTERNAL_ERROR -> "it met a bug at peer";
         },
-        trouble.subject());
+        fault.subject());
   }
 
   /** A node with a dead worker would answer pings but not queries, and so never be failed over. */

@@ -11,7 +11,7 @@ import org.peerlog.engine.wire.Message;
 class BatchRelayTest {
   private static final long AT_ONCE = Long.MIN_VALUE;
 
-  private final BatchRelay office = new BatchRelay();
+  private final BatchRelay relay = new BatchRelay();
   private long nextId;
 
   @Test
@@ -19,13 +19,13 @@ class BatchRelayTest {
     for (int caller = 1; caller <= 40; caller++) {
       report(caller, 0, 99);
     }
-    BatchRelay.Round round = office.takeRound(0);
-    assertThat(round.isWide()).isTrue();
-    assertThat(round.sacks()).hasSize(1);
-    assertThat(round.sacks().getFirst().sealedBatches)
+    List<BatchRelay.Outgoing> round = relay.takeDue(0, _ -> false);
+    assertThat(relay.isWide()).isTrue();
+    assertThat(round).hasSize(1);
+    assertThat(round.getFirst().sealedBatches)
         .extracting(Message.SealedBatch::node)
         .containsExactlyElementsOf(IntStream.rangeClosed(1, 40).boxed().toList());
-    assertThat(office.dueAt()).isEqualTo(Long.MAX_VALUE);
+    assertThat(relay.dueAt()).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
@@ -33,31 +33,32 @@ class BatchRelayTest {
     for (int caller = 1; caller <= 40; caller++) {
       report(caller, 0, 100 + caller);
     }
-    assertThat(office.takeRound(0).isWide()).isFalse();
+    assertThat(relay.takeDue(0, _ -> false)).hasSize(40);
+    assertThat(relay.isWide()).isFalse();
   }
 
   @Test
   void aRoundWaitsForAllButAFewStragglers() {
     sendRoundTo(32);
     for (int node = 0; node < 30; node++) {
-      assertThat(office.dueAt()).isNotEqualTo(AT_ONCE);
+      assertThat(relay.dueAt()).isNotEqualTo(AT_ONCE);
       report(node, 1, 99);
     }
-    assertThat(office.dueAt()).isEqualTo(AT_ONCE);
+    assertThat(relay.dueAt()).isEqualTo(AT_ONCE);
   }
 
   @Test
   void patienceFollowsTheMedianAndHasAnEnd() {
     sendRoundTo(4);
     report(0, 5, 99);
-    assertThat(office.dueAt()).isEqualTo(200);
+    assertThat(relay.dueAt()).isEqualTo(200);
     report(1, 10, 99);
-    assertThat(office.dueAt()).isEqualTo(50);
+    assertThat(relay.dueAt()).isEqualTo(50);
   }
 
   private void sendRoundTo(int nodes) {
     report(99, 0, IntStream.range(0, nodes).toArray());
-    office.takeRound(0);
+    relay.takeDue(0, _ -> false);
   }
 
   private void report(int sender, long now, int... addressees) {
@@ -65,6 +66,6 @@ class BatchRelayTest {
         IntStream.of(addressees)
             .mapToObj(node -> new Message.SealedBatch(node, nextId++, new byte[8]))
             .toList();
-    office.receive(sender, sealedBatches, CriticalPath.START, now);
+    relay.receive(sender, sealedBatches, CriticalPath.START, now);
   }
 }
