@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.language.parser.Edition;
 
 /**
  * One peer's rules, checked: they are safe under their modes, every local relation exists with one
@@ -17,14 +18,16 @@ import org.peerlog.language.ast.Relation;
  */
 public final class Program {
   /** A peer's program before its first write. */
-  public static final Program EMPTY = new Program("", List.of(), List.of());
+  public static final Program EMPTY = new Program("", Edition.CURRENT, List.of(), List.of());
 
   private final String source;
+  private final Edition edition;
   private final Map<String, Relation> relations = new LinkedHashMap<>();
   private final List<Index> indexes;
 
-  Program(String source, List<Relation> relations, List<Index> indexes) {
+  Program(String source, Edition edition, List<Relation> relations, List<Index> indexes) {
     this.source = source;
+    this.edition = edition;
     relations.forEach(relation -> this.relations.put(relation.name(), relation));
     this.indexes = List.copyOf(indexes);
   }
@@ -33,7 +36,16 @@ public final class Program {
    * @throws InvalidException at the first thing that is wrong with the text
    */
   public static Program parse(String source) {
-    return ProgramReader.read(source);
+    return parse(source, Edition.CURRENT);
+  }
+
+  /** Reads stored rules, in the edition of the language that they were installed under. */
+  public static Program parse(String source, Edition edition) {
+    return ProgramReader.read(source, edition);
+  }
+
+  public Edition edition() {
+    return edition;
   }
 
   public String source() {

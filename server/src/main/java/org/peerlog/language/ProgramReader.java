@@ -35,6 +35,7 @@ import org.peerlog.language.grammar.DatalogParser.NameContext;
 import org.peerlog.language.grammar.DatalogParser.PeerNameContext;
 import org.peerlog.language.grammar.DatalogParser.StatementContext;
 import org.peerlog.language.parser.ClauseReader;
+import org.peerlog.language.parser.Edition;
 import org.peerlog.language.parser.StatementParser;
 import org.peerlog.language.parser.Tokens;
 import org.peerlog.value.Names;
@@ -63,16 +64,16 @@ final class ProgramReader {
 
   private ProgramReader() {}
 
-  static Program read(String source) {
+  static Program read(String source, Edition edition) {
     var reader = new ProgramReader();
-    StatementParser.read(source, reader::statement);
+    StatementParser.read(source, edition, reader::statement);
     reader.modes.forEach(Runnable::run);
     reader.references.forEach(Runnable::run);
     List<Index> indexes = new ArrayList<>();
     List<Relation> relations = new ArrayList<>();
     reader.drafts.values().forEach(draft -> relations.add(draft.finish(indexes)));
     Stratification.check(relations);
-    return new Program(source, relations, indexes);
+    return new Program(source, edition, relations, indexes);
   }
 
   private void statement(StatementContext statement) {
@@ -164,13 +165,15 @@ final class ProgramReader {
     String word = Tokens.name(context);
     return switch (word) {
       case "int" -> Type.INT;
+      case "decimal" -> Type.DECIMAL;
+      case "date" -> Type.DATE;
       case "text" -> Type.TEXT;
       default ->
           throw new InvalidException(
               "unknown_type",
               Tokens.span(context),
               "there is no type " + Tokens.quoted(word),
-              "use `text` or `int`");
+              "use `text`, `int`, `decimal` or `date`");
     };
   }
 

@@ -21,6 +21,7 @@ import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogParser.StatementContext;
 import org.peerlog.language.parser.ClauseReader;
 import org.peerlog.language.parser.ClauseReader.Goal;
+import org.peerlog.language.parser.Edition;
 import org.peerlog.language.parser.StatementParser;
 import org.peerlog.language.parser.Tokens;
 
@@ -37,7 +38,7 @@ final class QueryReader {
   }
 
   Query read(String text) {
-    Span end = StatementParser.read(text, this::statement);
+    Span end = StatementParser.read(text, Edition.CURRENT, this::statement);
     if (goal == null) {
       throw new InvalidException(
           "no_goal", end, "the query asks nothing", "end it with a goal, as in `?- part(P).`");

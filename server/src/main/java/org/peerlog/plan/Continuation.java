@@ -33,16 +33,17 @@ public record Continuation(Goal goal, boolean negated, int width, Operands argum
     if (second == null
         || !(second.callee() instanceof Callee.Named(Goal goal))
         || !(second.peer() instanceof Operand.Slot)
-        || second.arguments().contains(Operand.Slot.SELF)) {
+        || second.arguments().contains(Operand.Slot.SELF)
+        || second.arguments().contains(Operand.Slot.TODAY)) {
       return null;
     }
-    // The first step fills the slots after the peer's own name, one for each column.
+    // The first step fills the slots after the peer's name and the date, one for each column.
     List<Operand> arguments =
         second.arguments().stream()
             .map(
                 operand ->
                     operand instanceof Operand.Slot(int slot)
-                        ? new Operand.Slot(slot - 1)
+                        ? new Operand.Slot(slot - Plan.BINDING_SLOT)
                         : operand)
             .toList();
     return new Continuation(

@@ -1,8 +1,8 @@
 package org.peerlog.plan;
 
 /**
- * Overflow, division by zero, or arithmetic on text. The message holds no values, which may be
- * private.
+ * Overflow, division by zero, or a value of the wrong kind. The message holds no values, which may
+ * be private.
  */
 public final class EvaluationException extends RuntimeException {
   public EvaluationException(String problem) {

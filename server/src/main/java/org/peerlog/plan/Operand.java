@@ -1,8 +1,8 @@
 package org.peerlog.plan;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.peerlog.language.ast.Expression;
-import org.peerlog.value.Int;
 import org.peerlog.value.Value;
 
 /** Where a step gets a value. A frame holds one rule's variables, each in its slot. */
@@ -12,6 +12,9 @@ public sealed interface Operand {
   record Slot(int index) implements Operand {
     /** Slot 0 of every frame is the name of the rule's own peer. */
     public static final Slot SELF = new Slot(0);
+
+    /** Slot 1 is the date of the query. It is no constant, so that queries can share plans. */
+    public static final Slot TODAY = new Slot(1);
 
     @Override
     public Value in(Value[] frame) {
@@ -29,31 +32,24 @@ public sealed interface Operand {
   record Arithmetic(Expression.Operator operator, Operand left, Operand right) implements Operand {
     @Override
     public Value in(Value[] frame) {
-      if (!(left.in(frame) instanceof Int one && right.in(frame) instanceof Int other)) {
-        throw new EvaluationException("arithmetic on text");
-      }
-      long a = one.value();
-      long b = other.value();
-      if (b == 0 && operator == Expression.Operator.DIVIDE) {
-        throw new EvaluationException("division by zero");
-      }
-      try {
-        return new Int(
-            switch (operator) {
-              case ADD -> Math.addExact(a, b);
-              case SUBTRACT -> Math.subtractExact(a, b);
-              case MULTIPLY -> Math.multiplyExact(a, b);
-              case DIVIDE -> Math.divideExact(a, b);
-            });
-      } catch (ArithmeticException _) {
-        throw new EvaluationException("a result does not fit in 64 bits");
-      }
+      return Functions.calculate(operator, left.in(frame), right.in(frame));
+    }
+  }
+
+  /** A built-in function of one or two arguments. */
+  record Call(Expression.Function function, List<Operand> arguments) implements Operand {
+    @Override
+    public Value in(Value[] frame) {
+      Value first = arguments.getFirst().in(frame);
+      return Functions.apply(
+          function, first, arguments.size() == 1 ? first : arguments.getLast().in(frame));
     }
   }
 
   default IntStream slots() {
     return switch (this) {
       case Slot(int index) -> IntStream.of(index);
+      case Call call -> call.arguments().stream().flatMapToInt(Operand::slots);
       case Constant _ -> IntStream.empty();
       case Arithmetic(var _, var left, var right) -> IntStream.concat(left.slots(), right.slots());
     };

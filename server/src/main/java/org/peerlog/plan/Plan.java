@@ -1,15 +1,19 @@
 package org.peerlog.plan;
 
 import java.util.List;
+import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
 /**
- * How to evaluate one goal. A frame starts with the peer's name and then the binding. Equal only to
- * itself.
+ * How to evaluate one goal. A frame starts with the peer's name, the query's date, and then the
+ * binding. Equal only to itself.
  */
 public final class Plan {
   /** Stands for the name of a query's body. */
   public static final String QUERY = "?-";
+
+  /** The slot of a frame at which the binding starts. */
+  public static final int BINDING_SLOT = 2;
 
   private final Goal goal;
   private final Source source;
@@ -125,21 +129,23 @@ public final class Plan {
   }
 
   /** The frame that its roots start from, for the binding that the array begins with. */
-  public Value[] newFrame(Value peer, Value[] binding) {
+  public Value[] newFrame(Value peer, Date today, Value[] binding) {
     var frame = new Value[frameSize];
     frame[0] = peer;
+    frame[1] = today;
     for (int i = 0; i < bindingWidth; i++) {
-      frame[1 + i] = binding[i];
+      frame[BINDING_SLOT + i] = binding[i];
     }
     return frame;
   }
 
   /** The same, for a binding that is still in its caller's frame. */
-  public Value[] newFrame(Value peer, Operands binding, Value[] callers) {
+  public Value[] newFrame(Value peer, Date today, Operands binding, Value[] callers) {
     var frame = new Value[frameSize];
     frame[0] = peer;
+    frame[1] = today;
     for (int i = 0; i < bindingWidth; i++) {
-      frame[1 + i] = binding.at(i, callers);
+      frame[BINDING_SLOT + i] = binding.at(i, callers);
     }
     return frame;
   }

@@ -17,16 +17,7 @@ public sealed interface Step {
 
   record Test(Literal.Comparison.Operator operator, Operand left, Operand right) implements Step {
     public boolean holds(Value[] frame) {
-      Value one = left.in(frame);
-      Value other = right.in(frame);
-      return switch (operator) {
-        case EQUAL -> one.equals(other);
-        case NOT_EQUAL -> !one.equals(other);
-        case LESS -> one.compareTo(other) < 0;
-        case AT_MOST -> one.compareTo(other) <= 0;
-        case GREATER -> one.compareTo(other) > 0;
-        case AT_LEAST -> one.compareTo(other) >= 0;
-      };
+      return Functions.compare(operator, left.in(frame), right.in(frame));
     }
   }
 

@@ -2,9 +2,12 @@ package org.peerlog.value;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what {@link ByteWriter} wrote. The bytes may be hostile: every flaw is a {@link
@@ -13,6 +16,9 @@ import java.util.Arrays;
 public final class ByteReader {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** The places, 124 bits of digits, and the zero byte. */
+  private static final int LONGEST_NUMBER = 20;
 
   private final byte[] bytes;
   private final int end;
@@ -47,15 +53,24 @@ public final class ByteReader {
     advance(length);
   }
 
-  /** Passes over a value without building it, and says what it was. */
-  public Type skipValue() {
+  /** Passes over a value without building it. Only its length is checked. */
+  public void skipValue() {
     int tag = getInt();
-    if (tag != ByteWriter.INT_TAG) {
+    if (tag == ByteWriter.NOT_TEXT) {
+      skipGroups();
+    } else {
       advance(tag - 1);
-      return Type.TEXT;
     }
-    getVarint();
-    return Type.INT;
+  }
+
+  /** Passes over a value, and says whether it is a valid one for a column of that type. */
+  public boolean skipValueOf(Type type) {
+    if (type != Type.TEXT) {
+      return type.admits(getValue());
+    }
+    boolean isText = position < end && bytes[position] != ByteWriter.NOT_TEXT;
+    skipValue();
+    return isText;
   }
 
   /** From 0 to 255. */
@@ -115,13 +130,59 @@ public final class ByteReader {
     return new String(bytes, advance(length), length, StandardCharsets.UTF_8);
   }
 
+  /** Refuses a number or a date in any but the one form that {@link ByteWriter} gives it. */
   public Value getValue() {
     int tag = getInt();
-    if (tag != ByteWriter.INT_TAG) {
+    if (tag != ByteWriter.NOT_TEXT) {
       return new Text(getRaw(tag - 1));
     }
-    long zigzag = getVarint();
-    return new Int((zigzag >>> 1) ^ -(zigzag & 1));
+    int from = position;
+    skipGroups();
+    int last = position - 1;
+    if (last == from || bytes[last] != 0) {
+      return new Int(signed(from, position));
+    }
+    int places = bytes[from] & 0x7F;
+    boolean isShortest = last - from == 2 || (last - from > 2 && (bytes[last - 1] & 0x7F) != 0);
+    Value value = places == 0 ? Date.ofEpochDay(signed(from + 1, last)) : decimal(from, last);
+    if (value == null || !isShortest) {
+      throw new MalformedException("a date or a decimal is out of range, or has needless digits");
+    }
+    return value;
+  }
+
+  /** Moves past the next byte that lacks the top bit. */
+  private void skipGroups() {
+    int from = position;
+    while (bytes[advance(1)] < 0) {
+      if (position - from >= LONGEST_NUMBER) {
+        throw new MalformedException("a number is too long");
+      }
+    }
+  }
+
+  /** The signed number in these groups of seven bits. */
+  private long signed(int from, int to) {
+    long zigzag = 0;
+    for (int at = to - 1; at >= from; at--) {
+      if (zigzag >>> (Long.SIZE - 7) != 0) {
+        throw new MalformedException("a number is too long");
+      }
+      zigzag = zigzag << 7 | (bytes[at] & 0x7F);
+    }
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** The places are at {@code from}, and the digits follow. Null if they end in a zero. */
+  private @Nullable Value decimal(int from, int to) {
+    int places = bytes[from] & 0x7F;
+    BigInteger zigzag = BigInteger.ZERO;
+    for (int at = to - 1; at > from; at--) {
+      zigzag = zigzag.shiftLeft(7).or(BigInteger.valueOf(bytes[at] & 0x7F));
+    }
+    BigInteger digits = (zigzag.testBit(0) ? zigzag.not() : zigzag).shiftRight(1);
+    Numeric number = Numeric.exactly(new BigDecimal(digits, places));
+    return number != null && number.toBigDecimal().scale() == places ? number : null;
   }
 
   private int advance(int length) {

@@ -1,12 +1,35 @@
 package org.peerlog.value;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** A growing buffer of varints and values, read back by {@link ByteReader}. */
+/**
+ * A growing buffer of varints and values, read back by {@link ByteReader}. A varint is a number in
+ * groups of seven bits, lowest first, with the top bit set in every byte but the last. A value is
+ * written like this, where a signed number n is first mapped to 2n, or if negative to -2n-1:
+ *
+ * <pre>
+ * text           varint of the length plus 1, then the UTF-8    "ab"        03 61 62
+ * whole number   00, then a varint                              3           00 06
+ * date           00, 80, the days since 1970, 00                1970-01-04  00 80 86 00
+ * other number   00, 80 plus the places, the digits, 00         0.25        00 82 b2 00
+ * </pre>
+ *
+ * <p>Days and digits are in groups of seven bits too, all with the top bit set. So whatever is not
+ * text is a zero byte and then bytes up to the first without the top bit, and is skipped alike. A
+ * varint of several bytes never ends in a zero byte, which tells dates and decimals from integers.
+ *
+ * <p>Invariant: two values are equal exactly if their bytes are, and no value's bytes begin with
+ * another's. Rows can therefore be compared and hashed without being decoded. This form is on disk.
+ */
 public final class ByteWriter {
-  /** A value starts with a varint: this for an integer, or else the text's length plus one. */
-  static final int INT_TAG = 0;
+  /** The first byte of every value that is not text. */
+  static final int NOT_TEXT = 0;
+
+  /** The top bit of a byte. */
+  static final int MORE = 0x80;
 
   private static final int LONGEST_VARINT = 10;
 
@@ -63,8 +86,33 @@ public final class ByteWriter {
     if (value instanceof Text text) {
       return putVarint(text.utf8().length + 1L).putRaw(text.utf8(), 0, text.utf8().length);
     }
-    long number = ((Int) value).value();
-    return putByte(INT_TAG).putVarint((number << 1) ^ (number >> 63));
+    if (value instanceof Int number) {
+      return putByte(NOT_TEXT).putVarint(zigzag(number.value()));
+    }
+    if (value instanceof Date date) {
+      return putByte(NOT_TEXT).putByte(MORE).putVarint(zigzag(date.epochDay())).endWithZero();
+    }
+    return putDecimal(((Decimal) value).toBigDecimal());
+  }
+
+  private ByteWriter putDecimal(BigDecimal number) {
+    putByte(NOT_TEXT).putByte(MORE | number.scale());
+    BigInteger doubled = number.unscaledValue().shiftLeft(1);
+    BigInteger rest = doubled.signum() < 0 ? doubled.not() : doubled;
+    for (; rest.bitLength() >= Long.SIZE; rest = rest.shiftRight(7)) {
+      putByte(rest.intValue() | MORE);
+    }
+    return putVarint(rest.longValue()).endWithZero();
+  }
+
+  /** Makes the varint that was just written go on, to a zero byte. */
+  private ByteWriter endWithZero() {
+    bytes[size - 1] |= (byte) MORE;
+    return putByte(0);
+  }
+
+  private static long zigzag(long number) {
+    return (number << 1) ^ (number >> 63);
   }
 
   public int size() {

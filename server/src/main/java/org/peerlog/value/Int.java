@@ -1,10 +1,11 @@
 package org.peerlog.value;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
-/** A 64-bit integer. */
-public final class Int extends Value {
+/** A whole number. */
+public final class Int extends Numeric {
   private final long value;
 
   public Int(long value) {
@@ -13,6 +14,11 @@ public final class Int extends Value {
 
   public long value() {
     return value;
+  }
+
+  @Override
+  public BigDecimal toBigDecimal() {
+    return BigDecimal.valueOf(value);
   }
 
   @Override

@@ -4,11 +4,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * One column of one fact. Integers sort before text, and text by code point.
+ * One column of one fact: a number, a date or text. They sort in that order, and text sorts by code
+ * point.
+ *
+ * <p>Invariant: a value has one representation. A whole number is always an {@link Int} and never a
+ * {@link Decimal}, so equal values have equal hash codes, and equal bytes in a {@link ByteWriter}.
  *
  * <p>Not an interface, or the JVM would check the type of every value that is put in an array.
  */
-public abstract sealed class Value implements Comparable<Value> permits Int, Text {
+public abstract sealed class Value implements Comparable<Value> permits Numeric, Date, Text {
   /** The row with no columns. */
   public static final Value[] NONE = {};
 
@@ -22,13 +26,24 @@ public abstract sealed class Value implements Comparable<Value> permits Int, Tex
     return new Text(text.getBytes(StandardCharsets.UTF_8));
   }
 
+  public final Kind kind() {
+    return this instanceof Text ? Kind.TEXT : this instanceof Date ? Kind.DATE : Kind.NUMBER;
+  }
+
   @Override
   public final int compareTo(Value other) {
-    if (this instanceof Int a) {
-      return other instanceof Int b ? Long.compare(a.value(), b.value()) : -1;
+    if (this instanceof Int a && other instanceof Int b) {
+      return Long.compare(a.value(), b.value());
     }
-    return other instanceof Text text
-        ? Arrays.compareUnsigned(((Text) this).utf8(), text.utf8())
-        : 1;
+    if (this instanceof Text a && other instanceof Text b) {
+      return Arrays.compareUnsigned(a.utf8(), b.utf8());
+    }
+    if (this instanceof Date a && other instanceof Date b) {
+      return Integer.compare(a.epochDay(), b.epochDay());
+    }
+    if (this instanceof Numeric a && other instanceof Numeric b) {
+      return a.toBigDecimal().compareTo(b.toBigDecimal());
+    }
+    return kind().compareTo(other.kind());
   }
 }

@@ -50,6 +50,7 @@ import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
 import org.peerlog.store.Write;
 import org.peerlog.store.rocks.RocksStores;
+import org.peerlog.value.Dates;
 import org.peerlog.value.Value;
 
 /**
@@ -155,6 +156,7 @@ public final class EngineBenchmark implements Snapshots {
         new Question.Asker("bench", ask.form().needsOwner()),
         Query.parse(ask.text(WORLD), rules, ask.form().needsOwner()),
         Map.of(),
+        Dates.TODAY,
         Duration.ofHours(1));
   }
 
@@ -178,7 +180,7 @@ public final class EngineBenchmark implements Snapshots {
             if (!verdict.isComplete()) {
               throw new AssertionError(verdict.missing());
             }
-            var _ = lines.finish(verdict, null, false);
+            var _ = lines.finish(verdict, Dates.TODAY, null, false);
             finished.add(verdict.stats());
           }
         };

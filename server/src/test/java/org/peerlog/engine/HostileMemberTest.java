@@ -131,7 +131,9 @@ class HostileMemberTest {
     var peers = new Peers("", ONE);
     askAndHold(peers);
     Terms honest = Terms.decode(last(Message.Work.class).terms());
-    byte[] terms = new Terms(honest.route(), "x".repeat(MIB), 1000, honest.pins(), false).encode();
+    byte[] terms =
+        new Terms(honest.route(), "x".repeat(MIB), 1000, honest.today(), honest.pins(), false)
+            .encode();
     inject(
         peers, 0, 2, new Message.Bundle(7, 0, terms, CriticalPath.START, 1000, false, List.of()));
     assertThat(peers.memory(2).heldBytes()).isGreaterThan(MIB);

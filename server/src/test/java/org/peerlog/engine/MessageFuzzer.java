@@ -33,6 +33,7 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.transport.Seals;
+import org.peerlog.value.Dates;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -224,7 +225,8 @@ public final class MessageFuzzer {
     var asker = new Question.Asker("auditor", /* isOwner= */ false);
     Peer origin = DIRECTORY.peers().getFirst();
     var question =
-        new Question(origin, asker, audit.query, Map.of(), Duration.ofMillis(DEADLINE_MILLIS));
+        new Question(
+            origin, asker, audit.query, Map.of(), Dates.TODAY, Duration.ofMillis(DEADLINE_MILLIS));
     engines.getFirst().ask(query, question, answer);
     return answer;
   }

@@ -43,6 +43,7 @@ import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.transport.Seals;
+import org.peerlog.value.Dates;
 import org.peerlog.value.Value;
 
 /**
@@ -190,6 +191,7 @@ final class Peers {
             new Question.Asker("tester", isOwner),
             Query.parse(text, programs.getFirst(), isOwner),
             Map.of(),
+            Dates.TODAY,
             Duration.ofMinutes(1),
             wantsProof);
     var answer = new Answer(question.answerWidth());

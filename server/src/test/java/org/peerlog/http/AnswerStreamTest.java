@@ -46,9 +46,12 @@ class AnswerStreamTest {
   void rowsArriveWhileTheQueryStillRuns() throws Exception {
     try (var api = new TestApi(folder, ROOMY)) {
       var answer =
-          api.query("{\"query\": \"?- e(N, T).\", \"profile\": true, \"as_of\": {\"smelt\": 3}}");
+          api.query(
+              "{\"query\": \"?- e(N, T).\", \"profile\": true, \"as_of\": {\"smelt\": 3},"
+                  + " \"today\": \"2031-05-06\"}");
       TestApi.Asked asked = api.asked();
       assertThat(asked.question().asOf()).isEqualTo(Map.of("smelt", 3L));
+      assertThat(asked.question().today()).hasToString("2031-05-06");
       assertThat(asked.question().asker()).isEqualTo(new Question.Asker("auditor", false));
       Iterator<JsonNode> lines = answer.get();
       assertThat(lines.next()).isEqualTo(parse("{\"columns\": [\"N\", \"T\"]}"));
@@ -61,7 +64,7 @@ class AnswerStreamTest {
           .isEqualTo(
               parse(
                   """
-                  {"status": "complete", "missing": [], "versions": {"acme": 7},
+                  {"status": "complete", "missing": [], "versions": {"acme": 7}, "today": "2031-05-06",
                    "stats": {"rows": 1, "peers": 2, "messages": 3, "bytes": 4, "facts_read": 5,
                              "tuples_shipped": 6, "hops": 7, "attempts": 8, "elapsed_ms": 9},
                    "work": {"acme": {"facts_read": 5, "tuples_shipped": 6}},

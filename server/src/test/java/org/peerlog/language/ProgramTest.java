@@ -139,6 +139,9 @@ class ProgramTest {
       case Variable variable -> variable.name();
       case Constant(var value) -> value.toString();
       case Term.Self _ -> "self";
+      case Term.Today _ -> "today";
+      case Expression.Call call ->
+          call.function() + call.arguments().stream().map(ProgramTest::show).toList().toString();
       case Expression.Minus(var operand) -> "minus " + show(operand);
       case Expression.Arithmetic(var operator, var left, var right) ->
           "(" + show(left) + " " + operator + " " + show(right) + ")";

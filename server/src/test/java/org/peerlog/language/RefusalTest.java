@@ -33,7 +33,12 @@ class RefusalTest {
           p(X) :- n(X)^                             | syntax | ends in the middle
           p(^"open                                  | syntax | no closing quote
           p(^'a').                                  | syntax | double quotes
-          p(^1.5).                                  | syntax | whole
+          p(^0.1234567890123456789).                | bad_number | 18 decimal places
+          p(^2027-02-30).                           | bad_date | exists
+          p(X) :- n(X), X = ^2027-4-4.              | bad_date | spaces around
+          ^today(1).                                | syntax | reserved
+          p(Y) :- n(X), Y = length^(X).             | syntax | the functions are
+          p(Y) :- n(X), Y = ^ratio(X).              | wrong_arity | two arguments
           p^@b(1).                                  | syntax | always local
           p(X ^+ 1) :- n(X).                        | syntax | only in comparisons
           p(X) :- n(X), n(X ^+ 1).                  | syntax | only in comparisons
@@ -51,7 +56,7 @@ class RefusalTest {
           p(^"\\ud800").                            | bad_escape | surrogate
           p(^9223372036854775808).                  | bad_number | 64 bits
           p(^-9223372036854775809).                 | bad_number | 64 bits
-          .decl q(x: ^float).                       | unknown_type | `text` or `int`
+          .decl q(x: ^float).                       | unknown_type | `decimal` or `date`
           .decl q(x: int, ^x: int).                 | duplicate | twice
           .decl ^n(x: int).                         | duplicate | line 1
           .index e(y, ^y).                          | duplicate | twice

@@ -18,6 +18,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.language.Query;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.simulation.workload.Workload;
+import org.peerlog.value.Dates;
 import org.peerlog.value.Value;
 
 /**
@@ -113,6 +114,7 @@ final class Simulation {
             new Question.Asker(isOwner ? "owner" : "auditor", isOwner),
             Query.parse(text, history.at(version).program(), isOwner),
             asOf,
+            Dates.TODAY,
             Duration.ofMillis(
                 (dice.chance(0.1) ? dice.magnitude(MILLISECOND, 3 * SECOND) : Judge.TIME_ENOUGH)
                     / MILLISECOND));

@@ -1,4 +1,4 @@
-// The rule language; docs/language.md is its reference. No decision looks more than four tokens
+// The rule language; docs/language.md is its reference. No decision looks more than nine tokens
 // ahead or needs to know its caller, so ANTLR's fast SLL prediction is exact for it.
 grammar Datalog;
 
@@ -27,25 +27,29 @@ literal : NOT? atom | aggregate | comparison ;
 atom      : name ('@' peer)? arguments ;
 peer      : VARIABLE | SELF | peerName ;
 arguments : '(' (term (',' term)*)? ')' ;
-term      : MINUS INTEGER | operand ;
-operand   : VARIABLE | INTEGER | STRING | SELF | name ;
+term      : MINUS (INTEGER | DECIMAL) | operand ;
+operand   : VARIABLE | INTEGER | DECIMAL | DATE | STRING | SELF | TODAY | name ;
 
 aggregate  : term EQUAL name '{' term (',' term)* ':' body '}' ;
 comparison : sum operator=(EQUAL | NOT_EQUAL | LESS | AT_MOST | GREATER | AT_LEAST) sum ;
 sum        : product (operators+=(PLUS | MINUS) product)* ;
 product    : factor (operators+=(TIMES | DIVIDE) factor)* ;
-factor     : MINUS factor | '(' sum ')' | operand ;
+factor     : MINUS factor | '(' sum ')' | call | operand ;
+call       : FUNCTION '(' sum (',' sum)? ')' ;
 
-// Only `not` and `self` are reserved.
-name : NAME | DECL | INDEX | MODE | EXPORT | TO ;
+// Only `not`, `self` and `today` are reserved.
+name : NAME | FUNCTION | DECL | INDEX | MODE | EXPORT | TO ;
 
 NOT    : 'not' ;
 SELF   : 'self' ;
+TODAY  : 'today' ;
 DECL   : 'decl' ;
 INDEX  : 'index' ;
 MODE   : 'mode' ;
 EXPORT : 'export' ;
 TO     : 'to' ;
+
+FUNCTION : 'ratio' | 'lower' | 'upper' | 'trim' | 'concat' ;
 
 IF          : ':-' ;
 ASK         : '?-' ;
@@ -72,6 +76,9 @@ DIVIDE      : '/' ;
 NAME     : [a-z] [a-zA-Z0-9_]* ;
 VARIABLE : [A-Z_] [a-zA-Z0-9_]* ;
 INTEGER  : [0-9]+ ;
+DECIMAL  : [0-9]+ '.' [0-9]+ ;
+// Wider than a valid date, so that 2027-4-4 is refused rather than taken for a subtraction.
+DATE     : [0-9] [0-9] [0-9] [0-9] '-' [0-9] [0-9]? '-' [0-9] [0-9]? ;
 STRING   : '"' CHARACTER* '"' ;
 
 COMMENT : '%' ~[\r\n]* -> skip ;
@@ -79,7 +86,6 @@ SPACE   : [ \t\r\n\f\uFEFF]+ -> skip ;
 
 // No rule accepts these. They are tokens so that the parser can say what is wrong with them.
 OPEN_STRING : '"' CHARACTER* ;
-FRACTION    : [0-9]+ '.' [0-9]+ ;
 STRAY       : . ;
 
 fragment CHARACTER : ~["\\\r\n] | '\\' ~[\r\n] ;

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.Query;
+import org.peerlog.value.Date;
 
 /**
  * A query as a client asked it.
@@ -11,6 +12,7 @@ import org.peerlog.language.Query;
  * @param origin the peer where it was asked
  * @param query checked against that peer's rules, at its version in {@code asOf} if it has one
  * @param asOf versions by peer name
+ * @param today the value of {@code today} in every rule, at every peer
  * @param timeLeft until the deadline
  * @param waited since it was asked
  * @param wantsProof whether each row is to be a {@link org.peerlog.proof.Proof} of the body
@@ -20,6 +22,7 @@ public record Question(
     Asker asker,
     Query query,
     Map<String, Long> asOf,
+    Date today,
     Duration timeLeft,
     Duration waited,
     boolean wantsProof) {
@@ -28,14 +31,20 @@ public record Question(
       Asker asker,
       Query query,
       Map<String, Long> asOf,
+      Date today,
       Duration timeLeft,
       boolean wantsProof) {
-    this(origin, asker, query, asOf, timeLeft, Duration.ZERO, wantsProof);
+    this(origin, asker, query, asOf, today, timeLeft, Duration.ZERO, wantsProof);
   }
 
   public Question(
-      Peer origin, Asker asker, Query query, Map<String, Long> asOf, Duration timeLeft) {
-    this(origin, asker, query, asOf, timeLeft, false);
+      Peer origin,
+      Asker asker,
+      Query query,
+      Map<String, Long> asOf,
+      Date today,
+      Duration timeLeft) {
+    this(origin, asker, query, asOf, today, timeLeft, false);
   }
 
   public int answerWidth() {
@@ -49,6 +58,7 @@ public record Question(
         asker,
         query,
         asOf,
+        today,
         spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
         waited.plus(spent),
         wantsProof);
@@ -56,7 +66,7 @@ public record Question(
 
   /** Another question from the same asker. */
   public Question about(Query other, Map<String, Long> versions, boolean proof) {
-    return new Question(origin, asker, other, versions, timeLeft, proof);
+    return new Question(origin, asker, other, versions, today, timeLeft, proof);
   }
 
   /**

@@ -93,7 +93,13 @@ public final class QueryCoordinator {
             question.asOf(), results.versions(), !sawInconsistency, route, context.directory());
     long allowedMillis = question.waited().plus(question.timeLeft()).toMillis();
     var terms =
-        new Terms(route, question.asker().name(), allowedMillis, pinning.inTerms(), asWritten);
+        new Terms(
+            route,
+            question.asker().name(),
+            allowedMillis,
+            question.today(),
+            pinning.inTerms(),
+            asWritten);
     var attempt = new Attempt(context, query, attempts++, terms, deadline, results);
     become(new Running(attempt));
     attempt.start(question, pinning);

@@ -14,6 +14,7 @@ import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Subquery;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.EvaluationException;
+import org.peerlog.plan.Folds;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
 import org.peerlog.value.Value;

@@ -92,7 +92,10 @@ final class ContinuationRunner {
     Page second =
         table != null && table.plan.isSelfContained()
             ? site.spot.answers(
-                visit, table.plan, table.plan.newFrame(visit.name, continuation.arguments(), first))
+                visit,
+                table.plan,
+                table.plan.newFrame(
+                    visit.name, site.terms.today(), continuation.arguments(), first))
             : null;
     if (table == null || (second == null && continuation.negated())) {
       site.router.answer(visit, address, address.inbox(), tag, first, 0, first.length);

@@ -2,6 +2,7 @@ package org.peerlog.engine.site;
 
 import java.util.stream.IntStream;
 import org.peerlog.plan.EvaluationException;
+import org.peerlog.plan.Folds;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
 import org.peerlog.store.Page;

@@ -133,7 +133,9 @@ final class InlineEvaluator {
     agenda.spend(1);
     checkFuel();
     Plan plan = requireNonNull(target.local()).plan();
-    Value[] own = plan.newFrame(caller.visit.name, target.arguments(), frame);
+    Value[] own =
+        plan.newFrame(
+            caller.visit.name, caller.visit.site.terms.today(), target.arguments(), frame);
     if (solve(caller.visit, plan, own) instanceof Page answers) {
       caller.visit.called(caller.plan, plan, answers);
       return answers;
@@ -164,8 +166,9 @@ final class InlineEvaluator {
     }
 
     boolean isOf(PeerContext other, Value[] otherFrame) {
-      int end = 1 + plan.bindingWidth();
-      return visit == other && Arrays.equals(frame, 1, end, otherFrame, 1, end);
+      int end = Plan.BINDING_SLOT + plan.bindingWidth();
+      return visit == other
+          && Arrays.equals(frame, Plan.BINDING_SLOT, end, otherFrame, Plan.BINDING_SLOT, end);
     }
 
     void add(Step.Emit emit, Value[] from) {

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.table.RowSet;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.plan.Plan;
 import org.peerlog.store.Page;
 import org.peerlog.value.Value;
 
@@ -39,7 +40,7 @@ final class InlineMemo {
   }
 
   private int numberOf(Value[] frame) {
-    int added = bindings.add(0, frame, 1);
+    int added = bindings.add(0, frame, Plan.BINDING_SLOT);
     if (RowSet.isNew(added)) {
       answers.add(null);
     }

@@ -28,7 +28,10 @@ final class Interpreter {
 
   void start(Subgoal subgoal, Value[] binding) {
     SubgoalTable table = subgoal.table;
-    run(table.plan.roots(), table.plan.newFrame(table.visit.name, binding), subgoal);
+    run(
+        table.plan.roots(),
+        table.plan.newFrame(table.visit.name, table.site.terms.today(), binding),
+        subgoal);
   }
 
   void run(Branch[] branches, Value[] frame, Subgoal subgoal) {
@@ -149,7 +152,10 @@ final class Interpreter {
         plan == null
             ? null
             : spot.answers(
-                caller.visit, plan, plan.newFrame(caller.visit.name, target.arguments(), frame));
+                caller.visit,
+                plan,
+                plan.newFrame(
+                    caller.visit.name, caller.site.terms.today(), target.arguments(), frame));
     if (plan != null && answers != null) {
       caller.visit.called(caller.plan, plan, answers);
     } else {

@@ -141,7 +141,7 @@ final class SubgoalTable {
   private boolean evaluate(ReturnAddress address, long tag, Value[] binding, boolean saysComplete) {
     Page answers =
         plan.isSelfContained()
-            ? site.spot.answers(visit, plan, plan.newFrame(visit.name, binding))
+            ? site.spot.answers(visit, plan, plan.newFrame(visit.name, site.terms.today(), binding))
             : null;
     if (answers != null) {
       for (int row = 0; row < answers.rows(); row++) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Int;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -30,11 +31,12 @@ public final class DedupSet {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** A value's first byte is the length of a short text, or one of the two marks after this. */
+  /** A value's first byte is the length of a short text, or one of the marks after this. */
   private static final int LONGEST_PACKED = 63;
 
   private static final int INTEGER = 64;
   private static final int LONG_TEXT = 65;
+  private static final int DATE_OR_DECIMAL = 66;
   private static final int MOST_WORDS_PER_VALUE = 8;
   private static final int FIRST_WORDS = 64;
   private static final int LONG_TEXT_OVERHEAD_BYTES = 64;
@@ -154,9 +156,12 @@ public final class DedupSet {
     for (int i = from; i < from + width; i++) {
       if (cells[i] instanceof Text text) {
         pack(text);
-      } else {
+      } else if (cells[i] instanceof Int number) {
         words[end++] = INTEGER;
-        words[end++] = ((Int) cells[i]).value();
+        words[end++] = number.value();
+      } else {
+        words[end++] = DATE_OR_DECIMAL;
+        pack(new Text(new ByteWriter(16).putValue(cells[i]).toArray()));
       }
     }
     long hash = 0;

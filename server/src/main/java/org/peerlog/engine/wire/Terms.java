@@ -6,17 +6,25 @@ import org.peerlog.directory.Peer;
 import org.peerlog.store.Pin;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Date;
+import org.peerlog.value.MalformedException;
 
 /**
  * What the origin lays down for one attempt.
  *
  * @param asker the auditor's name, for disclosure logs
  * @param allowedMillis from the asking to the deadline, so that the time left tells the age
+ * @param today the value of {@code today} in every rule
  * @param pins by peer; the rest use their latest version
  * @param asWritten whether to use the plans of {@code Planner.asWritten}
  */
 public record Terms(
-    Route route, String asker, long allowedMillis, Int2ObjectMap<Pin> pins, boolean asWritten) {
+    Route route,
+    String asker,
+    long allowedMillis,
+    Date today,
+    Int2ObjectMap<Pin> pins,
+    boolean asWritten) {
   /** Sent in their place to a node that is known to have them, since pins can run to kilobytes. */
   public static final byte[] KNOWN = {};
 
@@ -29,7 +37,11 @@ public record Terms(
   public byte[] encode() {
     var out = new ByteWriter(64);
     route.writeTo(out);
-    out.putString(asker).putVarint(allowedMillis).putByte(asWritten ? 1 : 0).putVarint(pins.size());
+    out.putString(asker)
+        .putVarint(allowedMillis)
+        .putValue(today)
+        .putByte(asWritten ? 1 : 0)
+        .putVarint(pins.size());
     for (Int2ObjectMap.Entry<Pin> entry : pins.int2ObjectEntrySet()) {
       out.putVarint(entry.getIntKey());
       switch (entry.getValue()) {
@@ -48,6 +60,7 @@ public record Terms(
             Route.readFrom(in),
             in.getString(),
             in.getVarint(),
+            readDate(in),
             new Int2ObjectOpenHashMap<>(0),
             in.getInt(1) == 1);
     for (int left = in.getCount(); left > 0; left--) {
@@ -60,5 +73,12 @@ public record Terms(
           });
     }
     return terms;
+  }
+
+  private static Date readDate(ByteReader in) {
+    if (in.getValue() instanceof Date date) {
+      return date;
+    }
+    throw new MalformedException("a query's today is not a date");
   }
 }

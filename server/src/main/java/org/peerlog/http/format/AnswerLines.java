@@ -16,6 +16,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Date;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -60,7 +61,7 @@ public final class AnswerLines {
       if (cells[i] instanceof Text text) {
         text(text);
       } else {
-        written.put(cells[i].toString().getBytes(US_ASCII));
+        written.put(JsonValues.of(cells[i]).getBytes(US_ASCII));
       }
     }
     written.write(']');
@@ -120,13 +121,15 @@ public final class AnswerLines {
    *
    * @param queryId null if the query never ran
    */
-  public ByteBuffer finish(Verdict verdict, @Nullable String queryId, boolean withWork) {
+  public ByteBuffer finish(
+      Verdict verdict, Date today, @Nullable String queryId, boolean withWork) {
     try {
       endRows();
       json.writeStartObject();
       json.writeStringField("status", verdict.isComplete() ? "complete" : "incomplete");
       missing(verdict.missing());
       versions(verdict.versions());
+      json.writeStringField("today", today.toString());
       stats(verdict.stats());
       if (withWork) {
         work(verdict.work());

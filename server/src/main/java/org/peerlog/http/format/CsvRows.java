@@ -9,8 +9,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.value.Date;
+import org.peerlog.value.Int;
+import org.peerlog.value.Numeric;
 import org.peerlog.value.Text;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
@@ -87,7 +91,7 @@ public final class CsvRows {
       }
       hasMore = scanner.nextField();
       Declaration.Column column = columns.get(i);
-      row[i] = column.type() == Type.INT ? integer(column) : text();
+      row[i] = column.type() == Type.TEXT ? text() : numberOrDate(column);
     }
     if (hasMore) {
       throw wrongWidth("more");
@@ -95,14 +99,32 @@ public final class CsvRows {
     return row;
   }
 
-  private Value integer(Declaration.Column column) {
-    try {
-      // As ASCII, since parseLong would take the digits of every script.
-      return Value.of(Long.parseLong(new String(scanner.field(), 0, scanner.length(), US_ASCII)));
-    } catch (NumberFormatException e) {
+  private Value numberOrDate(Declaration.Column column) {
+    // As ASCII, since parseLong would take the digits of every script.
+    String field = new String(scanner.field(), 0, scanner.length(), US_ASCII);
+    Value value =
+        switch (column.type()) {
+          case INT -> integer(field);
+          case DATE -> Date.parse(field);
+          default -> Numeric.parse(field);
+        };
+    if (value == null) {
       throw scanner.invalid(
           "%s is \"%s\"".formatted(column.name(), JsonInput.brief(fieldAsString())),
-          "it is declared int, so write a whole number of at most 64 bits");
+          "it is declared %s, so write %s".formatted(column.type(), column.type().description()));
+    }
+    return value;
+  }
+
+  /**
+   * Takes 3.0 for 3, but not 1.23457E+11, which is a long number that a spreadsheet has rounded.
+   */
+  private static @Nullable Value integer(String field) {
+    try {
+      return Value.of(Long.parseLong(field));
+    } catch (NumberFormatException _) {
+      boolean hasExponent = field.indexOf('e') >= 0 || field.indexOf('E') >= 0;
+      return !hasExponent && Numeric.parse(field) instanceof Int whole ? whole : null;
     }
   }
 

@@ -11,7 +11,10 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.Diagnostic;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.value.Date;
+import org.peerlog.value.Numeric;
 import org.peerlog.value.Text;
+import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
 /**
@@ -20,6 +23,7 @@ import org.peerlog.value.Value;
  */
 final class JsonInput {
   private static final int MAX_QUOTED_CHARS = 60;
+  private static final String A_DATE = "a date such as {\"date\": \"2027-04-04\"}";
 
   // Names are not pooled: the pool is shared between requests, and its keys would be a client's.
   private static final JsonFactory JSON =
@@ -114,6 +118,23 @@ final class JsonInput {
     return parser.getBooleanValue();
   }
 
+  /** A date as a bare string, or as answers give it. */
+  Date date() throws IOException {
+    boolean isWrapped = parser.currentToken() == JsonToken.START_OBJECT;
+    if (isWrapped && !"date".equals(nextKey())) {
+      throw mustBe(A_DATE);
+    }
+    Date date =
+        parser.currentToken() == JsonToken.VALUE_STRING ? Date.parse(parser.getText()) : null;
+    if (date == null) {
+      throw mustBe(Type.DATE.description());
+    }
+    if (isWrapped && nextKey() != null) {
+      throw unknownField();
+    }
+    return date;
+  }
+
   Value[] row() throws IOException {
     expect(JsonToken.START_ARRAY, "a row, which is an array of values");
     var row = new ArrayList<Value>(4);
@@ -139,13 +160,28 @@ final class JsonInput {
     if (isLong()) {
       return Value.of(parser.getLongValue());
     }
-    expect(JsonToken.VALUE_STRING, "text, or a whole number of at most 64 bits");
+    if (parser.currentToken().isNumeric()) {
+      return decimal();
+    }
+    if (parser.currentToken() == JsonToken.START_OBJECT) {
+      return date();
+    }
+    expect(JsonToken.VALUE_STRING, "text, a number, or " + A_DATE);
     Text text =
         Utf8.encode(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
     if (text == null) {
       throw halfOfAPair();
     }
     return text;
+  }
+
+  /** Read from the digits themselves, so that 0.1 is exact. */
+  private Value decimal() throws IOException {
+    Value number = Numeric.parse(parser.getText());
+    if (number == null) {
+      throw mustBe("a number with " + Numeric.RANGE);
+    }
+    return number;
   }
 
   private boolean isLong() throws IOException {

@@ -1,10 +1,8 @@
 package org.peerlog.http.format;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import org.peerlog.proof.Proof;
-import org.peerlog.value.Int;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -26,12 +24,12 @@ public final class ProofJson implements Proof.Visitor {
 
   @Override
   public void enter(Proof.Claim claim) {
-    json.append(followsSibling ? "," : "").append("{\"peer\":").append(literal(claim.peer()));
+    json.append(followsSibling ? "," : "").append("{\"peer\":").append(JsonValues.of(claim.peer()));
     if (claim.by() != Proof.By.WITHHELD && claim.by() != Proof.By.QUERY) {
-      json.append(",\"relation\":").append(literal(Value.of(claim.relation())));
+      json.append(",\"relation\":").append(JsonValues.of(Value.of(claim.relation())));
       json.append(
           claim.arguments().stream()
-              .map(argument -> argument.map(ProofJson::literal).orElse("null"))
+              .map(argument -> argument.map(JsonValues::of).orElse("null"))
               .collect(Collectors.joining(",", ",\"args\":[", "]")));
     }
     json.append(",\"by\":\"")
@@ -44,11 +42,5 @@ public final class ProofJson implements Proof.Visitor {
   public void leave() {
     json.append("]}");
     followsSibling = true;
-  }
-
-  private static String literal(Value value) {
-    return value instanceof Int
-        ? value.toString()
-        : '"' + new String(JsonStringEncoder.getInstance().quoteAsString(value.toString())) + '"';
   }
 }

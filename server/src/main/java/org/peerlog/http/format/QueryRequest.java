@@ -3,14 +3,18 @@ package org.peerlog.http.format;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
 /**
  * The body of a request that holds a query.
  *
+ * @param today the date that the body gives, or else the date in UTC on which it was read
  * @param profile whether the verdict should say what each peer did
  * @param row the one to prove
  */
@@ -18,6 +22,7 @@ public record QueryRequest(
     String query,
     Duration deadline,
     Map<String, Long> asOf,
+    Date today,
     boolean profile,
     Value @Nullable [] row) {
   private static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(30);
@@ -33,6 +38,7 @@ public record QueryRequest(
     String query = null;
     Duration deadline = DEFAULT_DEADLINE;
     Map<String, Long> asOf = Map.of();
+    Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
     boolean profile = false;
     Value[] row = null;
     for (String field = in.nextField(); field != null; field = in.nextField()) {
@@ -40,6 +46,7 @@ public record QueryRequest(
         case "query" -> query = in.text();
         case "deadline_ms" -> deadline = Duration.ofMillis(in.number(1, MAX_DEADLINE.toMillis()));
         case "as_of" -> asOf = versions(in);
+        case "today" -> today = in.date();
         case "profile" -> profile = in.flag();
         case "row" -> row = in.row();
         default -> throw in.unknownField();
@@ -48,7 +55,7 @@ public record QueryRequest(
     if (query == null) {
       throw in.invalid("the body has no query");
     }
-    return new QueryRequest(query, deadline, asOf, profile, row);
+    return new QueryRequest(query, deadline, asOf, today, profile, row);
   }
 
   private static Map<String, Long> versions(JsonInput in) throws IOException {

@@ -310,7 +310,7 @@ final class AnswerStream implements Queries.Client {
       while (spool.poll() instanceof Spool.Part part) {
         write(part);
       }
-      last = spool.finish(reached, id(), request.profile());
+      last = spool.finish(reached, request.today(), id(), request.profile());
     }
     call.exchange().sent(response.end(wrap(last)));
     Duration took = call.exchange().sinceArrival();

@@ -17,7 +17,8 @@ sealed interface CheckedQuery {
       implements CheckedQuery {
     Question askedIn(Call call) {
       var asker = new Question.Asker(call.caller().name(), call.isOwner());
-      return new Question(call.peer(), asker, query, request.asOf(), request.deadline())
+      return new Question(
+              call.peer(), asker, query, request.asOf(), request.today(), request.deadline())
           .after(call.exchange().sinceArrival());
     }
 

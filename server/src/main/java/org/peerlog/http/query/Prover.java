@@ -67,7 +67,7 @@ final class Prover {
       if (proof instanceof Text bytes) {
         return ProofJson.of(bytes);
       }
-      throw new MalformedException("it is a number");
+      throw new MalformedException("it is " + proof.kind());
     } catch (MalformedException e) {
       throw Refusal.unavailable(
           "a member that took part sent a malformed proof (%s); the query's verdict lists those that did"
@@ -152,7 +152,7 @@ final class Prover {
     if (verdict.isComplete()) {
       return Refusal.notFound(
           "that row is not in the answer; to prove a row of an earlier answer, give its versions as"
-              + " as_of");
+              + " as_of, and its today");
     }
     Missing missing = verdict.missing().getFirst();
     String message =

@@ -110,7 +110,9 @@ public final class QueryRoutes {
 
   private static Future<?> versionGone(Call call, CheckedQuery.Gone gone) {
     Verdict verdict = AnswerStream.unfinished(call, Missing.Reason.VERSION_GONE, gone.detail(), 0);
-    ByteBuffer lines = new AnswerLines(List.of()).finish(verdict, null, gone.request().profile());
+    ByteBuffer lines =
+        new AnswerLines(List.of())
+            .finish(verdict, gone.request().today(), null, gone.request().profile());
     return call.exchange().reply(AnswerStream.CONTENT_TYPE, AnswerStream.wrap(lines));
   }
 

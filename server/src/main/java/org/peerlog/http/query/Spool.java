@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.http.format.AnswerLines;
+import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
 /** The lines of one answer that have not been sent, cut into parts. Not thread-safe. */
@@ -79,7 +80,7 @@ final class Spool {
   }
 
   /** The lines that are in no part, and then the verdict. */
-  ByteBuffer finish(Verdict verdict, String queryId, boolean wantsProfile) {
-    return lines.finish(verdict, queryId, wantsProfile);
+  ByteBuffer finish(Verdict verdict, Date today, String queryId, boolean wantsProfile) {
+    return lines.finish(verdict, today, queryId, wantsProfile);
   }
 }

@@ -1,15 +1,53 @@
 package org.peerlog.language.ast;
 
+import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
+import org.peerlog.language.error.Span;
+import org.peerlog.value.Kind;
 
 /** One side of a comparison. */
-public sealed interface Expression permits Term, Expression.Arithmetic, Expression.Minus {
+public sealed interface Expression
+    permits Term, Expression.Arithmetic, Expression.Minus, Expression.Call {
   enum Operator {
     ADD,
     SUBTRACT,
     MULTIPLY,
     DIVIDE
   }
+
+  /** A built-in function. Its arguments and its result are all of one kind. */
+  enum Function {
+    RATIO(Kind.NUMBER, 2),
+    LOWER(Kind.TEXT, 1),
+    UPPER(Kind.TEXT, 1),
+    TRIM(Kind.TEXT, 1),
+    CONCAT(Kind.TEXT, 2);
+
+    private final Kind kind;
+    private final int arity;
+
+    Function(Kind kind, int arity) {
+      this.kind = kind;
+      this.arity = arity;
+    }
+
+    public Kind kind() {
+      return kind;
+    }
+
+    public int arity() {
+      return arity;
+    }
+
+    /** The name in a rule. */
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  record Call(Function function, List<Expression> arguments, Span span) implements Expression {}
 
   record Arithmetic(Operator operator, Expression left, Expression right) implements Expression {}
 
@@ -19,9 +57,10 @@ public sealed interface Expression permits Term, Expression.Arithmetic, Expressi
   default Stream<Term.Variable> variables() {
     return switch (this) {
       case Term.Variable variable -> Stream.of(variable);
-      case Term.Constant _, Term.Self _ -> Stream.empty();
+      case Term.Constant _, Term.Self _, Term.Today _ -> Stream.empty();
       case Arithmetic(var _, var left, var right) ->
           Stream.concat(left.variables(), right.variables());
+      case Call call -> call.arguments().stream().flatMap(Expression::variables);
       case Minus(var operand) -> operand.variables();
     };
   }

@@ -17,12 +17,24 @@ public sealed interface Literal {
   record Comparison(Operator operator, Expression left, Expression right, Span span)
       implements Literal {
     public enum Operator {
-      EQUAL,
-      NOT_EQUAL,
-      LESS,
-      AT_MOST,
-      GREATER,
-      AT_LEAST
+      EQUAL("="),
+      NOT_EQUAL("!="),
+      LESS("<"),
+      AT_MOST("<="),
+      GREATER(">"),
+      AT_LEAST(">=");
+
+      private final String written;
+
+      Operator(String written) {
+        this.written = written;
+      }
+
+      /** As it stands in a rule. */
+      @Override
+      public String toString() {
+        return written;
+      }
     }
   }
 

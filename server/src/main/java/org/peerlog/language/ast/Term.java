@@ -30,4 +30,7 @@ public sealed interface Term extends Expression {
 
   /** The name of the peer that owns the rule. */
   record Self() implements Term {}
+
+  /** The date of the query, which is the same at every peer. */
+  record Today() implements Term {}
 }

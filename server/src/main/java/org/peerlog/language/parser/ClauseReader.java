@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -25,6 +26,7 @@ import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.language.grammar.DatalogParser.AggregateContext;
 import org.peerlog.language.grammar.DatalogParser.AtomContext;
 import org.peerlog.language.grammar.DatalogParser.BodyContext;
+import org.peerlog.language.grammar.DatalogParser.CallContext;
 import org.peerlog.language.grammar.DatalogParser.ClauseContext;
 import org.peerlog.language.grammar.DatalogParser.ComparisonContext;
 import org.peerlog.language.grammar.DatalogParser.FactorContext;
@@ -187,7 +189,7 @@ public final class ClauseReader {
     return product;
   }
 
-  private Expression arithmetic(Token sign, Expression left, Expression right) {
+  private void countOperator(Token sign) {
     if (++operators > LanguageLimits.OPERATORS) {
       throw LanguageLimits.exceeded(
           Tokens.span(sign),
@@ -195,6 +197,10 @@ public final class ClauseReader {
           "operators in this comparison",
           "name a part of it, as in `Y = X + 1`");
     }
+  }
+
+  private Expression arithmetic(Token sign, Expression left, Expression right) {
+    countOperator(sign);
     Expression.Operator operator =
         switch (sign.getType()) {
           case DatalogLexer.PLUS -> Expression.Operator.ADD;
@@ -206,14 +212,33 @@ public final class ClauseReader {
   }
 
   private Expression factor(FactorContext context) {
+    if (context.call() != null) {
+      return call(context.call());
+    }
     FactorContext negated = context.factor();
     if (negated == null) {
       return context.sum() == null ? operand(context.operand()) : sum(context.sum());
     }
     // The least integer has no positive twin, so a sign is part of the number that it precedes.
-    return negated.getStart().getType() == DatalogLexer.INTEGER
+    int next = negated.getStart().getType();
+    return next == DatalogLexer.INTEGER || next == DatalogLexer.DECIMAL
         ? negative(context)
         : new Expression.Minus(factor(negated));
+  }
+
+  private Expression call(CallContext context) {
+    String name = context.FUNCTION().getText();
+    var function = Expression.Function.valueOf(name.toUpperCase(Locale.ROOT));
+    countOperator(context.getStart());
+    if (context.sum().size() != function.arity()) {
+      throw new InvalidException(
+          "wrong_arity",
+          Tokens.span(context),
+          "`%s` takes %s".formatted(name, function.arity() == 1 ? "one argument" : "two arguments"),
+          "write it as in `Y = %s(%s)`".formatted(name, function.arity() == 1 ? "X" : "A, B"));
+    }
+    return new Expression.Call(
+        function, context.sum().stream().map(this::sum).toList(), Tokens.span(context));
   }
 
   private List<Term> terms(List<TermContext> contexts) {
@@ -235,7 +260,7 @@ public final class ClauseReader {
 
   private static Term negative(ParserRuleContext context) {
     return new Term.Constant(
-        Tokens.integer("-" + context.getStop().getText(), Tokens.span(context)));
+        Tokens.number("-" + context.getStop().getText(), Tokens.span(context)));
   }
 
   private Term operand(ParserRuleContext context) {
@@ -243,8 +268,10 @@ public final class ClauseReader {
     return switch (token.getType()) {
       case DatalogLexer.VARIABLE -> variable(Tokens.name(context), Tokens.span(token));
       case DatalogLexer.SELF -> new Term.Self();
-      case DatalogLexer.INTEGER ->
-          new Term.Constant(Tokens.integer(token.getText(), Tokens.span(token)));
+      case DatalogLexer.TODAY -> new Term.Today();
+      case DatalogLexer.DATE -> new Term.Constant(Tokens.date(token));
+      case DatalogLexer.INTEGER, DatalogLexer.DECIMAL ->
+          new Term.Constant(Tokens.number(token.getText(), Tokens.span(token)));
       default -> new Term.Constant(Tokens.text(token));
     };
   }

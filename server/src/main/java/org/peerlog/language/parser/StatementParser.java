@@ -1,6 +1,7 @@
 package org.peerlog.language.parser;
 
 import java.util.function.Consumer;
+import org.antlr.v4.runtime.CharStream;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -19,16 +20,21 @@ public final class StatementParser extends DatalogParser {
   private int tokens;
   private int nesting;
 
-  private StatementParser(String text) {
-    super(new UnbufferedTokenStream<>(new DatalogLexer(CharStreams.fromString(text))));
+  private StatementParser(DatalogLexer lexer) {
+    super(new UnbufferedTokenStream<>(lexer));
     removeErrorListeners();
     setErrorHandler(new SyntaxErrors());
     getInterpreter().setPredictionMode(PredictionMode.SLL);
   }
 
   /** Hands over each statement in turn, and returns the place where the text ends. */
-  public static Span read(String text, Consumer<StatementContext> reader) {
-    var parser = new StatementParser(text);
+  public static Span read(String text, Edition edition, Consumer<StatementContext> reader) {
+    CharStream characters = CharStreams.fromString(text);
+    var parser =
+        new StatementParser(
+            edition == Edition.FIRST
+                ? new FirstEditionLexer(characters)
+                : new DatalogLexer(characters));
     for (int count = 0; parser.getCurrentToken().getType() != Token.EOF; count++) {
       if (count == LanguageLimits.STATEMENTS) {
         throw LanguageLimits.exceeded(

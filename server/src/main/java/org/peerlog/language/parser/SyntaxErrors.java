@@ -10,7 +10,6 @@ import static org.peerlog.language.grammar.DatalogLexer.DECL;
 import static org.peerlog.language.grammar.DatalogLexer.DIVIDE;
 import static org.peerlog.language.grammar.DatalogLexer.DOT;
 import static org.peerlog.language.grammar.DatalogLexer.EQUAL;
-import static org.peerlog.language.grammar.DatalogLexer.FRACTION;
 import static org.peerlog.language.grammar.DatalogLexer.IF;
 import static org.peerlog.language.grammar.DatalogLexer.INTEGER;
 import static org.peerlog.language.grammar.DatalogLexer.MINUS;
@@ -26,6 +25,7 @@ import static org.peerlog.language.grammar.DatalogLexer.STRAY;
 import static org.peerlog.language.grammar.DatalogLexer.STRING;
 import static org.peerlog.language.grammar.DatalogLexer.TIMES;
 import static org.peerlog.language.grammar.DatalogLexer.TO;
+import static org.peerlog.language.grammar.DatalogLexer.TODAY;
 import static org.peerlog.language.grammar.DatalogLexer.VARIABLE;
 import static org.peerlog.language.grammar.DatalogLexer.VOCABULARY;
 
@@ -118,8 +118,12 @@ final class SyntaxErrors extends DefaultErrorStrategy {
     }
     return switch (found.getType()) {
       case OPEN_STRING -> "close it on the same line, and write a line break as \\n";
-      case FRACTION -> "numbers are whole: count in a smaller unit";
       case QUESTION -> "a query starts with `?-`";
+      case TODAY -> "`today` is reserved for the date of the query; choose another name";
+      case OPEN ->
+          previous != null && previous.getType() == NAME && expected.contains(PLUS)
+              ? "the functions are `ratio`, `lower`, `upper`, `trim` and `concat`"
+              : null;
       case STRAY -> strayHint(found.getText());
       case SELF ->
           in.getParent() instanceof ExportContext

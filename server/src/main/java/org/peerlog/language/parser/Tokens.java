@@ -7,8 +7,10 @@ import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogLexer;
-import org.peerlog.value.Int;
+import org.peerlog.value.Date;
+import org.peerlog.value.Numeric;
 import org.peerlog.value.Text;
+import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
 /** What single tokens mean. */
@@ -45,16 +47,29 @@ public final class Tokens {
     return name;
   }
 
-  static Int integer(String digits, Span span) {
-    try {
-      return Value.of(Long.parseLong(digits));
-    } catch (NumberFormatException _) {
+  static Numeric number(String written, Span span) {
+    Numeric number = Numeric.parse(written);
+    if (number == null) {
       throw new InvalidException(
           "bad_number",
           span,
-          quoted(digits) + " does not fit in 64 bits",
-          "use a smaller number, or put it in quotes as text");
+          quoted(written) + " is out of range: a number has " + Numeric.RANGE,
+          "use a shorter number, or put it in quotes as text");
     }
+    return number;
+  }
+
+  static Date date(Token token) {
+    Date date = Date.parse(token.getText());
+    if (date == null) {
+      throw new InvalidException(
+          "bad_date",
+          span(token),
+          quoted(token.getText()) + " is not a date",
+          "write %s; for a subtraction, put spaces around the signs"
+              .formatted(Type.DATE.description()));
+    }
+    return date;
   }
 
   /** A bare name, or text in quotes. */

@@ -10,6 +10,7 @@ import org.peerlog.language.ast.Index;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.LocalGoal;
 import org.peerlog.plan.Operand;
+import org.peerlog.plan.Plan;
 import org.peerlog.plan.PrefetchHint;
 import org.peerlog.plan.Step;
 import org.peerlog.plan.Target;
@@ -47,8 +48,9 @@ final class PrefetchHints {
   }
 
   private static void add(Set<PrefetchHint> leads, Index index, Operand value, int bindingWidth) {
-    if (value instanceof Operand.Slot(int slot) && slot >= 1 && slot <= bindingWidth) {
-      leads.add(new PrefetchHint(index, slot - 1));
+    int column = value instanceof Operand.Slot(int slot) ? slot - Plan.BINDING_SLOT : -1;
+    if (column >= 0 && column < bindingWidth) {
+      leads.add(new PrefetchHint(index, column));
     }
   }
 }

@@ -173,7 +173,7 @@ final class RuleCompiler {
   }
 
   private void assign(Term variable, Operand value) {
-    if (value instanceof Operand.Arithmetic) {
+    if (value instanceof Operand.Arithmetic || value instanceof Operand.Call) {
       Operand.Slot slot = slots.allocate(false);
       add(new Step.Assign(slot.index(), value));
       unify(variable, slot);

@@ -14,6 +14,7 @@ import org.peerlog.language.ast.Term;
 import org.peerlog.plan.Match;
 import org.peerlog.plan.Operand;
 import org.peerlog.plan.Operands;
+import org.peerlog.plan.Plan;
 import org.peerlog.value.Value;
 
 /**
@@ -26,8 +27,10 @@ final class Slots {
   private int count;
 
   Slots() {
-    allocate(true);
-  } // for Operand.Slot.SELF
+    while (count < Plan.BINDING_SLOT) {
+      allocate(true); // The peer's name and today's date are as good as constants.
+    }
+  }
 
   int count() {
     return count;
@@ -61,6 +64,9 @@ final class Slots {
           requireNonNull(variables.get(variable.name()), variable.name());
       case Term.Constant(var value) -> new Operand.Constant(value);
       case Term.Self _ -> Operand.Slot.SELF;
+      case Term.Today _ -> Operand.Slot.TODAY;
+      case Expression.Call call ->
+          new Operand.Call(call.function(), call.arguments().stream().map(this::operand).toList());
       case Expression.Arithmetic(var operator, var left, var right) ->
           new Operand.Arithmetic(operator, operand(left), operand(right));
       case Expression.Minus(var operand) ->

@@ -38,7 +38,9 @@ final class StepTree {
     List<Placed> all = rules.stream().flatMap(List::stream).toList();
     return new Plan.Steps(
         roots,
-        all.stream().mapToInt(Placed::slotsAfter).reduce(1 + bindingWidth, Math::max),
+        all.stream()
+            .mapToInt(Placed::slotsAfter)
+            .reduce(Plan.BINDING_SLOT + bindingWidth, Math::max),
         tree.callSites,
         all.stream().anyMatch(placed -> placed.step() instanceof Step.Forward));
   }

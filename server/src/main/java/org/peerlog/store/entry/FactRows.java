@@ -52,7 +52,7 @@ public final class FactRows {
     int from = in.position();
     for (int row = 0; row < count; row++) {
       for (Type type : types) {
-        if (in.skipValue() != type) {
+        if (!in.skipValueOf(type)) {
           throw new MalformedException("a log entry has a fact that does not fit " + relation);
         }
       }

@@ -123,15 +123,17 @@ public final class Preparer {
       }
       for (int i = 0; i < row.length; i++) {
         Declaration.Column column = columns.get(i);
-        if (!column.type().admits(row[i])) {
+        Value value = column.type().convert(row[i]);
+        if (value == null) {
           throw invalid(
               "wrong_type",
               null,
               "in row %d of %s, %s is not of type %s"
                   .formatted(number, name, column.name(), column.type()),
-              "make the row fit " + signature(name, declaration));
+              "give %s, so that the row fits %s"
+                  .formatted(column.type().description(), signature(name, declaration)));
         }
-        cells.putValue(row[i]);
+        cells.putValue(value);
       }
     }
     return FactRows.of(name, added, columns.isEmpty() ? Math.min(1, number) : number, cells);

@@ -1,5 +1,8 @@
 package org.peerlog.http.format;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
@@ -10,12 +13,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Write;
+import org.peerlog.value.Dates;
 import org.peerlog.value.Invariants;
+import org.peerlog.value.Numeric;
 import org.peerlog.value.Value;
 
 /** Any body is read or refused; and rows that were read come back the same from an answer. */
 public final class JsonFuzzer {
-  private static final JsonMapper JSON = new JsonMapper();
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
 
   private JsonFuzzer() {}
 
@@ -38,14 +44,17 @@ public final class JsonFuzzer {
     var read = new ArrayList<List<Value>>();
     for (JsonNode row :
         JSON.readTree(written.array(), written.arrayOffset(), written.limit()).path("rows")) {
-      read.add(
-          row.valueStream()
-              .<Value>map(
-                  cell -> cell.isTextual() ? Value.of(cell.asText()) : Value.of(cell.asLong()))
-              .toList());
+      read.add(row.valueStream().map(JsonFuzzer::value).toList());
     }
     Invariants.check(
         read.equals(rows.stream().map(List::of).toList()), "the rows came back as %s", read);
+  }
+
+  private static Value value(JsonNode cell) {
+    if (cell.isNumber()) {
+      return requireNonNull(Numeric.exactly(cell.decimalValue()));
+    }
+    return cell.isTextual() ? Value.of(cell.asText()) : Dates.of(cell.path("date").asText());
   }
 
   private static <T> @Nullable T readOrRefuse(Function<byte[], T> reader, byte[] body) {

@@ -1,6 +1,7 @@
 package org.peerlog.http.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.value.Dates;
+import org.peerlog.value.Numeric;
 import org.peerlog.value.Value;
 
 class JsonTest {
@@ -21,7 +24,10 @@ class JsonTest {
         "{\"add\": {\"n\": [[3]]",
         "{\"add\": {\"n\": [[3",
         "{\"add\": [3]}",
-        "{\"add\": {\"n\": [[1.0]]}}",
+        "{\"add\": {\"n\": [[1e-19]]}}",
+        "{\"add\": {\"n\": [[{\"date\": \"2027-02-30\"}]]}}",
+        "{\"add\": {\"n\": [[{\"date\": \"2027-02-03\", \"zone\": 1}]]}}",
+        "{\"add\": {\"n\": [[{}]]}}",
         "{\"add\": {\"n\": [[null]]}}",
         "{\"add\": {\"n\": [[9223372036854775808]]}}",
         "{\"add\": {\"n\": [[\"\\ud800\"]]}}",
@@ -56,6 +62,8 @@ class JsonTest {
       Value.of(texts.toString().repeat(20)),
       Value.of(""),
       Value.of(","),
+      Dates.of("0001-02-03"),
+      requireNonNull(Numeric.parse("-1234567890123456789.000000000000000001")),
       Value.of(Long.MIN_VALUE),
       Value.of(Long.MAX_VALUE)
     };

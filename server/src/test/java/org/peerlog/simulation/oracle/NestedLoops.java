@@ -19,6 +19,7 @@ import org.peerlog.language.ast.Literal.Comparison;
 import org.peerlog.language.ast.Literal.Negation;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.ast.Term.Variable;
+import org.peerlog.value.Dates;
 import org.peerlog.value.Int;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -209,6 +210,8 @@ final class NestedLoops {
       case Variable variable -> values.get(variable.name());
       case Term.Constant(var value) -> value;
       case Term.Self _ -> self;
+      case Term.Today _ -> Dates.TODAY;
+      case Expression.Call _ -> failure();
       case Expression.Minus(var operand) ->
           calculate(Expression.Operator.SUBTRACT, Value.of(0), value(operand));
       case Expression.Arithmetic(var operator, var left, var right) ->

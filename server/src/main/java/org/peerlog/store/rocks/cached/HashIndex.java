@@ -8,12 +8,12 @@ import org.peerlog.store.Page;
 import org.peerlog.store.cache.table.HashedTable;
 import org.peerlog.store.cache.table.Prefetcher;
 import org.peerlog.store.cache.table.TableBuilder;
+import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.Holdings;
 import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Int;
-import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /**
@@ -85,13 +85,13 @@ public final class HashIndex {
   }
 
   private static byte[] bytes(Value lead) {
-    return lead instanceof Text text
-        ? text.utf8()
-        : new ByteWriter(Long.BYTES).putLong(((Int) lead).value()).array();
+    return lead instanceof Int number
+        ? new ByteWriter(Long.BYTES).putLong(number.value()).array()
+        : Events.asText(lead);
   }
 
   /** An integer must not find the text that has the same bytes. */
   private static int column(StoredIndex index, Value lead) {
-    return 2 * index.id() + (lead instanceof Text ? 0 : 1);
+    return 2 * index.id() + (lead instanceof Int ? 1 : 0);
   }
 }

@@ -40,6 +40,8 @@ public final class Events {
   /** A leading value starts with a varint: this for an integer, or its text's length plus one. */
   private static final int INT_TAG = 0;
 
+  private static final byte NOT_UTF8 = (byte) 0xFF;
+
   private static final int LEAD = MetadataKeys.SPACE_BYTES;
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -50,13 +52,24 @@ public final class Events {
 
   /** The bucket of a leading value, with room for more bytes after it. */
   public static byte[] bucket(int indexId, Value lead, int room) {
-    if (lead instanceof Text text) {
-      return textBucket(indexId, text.utf8(), room);
+    if (!(lead instanceof Int number)) {
+      return textBucket(indexId, asText(lead), room);
     }
     var key = new byte[LEAD + 1 + Long.BYTES + room];
     INTS.set(key, 0, indexId);
-    LONGS.set(key, LEAD + 1, ((Int) lead).value() & ~SLOT_MASK);
+    LONGS.set(key, LEAD + 1, number.value() & ~SLOT_MASK);
     return key;
+  }
+
+  /**
+   * The bytes of a leading value that is not an integer. A date or a decimal is stored as if it
+   * were text: a byte that UTF-8 never has, and then its usual form. That ends in a zero, so its
+   * slot is 0.
+   */
+  public static byte[] asText(Value lead) {
+    return lead instanceof Text text
+        ? text.utf8()
+        : new ByteWriter(16).putByte(NOT_UTF8).putValue(lead).toArray();
   }
 
   private static byte[] textBucket(int indexId, byte[] utf8, int room) {
@@ -78,7 +91,7 @@ public final class Events {
     if (lead instanceof Text text) {
       return text.utf8().length == 0 ? 0 : text.utf8()[text.utf8().length - 1] & SLOT_MASK;
     }
-    return (int) ((Int) lead).value() & SLOT_MASK;
+    return lead instanceof Int number ? (int) number.value() & SLOT_MASK : 0;
   }
 
   /** What the events of the facts that match a key start with. */
@@ -115,7 +128,9 @@ public final class Events {
     if (utf8.length > 0) {
       utf8[utf8.length - 1] |= (byte) slot;
     }
-    return new Text(utf8);
+    return utf8.length > 0 && utf8[0] == NOT_UTF8
+        ? new ByteReader(utf8, 1, utf8.length).getValue()
+        : new Text(utf8);
   }
 
   public static long stamp(long version, boolean added) {

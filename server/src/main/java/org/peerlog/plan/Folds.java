@@ -1,20 +1,18 @@
-package org.peerlog.engine.site;
+package org.peerlog.plan;
 
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Literal;
-import org.peerlog.plan.EvaluationException;
-import org.peerlog.value.Int;
 import org.peerlog.value.Value;
 
 /** The aggregate functions, over the first column of each distinct tuple. */
-final class Folds {
+public final class Folds {
   private Folds() {}
 
   /** Null for the least or the greatest of nothing. */
-  static @Nullable Value apply(Literal.Aggregate.Fold fold, List<Value> values) {
+  public static @Nullable Value apply(Literal.Aggregate.Fold fold, List<Value> values) {
     return switch (fold) {
       case COUNT -> Value.of(values.size());
       case SUM -> sum(values);
@@ -28,16 +26,10 @@ final class Folds {
    * an error.
    */
   private static Value sum(List<Value> values) {
-    BigInteger sum = BigInteger.ZERO;
+    BigDecimal sum = BigDecimal.ZERO;
     for (Value value : values) {
-      if (!(value instanceof Int number)) {
-        throw new EvaluationException("a sum of text");
-      }
-      sum = sum.add(BigInteger.valueOf(number.value()));
+      sum = sum.add(Functions.number("sum", value));
     }
-    if (sum.bitLength() >= Long.SIZE) {
-      throw new EvaluationException("a sum does not fit in 64 bits");
-    }
-    return Value.of(sum.longValue());
+    return Functions.rounded(sum);
   }
 }

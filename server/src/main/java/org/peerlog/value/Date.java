@@ -1,0 +1,72 @@
+package org.peerlog.value;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A day of the Gregorian calendar from the year 1 to the year 9999, with no time and no zone. */
+public final class Date extends Value {
+  private static final long FIRST = LocalDate.of(1, 1, 1).toEpochDay();
+  private static final long LAST = LocalDate.of(9999, 12, 31).toEpochDay();
+  private static final Pattern WRITTEN = Pattern.compile("\\d{4}-\\d{2}-\\d{2}");
+
+  private final int epochDay;
+
+  private Date(int epochDay) {
+    this.epochDay = epochDay;
+  }
+
+  /**
+   * @throws IllegalArgumentException if the year is out of range
+   */
+  public static Date of(LocalDate day) {
+    Date date = ofEpochDay(day.toEpochDay());
+    if (date == null) {
+      throw new IllegalArgumentException(day + " is not in the years 1 to 9999");
+    }
+    return date;
+  }
+
+  /** The date so many days after 1970-01-01, or null if its year is out of range. */
+  public static @Nullable Date ofEpochDay(long days) {
+    return days < FIRST || days > LAST ? null : new Date((int) days);
+  }
+
+  /**
+   * Reads a date such as {@code 2027-04-04}. Null for any other form, and for an impossible day.
+   */
+  public static @Nullable Date parse(String text) {
+    if (!WRITTEN.matcher(text).matches()) {
+      return null;
+    }
+    try {
+      int year = Integer.parseInt(text, 0, 4, 10);
+      int month = Integer.parseInt(text, 5, 7, 10);
+      int day = Integer.parseInt(text, 8, 10, 10);
+      return ofEpochDay(LocalDate.of(year, month, day).toEpochDay());
+    } catch (DateTimeException _) {
+      return null;
+    }
+  }
+
+  public int epochDay() {
+    return epochDay;
+  }
+
+  @Override
+  public int hashCode() {
+    return HashCommon.mix(epochDay);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Date that && epochDay == that.epochDay;
+  }
+
+  @Override
+  public String toString() {
+    return LocalDate.ofEpochDay(epochDay).toString();
+  }
+}
