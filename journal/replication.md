@@ -21,6 +21,8 @@ meeting compares logs, and that one path of recovery runs all the time, at every
 
 ### Which log wins
 
+This section and the next describe the first protocol. Its ranking lost acknowledged writes after both disks had been lost, and [has been replaced](two-histories.md).
+
 We began with Raft's rule: the higher (last entry's epoch, version). It is wrong here, and so were the two obvious repairs.
 Each was found by reasoning, and later confirmed by planting it in the simulation.
 

@@ -25,7 +25,7 @@ import org.peerlog.value.MalformedException;
  * A peer's rules, facts and past versions as one zip file: a label, then a checkpoint's files.
  *
  * <p>A restored copy is just an old disk, so it serves only once it has met its partner, and a
- * restore can never overwrite anything newer.
+ * restore can never overwrite a write that the partner acknowledged.
  */
 public final class Backup implements AutoCloseable {
   private static final String LABEL = "peerlog-backup.txt";

@@ -270,6 +270,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
       LOG.info("{}: in step with the other copy, at version {}", nameOf(peer), next.version());
     } else if (next.state() == CopyState.STOPPED && previous.state() != CopyState.STOPPED) {
       LOG.error("{}: this copy has stopped: {}", nameOf(peer), next.reason());
+    } else if (next.state() == CopyState.CONFLICT && previous.state() != CopyState.CONFLICT) {
+      LOG.error("{}: this copy is in conflict: {}", nameOf(peer), next.reason());
     } else if (!next.paired()
         && next.partner() == null
         && !next.reason().equals(previous.reason())) {

@@ -10,6 +10,11 @@ public enum CopyState {
   CATCHING_UP,
   /** Holds every acknowledged write. It stays so when its partner goes down. */
   SERVING,
+  /**
+   * Each copy may hold acknowledged writes that the other lacks. Neither is changed, and neither
+   * serves, until an operator gives one of them up.
+   */
+  CONFLICT,
   /** Its disk failed. Only a restart brings it back. */
   STOPPED;
 

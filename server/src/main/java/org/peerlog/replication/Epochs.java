@@ -1,5 +1,9 @@
 package org.peerlog.replication;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.value.ByteReader;
@@ -7,61 +11,87 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
 
 /**
- * What a copy remembers of past reconciliations; Zab's accepted and current epochs.
+ * What a copy remembers of past epochs, in order to prove that some entries were never seen by any
+ * client. An epoch is the time for which one reconciliation stays open, and is named by a random
+ * number.
  *
- * <p>Invariant: the replica promises an epoch, durably, before the primary opens it. So whichever
- * disk later goes back in time, the other knows the number, and it is never used again.
+ * <p>Invariant: an entry is given up only with such a proof. Whatever is forgotten here can turn a
+ * fork into a conflict for an operator to settle, but can never lose a write.
  */
 final class Epochs {
+  /** How many ends are remembered: those with the highest versions. */
+  static final int MOST_ENDS = 64;
+
+  /** An earlier format held two counters. */
+  private static final int OLD_FORMAT_BYTES = 2 * Long.BYTES;
+
   /**
-   * An epoch is a counter followed by random bits. If both disks are lost the counter starts again,
-   * and these bits keep the new history from being mistaken for the old.
+   * Where the replica's log stood when it left an epoch. No later entry of that epoch was
+   * confirmed, and so none was acknowledged. Only the process that was the replica can know this,
+   * since a disk may have gone back in time; but once known, it is true for ever and on any disk.
    */
-  private static final int RANDOM_BITS = 24;
+  record End(long epoch, Position position) {}
 
   private final Store store;
-  private long promised;
-  private long opened;
+  private long adopted;
+  private List<End> ends = List.of();
 
   Epochs(Store store) {
     this.store = store;
     var saved = new ByteReader(store.metadata());
+    if (saved.remaining() == 0 || saved.remaining() == OLD_FORMAT_BYTES) {
+      adopted = store.lastVersion(); // Any entry of a restored backup may have been read.
+      return;
+    }
     try {
-      if (saved.remaining() > 0) {
-        promised = saved.getLong();
-        opened = saved.getLong();
+      adopted = saved.getLong();
+      var read = new ArrayList<End>();
+      while (saved.remaining() > 0) {
+        read.add(new End(saved.getLong(), new Position(saved.getLong(), saved.getLong())));
       }
+      ends = List.copyOf(read);
     } catch (MalformedException e) {
       throw new StoreFailedException(
           "the copy's epochs are corrupt; move its folder away, and it will be rebuilt", e);
     }
   }
 
-  /** The last epoch at whose start this log matched the partner's. */
-  long opened() {
-    // A log that came from a backup has entries, but no record of their reconciliations.
-    return Math.max(opened, Position.endOf(store).epoch());
+  LogSummary summary(boolean serving) {
+    return new LogSummary(serving, Position.endOf(store), adopted, ends);
   }
 
-  long highest() {
-    return Math.max(promised, opened());
+  /** Whether this copy's log has every entry of the partner's that a client may have seen. */
+  boolean covers(LogSummary partner) {
+    return partner.end().isIn(store)
+        || Stream.concat(ends.stream(), partner.ends().stream())
+            .filter(end -> end.epoch() == partner.end().epoch())
+            .map(End::position)
+            .anyMatch(last -> partner.adopted() <= last.version() && last.isIn(store));
   }
 
-  /** Picks and saves an epoch above all that either copy knows. */
-  long promise(long partnersHighest, long random) {
-    long counter = (Math.max(highest(), partnersHighest) >>> RANDOM_BITS) + 1;
-    save(counter << RANDOM_BITS | random >>> (Long.SIZE - RANDOM_BITS), opened);
-    return promised;
+  /** An epoch begins. From now on every entry in the log may be read, even an unconfirmed one. */
+  void open(List<End> partnersEnds) {
+    save(store.lastVersion(), partnersEnds);
   }
 
-  void open(long epoch) {
-    save(epoch, epoch);
+  /** This copy has been the replica of an epoch, and will confirm no more of its entries. */
+  void leave(long epoch) {
+    save(adopted, List.of(new End(epoch, Position.endOf(store))));
   }
 
-  private void save(long newPromised, long newOpened) {
-    store.saveMetadata(
-        new ByteWriter(2 * Long.BYTES).putLong(newPromised).putLong(newOpened).toArray());
-    promised = newPromised;
-    opened = newOpened;
+  private void save(long newAdopted, List<End> more) {
+    List<End> newEnds =
+        Stream.concat(more.stream(), ends.stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(end -> -end.position().version()))
+            .limit(MOST_ENDS)
+            .toList();
+    var out = new ByteWriter(256).putLong(newAdopted);
+    for (End end : newEnds) {
+      out.putLong(end.epoch()).putLong(end.position().version()).putLong(end.position().epoch());
+    }
+    store.saveMetadata(out.toArray());
+    adopted = newAdopted;
+    ends = newEnds;
   }
 }

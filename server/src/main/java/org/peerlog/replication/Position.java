@@ -3,8 +3,8 @@ package org.peerlog.replication;
 import org.peerlog.store.Store;
 
 /**
- * A place in a log. Only one primary ever writes in an epoch, so two logs that share a position
- * share everything before it.
+ * A place in a log. Only one primary ever writes in an epoch, and an epoch's name is 61 random
+ * bits, so two logs that share a position share everything before it.
  */
 record Position(long version, long epoch) {
   static Position endOf(Store store) {

@@ -33,8 +33,9 @@ final class Primary extends Replicator {
 
   @Override
   void seekPartner() {
-    convene(host.random() | 1, Phase.CALLING);
-    send(new ReplicationMessage.Hello(standing(), epochs.highest()));
+    // Positive, so that it fits in a frame as an epoch, and never NO_RECONCILIATION.
+    convene(host.random() >>> 2 | 1, Phase.CALLING);
+    send(new ReplicationMessage.Hello(summary()));
     quietTicks = 0;
   }
 
@@ -61,26 +62,22 @@ final class Primary extends Replicator {
     }
   }
 
-  /** A log that extends the other is kept whole: its extra writes may have been acknowledged. */
+  /**
+   * A log that extends the other is kept whole: its extra writes may have been acknowledged. Of two
+   * logs that have forked, one is given up only if no client can have seen what it alone holds.
+   */
   private void compareLogs(Reconciliation current, Welcome welcome) {
-    LogSummary mine = standing();
-    LogSummary theirs = welcome.standing();
-    if (welcome.epoch() <= epochs.highest()) {
-      throw new MalformedException("the replica offered an epoch that has been used");
-    }
-    current.match(theirs, welcome.epoch());
+    LogSummary theirs = welcome.summary();
+    current.match(theirs);
     if (theirs.end().isIn(store)) {
       feed(current);
     } else if (welcome.holdsYours()) {
-      send(new ReplicationMessage.Fetch(mine.end()));
-    } else if (mine.usurps(theirs) || theirs.usurps(mine)) {
-      leave(
-          "the two copies hold unrelated histories, and neither has been changed;"
-              + " move away the folder of the one that is wrong");
-    } else if (mine.prevailsOver(theirs)) {
+      send(new ReplicationMessage.Fetch(Position.endOf(store)));
+    } else if (epochs.covers(theirs)) {
       feed(current);
     } else {
-      send(new ReplicationMessage.Fetch(mine.end()));
+      send(new ReplicationMessage.Conflict());
+      enterConflict(current);
     }
   }
 
@@ -109,7 +106,7 @@ final class Primary extends Replicator {
 
   @Override
   List<Entry> nextAppend(Reconciliation current) {
-    return pipeline.canCommit() ? pipeline.nextGroup(current.epoch) : List.of();
+    return pipeline.canCommit() ? pipeline.nextGroup(current.id) : List.of();
   }
 
   @Override
@@ -118,7 +115,7 @@ final class Primary extends Replicator {
     if (current != null && current.phase == Phase.MATCHING) {
       openIfMatched(current);
     } else if (current != null && hasBacklog()) {
-      List<Entry> group = pipeline.commitGroup(current.epoch);
+      List<Entry> group = pipeline.commitGroup(current.id);
       if (!group.isEmpty()) {
         send(new ReplicationMessage.Entries(group));
       }
@@ -132,9 +129,9 @@ final class Primary extends Replicator {
     if (end.equals(current.partnersEnd)) {
       current.close();
       store.abandonPrepared();
-      epochs.open(current.epoch);
+      epochs.open(current.partnersLog.ends());
       current.phase = Phase.OPENING;
-      send(new ReplicationMessage.Open(current.epoch, end));
+      send(new ReplicationMessage.Open(end));
     } else if (confirm != null) {
       send(confirm);
     }
@@ -170,7 +167,7 @@ final class Primary extends Replicator {
   }
 
   @Override
-  void parted(String reason) {
+  void parted(Reconciliation ended, String reason) {
     pipeline.abandon(reason);
     quietTicks = 0;
     failedReconciliations++;

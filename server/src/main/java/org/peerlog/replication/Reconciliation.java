@@ -10,17 +10,21 @@ final class Reconciliation implements AutoCloseable {
     CALLING,
     /** Both have described their logs, and one may be catching up. */
     MATCHING,
-    /** The primary has saved the epoch. */
+    /** The primary has begun the epoch. */
     OPENING,
-    /** This copy knows that both have saved it. */
+    /** This copy knows that both have begun it. */
     OPEN
   }
 
+  /** Random, and chosen by the primary. It is also the epoch of the entries written under it. */
   final long id;
+
   final CatchUpReceiver catchUpReceiver;
   Phase phase;
-  long epoch;
-  boolean partnerServing;
+
+  /** As the partner described itself at the start. */
+  LogSummary partnersLog = LogSummary.UNKNOWN;
+
   Position partnersEnd = new Position(0, 0);
 
   /** Set at the copy whose log is kept. */
@@ -32,10 +36,9 @@ final class Reconciliation implements AutoCloseable {
     this.catchUpReceiver = new CatchUpReceiver(store);
   }
 
-  void match(LogSummary partner, long promisedEpoch) {
+  void match(LogSummary partner) {
     phase = Phase.MATCHING;
-    epoch = promisedEpoch;
-    partnerServing = partner.serving();
+    partnersLog = partner;
     partnersEnd = partner.end();
   }
 
@@ -44,10 +47,10 @@ final class Reconciliation implements AutoCloseable {
     return phase == Phase.MATCHING && feed == null;
   }
 
-  Status.@Nullable Partner partner() {
+  Status.Partner partner() {
     CopyState state =
-        partnerServing || phase == Phase.OPEN ? CopyState.SERVING : CopyState.CATCHING_UP;
-    return phase == Phase.CALLING ? null : new Status.Partner(state, partnersEnd.version());
+        partnersLog.serving() || phase == Phase.OPEN ? CopyState.SERVING : CopyState.CATCHING_UP;
+    return new Status.Partner(state, partnersEnd.version());
   }
 
   String describe() {

@@ -37,7 +37,7 @@ final class Replica extends Replicator {
     switch (message) {
       case ReplicationMessage.Entries(List<Entry> entries) when current.phase == Phase.OPEN -> {
         for (Entry entry : entries) {
-          if (entry.epoch() != current.epoch) {
+          if (entry.epoch() != current.id) {
             throw new MalformedException("a write came from another epoch");
           }
         }
@@ -47,6 +47,7 @@ final class Replica extends Replicator {
         current.partnersEnd = end;
         feed(current);
       }
+      case ReplicationMessage.Conflict _ when current.isReceiving() -> enterConflict(current);
       case ReplicationMessage.Open open when current.phase == Phase.MATCHING -> open(current, open);
       default -> catchUp(current, message);
     }
@@ -58,18 +59,16 @@ final class Replica extends Replicator {
    */
   private void welcome(long reconciliationId, ReplicationMessage.Hello hello) {
     Reconciliation current = convene(reconciliationId, Phase.MATCHING);
-    current.match(hello.standing(), epochs.promise(hello.highestEpoch(), host.random()));
-    send(
-        new ReplicationMessage.Welcome(
-            standing(), hello.standing().end().isIn(store), current.epoch));
+    current.match(hello.summary());
+    send(new ReplicationMessage.Welcome(summary(), epochs.covers(hello.summary())));
   }
 
   private void open(Reconciliation current, ReplicationMessage.Open open) {
-    if (open.epoch() != current.epoch || !open.end().equals(Position.endOf(store))) {
+    if (!open.end().equals(Position.endOf(store))) {
       throw new MalformedException("the primary opened an epoch before the logs matched");
     }
     current.close();
-    epochs.open(current.epoch);
+    epochs.open(current.partnersLog.ends());
     current.phase = Phase.OPEN;
     current.partnersEnd = open.end();
     serve(open.end().version());
@@ -119,7 +118,9 @@ final class Replica extends Replicator {
   }
 
   @Override
-  void parted(String reason) {
-    // The primary holds all that waits on a reconciliation.
+  void parted(Reconciliation ended, String reason) {
+    if (ended.phase == Phase.OPEN && !hasStopped()) {
+      epochs.leave(ended.id);
+    }
   }
 }

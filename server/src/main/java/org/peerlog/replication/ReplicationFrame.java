@@ -3,6 +3,7 @@ package org.peerlog.replication;
 import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.replication.ReplicationMessage.Confirm;
+import org.peerlog.replication.ReplicationMessage.Conflict;
 import org.peerlog.replication.ReplicationMessage.Entries;
 import org.peerlog.replication.ReplicationMessage.Fetch;
 import org.peerlog.replication.ReplicationMessage.Hello;
@@ -33,8 +34,9 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
   private static final int OPEN = 9;
   private static final int OPENED = 10;
   private static final int LEAVE = 11;
+  private static final int CONFLICT = 12;
 
-  /** Leaves room to count on from any version or epoch that a partner names. */
+  /** Leaves room to count on from any version that a partner names. */
   private static final long LARGEST_NUMBER = Long.MAX_VALUE / 2;
 
   private static final int HEADER_BYTES = 64;
@@ -44,17 +46,17 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
     ByteWriter whole =
         switch (message) {
           case Knock _ -> out.putByte(KNOCK);
-          case Hello(LogSummary standing, long highestEpoch) ->
-              put(out.putByte(HELLO), standing).putVarint(highestEpoch);
-          case Welcome(LogSummary standing, boolean holdsYours, long epoch) ->
-              put(put(out.putByte(WELCOME), standing), holdsYours).putVarint(epoch);
+          case Hello(LogSummary summary) -> put(out.putByte(HELLO), summary);
+          case Welcome(LogSummary summary, boolean holdsYours) ->
+              put(put(out.putByte(WELCOME), summary), holdsYours);
+          case Conflict _ -> out.putByte(CONFLICT);
           case Fetch(Position end) -> put(out.putByte(FETCH), end);
           case Entries(List<Entry> entries) -> put(out.putByte(ENTRIES), entries);
           case Piece(long index, Transfer.Part part) ->
               out.putByte(PIECE).putVarint(index).putString(part.file()).putBytes(part.bytes());
           case Install(long pieces) -> out.putByte(INSTALL).putVarint(pieces);
           case Confirm(long taken, Position end) -> put(out.putByte(CONFIRM).putVarint(taken), end);
-          case Open(long epoch, Position end) -> put(out.putByte(OPEN).putVarint(epoch), end);
+          case Open(Position end) -> put(out.putByte(OPEN), end);
           case Opened _ -> out.putByte(OPENED);
           case Leave(boolean stopped, String reason) ->
               put(out.putByte(LEAVE), stopped).putString(reason);
@@ -78,14 +80,15 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
     int tag = in.getByte();
     return switch (tag) {
       case KNOCK -> new Knock();
-      case HELLO -> new Hello(standing(in), number(in));
-      case WELCOME -> new Welcome(standing(in), flag(in), number(in));
+      case HELLO -> new Hello(summary(in));
+      case WELCOME -> new Welcome(summary(in), flag(in));
+      case CONFLICT -> new Conflict();
       case FETCH -> new Fetch(position(in));
       case ENTRIES -> new Entries(entries(in));
       case PIECE -> new Piece(number(in), new Transfer.Part(in.getString(), in.getBytes()));
       case INSTALL -> new Install(number(in));
       case CONFIRM -> new Confirm(number(in), position(in));
-      case OPEN -> new Open(number(in), position(in));
+      case OPEN -> new Open(position(in));
       case OPENED -> new Opened();
       case LEAVE -> new Leave(flag(in), in.getString());
       default -> throw new MalformedException("no message has the tag " + tag);
@@ -110,9 +113,11 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
     return out.putVarint(position.version()).putVarint(position.epoch());
   }
 
-  private static ByteWriter put(ByteWriter out, LogSummary standing) {
-    put(out, standing.serving()).putVarint(standing.readable());
-    return put(out.putVarint(standing.opened()).putVarint(standing.firstEpoch()), standing.end());
+  private static ByteWriter put(ByteWriter out, LogSummary summary) {
+    put(put(out, summary.serving()), summary.end()).putVarint(summary.adopted());
+    out.putVarint(summary.ends().size());
+    summary.ends().forEach(end -> put(out.putVarint(end.epoch()), end.position()));
+    return out;
   }
 
   private static ByteWriter put(ByteWriter out, List<Entry> entries) {
@@ -139,8 +144,16 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
     return new Position(number(in), number(in));
   }
 
-  private static LogSummary standing(ByteReader in) {
-    return new LogSummary(flag(in), number(in), number(in), number(in), position(in));
+  private static LogSummary summary(ByteReader in) {
+    return new LogSummary(flag(in), position(in), number(in), ends(in));
+  }
+
+  private static List<Epochs.End> ends(ByteReader in) {
+    var ends = new ArrayList<Epochs.End>();
+    for (int left = in.getInt(Epochs.MOST_ENDS); left > 0; left--) {
+      ends.add(new Epochs.End(number(in), position(in)));
+    }
+    return ends;
   }
 
   private static List<Entry> entries(ByteReader in) {

@@ -13,8 +13,9 @@ import org.peerlog.store.Entry;
  *   Hello -->                          each describes its log
  *           &lt;-- Welcome
  *  (Fetch -->)                         only if the replica's log is the one to keep
+ *  (Conflict -->)                      if neither log may be given up; this ends it
  *   Entries or Pieces, Confirm         in either direction, until the logs match
- *   Open -->                           each saves the new epoch, and serves
+ *   Open -->                           each begins the new epoch, and serves
  *           &lt;-- Opened
  *   Entries -->                        writes, for as long as the reconciliation lasts
  *           &lt;-- Confirm
@@ -23,16 +24,16 @@ import org.peerlog.store.Entry;
 sealed interface ReplicationMessage {
   record Knock() implements ReplicationMessage {}
 
-  record Hello(LogSummary standing, long highestEpoch) implements ReplicationMessage {}
+  record Hello(LogSummary summary) implements ReplicationMessage {}
 
   /**
-   * @param holdsYours whether the primary's log is a prefix of the replica's
-   * @param epoch promised for this reconciliation
+   * @param holdsYours whether the replica {@link Epochs#covers} the primary's log
    */
-  record Welcome(LogSummary standing, boolean holdsYours, long epoch)
-      implements ReplicationMessage {}
+  record Welcome(LogSummary summary, boolean holdsYours) implements ReplicationMessage {}
 
   record Fetch(Position end) implements ReplicationMessage {}
+
+  record Conflict() implements ReplicationMessage {}
 
   /** Synced at the sender. */
   record Entries(List<Entry> entries) implements ReplicationMessage {}
@@ -49,7 +50,7 @@ sealed interface ReplicationMessage {
    */
   record Confirm(long taken, Position end) implements ReplicationMessage {}
 
-  record Open(long epoch, Position end) implements ReplicationMessage {}
+  record Open(Position end) implements ReplicationMessage {}
 
   record Opened() implements ReplicationMessage {}
 

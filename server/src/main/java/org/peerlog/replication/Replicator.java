@@ -23,7 +23,7 @@ import org.peerlog.value.MalformedException;
  */
 public abstract sealed class Replicator permits Primary, Replica {
   /** The reconciliation id of a frame that belongs to none. */
-  static final long NO_MEETING = 0;
+  static final long NO_RECONCILIATION = 0;
 
   static final String UNREACHABLE = "the other copy is out of reach";
 
@@ -43,7 +43,12 @@ public abstract sealed class Replicator permits Primary, Replica {
   private long readable;
   private @Nullable String failure;
   private String whyApart = "waiting for the other copy, since this disk may be old or empty";
-  private boolean partnerStopped;
+
+  /** What the partner was when the last reconciliation ended, if that is why it ended. */
+  private Status.@Nullable Partner absentPartner;
+
+  /** Why the logs can't be matched. It stands until a later reconciliation finds that they can. */
+  private @Nullable String conflict;
 
   Replicator(int peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     this.peer = peer;
@@ -86,6 +91,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     next.readable = readable;
     next.whyApart = UNREACHABLE;
     next.failure = failure;
+    next.conflict = conflict;
     next.restored();
     return next;
   }
@@ -104,9 +110,10 @@ public abstract sealed class Replicator permits Primary, Replica {
         send(frame.reconciliation(), new Leave(true, failure));
       }
     } else if (message instanceof Leave(boolean stopped, String reason)) {
-      if (frame.reconciliation() == (reconciliation == null ? NO_MEETING : reconciliation.id)) {
+      if (frame.reconciliation()
+          == (reconciliation == null ? NO_RECONCILIATION : reconciliation.id)) {
         part((stopped ? "the other copy has stopped: " : "the other copy left: ") + reason);
-        partnerStopped = stopped;
+        absentPartner = stopped ? new Status.Partner(CopyState.STOPPED, 0) : null;
       }
     } else {
       guard(() -> handle(frame.reconciliation(), message));
@@ -205,16 +212,33 @@ public abstract sealed class Replicator permits Primary, Replica {
   abstract boolean hasBacklog();
 
   /** A reconciliation has just ended. */
-  abstract void parted(String reason);
+  abstract void parted(Reconciliation ended, String reason);
 
-  final LogSummary standing() {
-    long firstEpoch = store.epochAt(Math.min(1, store.lastVersion()));
-    return new LogSummary(serving, readable, epochs.opened(), firstEpoch, Position.endOf(store));
+  final LogSummary summary() {
+    return epochs.summary(serving);
+  }
+
+  final boolean hasStopped() {
+    return failure != null;
+  }
+
+  /** Stops serving, since the partner may hold acknowledged writes that this copy lacks. */
+  final void enterConflict(Reconciliation current) {
+    long theirs = current.partnersEnd.version();
+    conflict =
+        ("the copies hold two histories, this one up to version %d and the other up to %d, and"
+                + " each may have acknowledged writes that the other lacks. Neither has been"
+                + " changed. An operator must move away the folder of the one to give up")
+            .formatted(store.lastVersion(), theirs);
+    part(conflict);
+    absentPartner = new Status.Partner(CopyState.CONFLICT, theirs);
+    withdraw();
   }
 
   /** Everything up to this version is on both disks, in a reconciliation that both have opened. */
   final void serve(long version) {
     serving = true;
+    conflict = null;
     readable = version;
     // Or a partner that has only missed the last few writes would stop serving, for a checkpoint.
     store.keepLogAfter(version);
@@ -225,12 +249,14 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   final void feed(Reconciliation current) {
+    conflict = null;
     current.feed = new CatchUpSender(store, host, limits, current.partnersEnd);
     current.feed.pour(0, this::send);
   }
 
   /** The messages of a catch-up, which runs the same way in either direction. */
   final void catchUp(Reconciliation current, ReplicationMessage message) {
+    conflict = null;
     switch (message) {
       case ReplicationMessage.Entries entries when current.isReceiving() ->
           current.catchUpReceiver.take(entries.entries());
@@ -247,7 +273,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     }
   }
 
-  /** Stops serving, at once, because the store is about to be replaced. */
+  /** Stops serving, at once: queries must not wait for the next flush to hear of it. */
   private void withdraw() {
     serving = false;
     readable = 0;
@@ -255,7 +281,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   final void send(ReplicationMessage message) {
-    send(reconciliation == null ? NO_MEETING : reconciliation.id, message);
+    send(reconciliation == null ? NO_RECONCILIATION : reconciliation.id, message);
   }
 
   private void send(long reconciliationId, ReplicationMessage message) {
@@ -278,11 +304,10 @@ public abstract sealed class Replicator permits Primary, Replica {
     Reconciliation ended = reconciliation;
     reconciliation = null;
     whyApart = reason;
-    partnerStopped = false;
+    absentPartner = null;
     if (ended != null) {
-      parted(reason);
-      try {
-        ended.close();
+      try (ended) {
+        parted(ended, reason);
       } catch (StoreFailedException e) {
         stop(String.valueOf(e.getMessage()));
       }
@@ -311,16 +336,19 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   private Status status() {
     boolean paired = reconciliation != null && reconciliation.phase == Phase.OPEN;
-    Status.Partner partner = reconciliation == null ? null : reconciliation.partner();
-    if (partner == null && partnerStopped) {
-      partner = new Status.Partner(CopyState.STOPPED, 0);
-    }
+    Status.Partner partner =
+        reconciliation == null || reconciliation.phase == Phase.CALLING || conflict != null
+            ? absentPartner
+            : reconciliation.partner();
     return new Status(role, state(), readable, store.lastVersion(), paired, partner, reason());
   }
 
   private CopyState state() {
     if (failure != null) {
       return CopyState.STOPPED;
+    }
+    if (conflict != null) {
+      return CopyState.CONFLICT;
     }
     if (serving) {
       return CopyState.SERVING;
@@ -333,6 +361,9 @@ public abstract sealed class Replicator permits Primary, Replica {
   private String reason() {
     if (failure != null) {
       return failure;
+    }
+    if (conflict != null) {
+      return conflict;
     }
     if (reconciliation == null || reconciliation.phase == Phase.CALLING) {
       return whyApart;

@@ -17,7 +17,10 @@ final class Pair {
   final SimulatedNode replica;
 
   Pair(int logEntries) {
-    var random = new SplittableRandom(1);
+    this(logEntries, new SplittableRandom(1));
+  }
+
+  Pair(int logEntries, SplittableRandom random) {
     primary = new SimulatedNode(CopyRole.PRIMARY, LIMITS, logEntries, random);
     replica = new SimulatedNode(CopyRole.REPLICA, LIMITS, logEntries, random);
     primary.start();
@@ -87,10 +90,17 @@ final class Pair {
 
   /** Delivers one frame at a time, until the condition holds or none is left. */
   void runUntil(BooleanSupplier condition) {
-    while (!condition.getAsBoolean()
-        && !(primary.inFlight.isEmpty() && replica.inFlight.isEmpty())) {
-      deliver(primary.inFlight.isEmpty() ? replica : primary);
+    while (!condition.getAsBoolean() && !isQuiet()) {
+      deliverNext();
     }
+  }
+
+  boolean isQuiet() {
+    return primary.inFlight.isEmpty() && replica.inFlight.isEmpty();
+  }
+
+  void deliverNext() {
+    deliver(primary.inFlight.isEmpty() ? replica : primary);
   }
 
   void deliver(SimulatedNode from) {

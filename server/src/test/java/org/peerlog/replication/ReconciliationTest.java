@@ -54,7 +54,7 @@ class ReconciliationTest {
     pair.restart(pair.primary, empty);
     pair.settle();
     Image withB = pair.strand("b");
-    pair.restartBoth(withA, pair.replica.disk());
+    pair.restart(pair.primary, withA);
     pair.settle();
     assertThat(latest(pair.replica)).containsExactly("a");
 
@@ -77,11 +77,12 @@ class ReconciliationTest {
     Image before = pair.primary.disk();
     pair.restart(pair.primary, before);
     pair.runUntil(() -> isSending(pair.primary, ReplicationMessage.Open.class));
-    long halfOpened = new Epochs(pair.primary.store()).opened();
+    long halfOpened = ReplicationFrame.decode(pair.primary.inFlight.element()).reconciliation();
 
     pair.restartBoth(before, pair.replica.disk());
     pair.settle();
-    assertThat(new Epochs(pair.primary.store()).opened() >>> 24).isGreaterThan(halfOpened >>> 24);
+    pair.save("a");
+    assertThat(pair.primary.store().epochAt(1)).isNotEqualTo(halfOpened);
   }
 
   @Test
@@ -119,6 +120,6 @@ class ReconciliationTest {
     pair.settle();
     assertThat(pair.replica.disk().content()).isEqualTo(List.of("real"));
     assertThat(pair.replica.status().serving()).isFalse();
-    assertThat(pair.replica.status().reason()).contains("unrelated histories");
+    assertThat(pair.replica.status().reason()).contains("two histories");
   }
 }

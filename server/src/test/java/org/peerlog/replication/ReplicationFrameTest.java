@@ -13,18 +13,20 @@ import org.peerlog.value.MalformedException;
 
 class ReplicationFrameTest {
   private static final Position END = new Position(300, 5L << 24);
-  private static final LogSummary STANDING = new LogSummary(true, 299, 6L << 24, 1L << 24, END);
+  private static final LogSummary SUMMARY =
+      new LogSummary(true, END, 299, List.of(new Epochs.End(6L << 24, END)));
   private static final List<ReplicationMessage> EVERY_KIND =
       List.of(
           new ReplicationMessage.Knock(),
-          new ReplicationMessage.Hello(STANDING, 7L << 24),
-          new ReplicationMessage.Welcome(STANDING, true, 8L << 24),
+          new ReplicationMessage.Hello(SUMMARY),
+          new ReplicationMessage.Welcome(SUMMARY, true),
+          new ReplicationMessage.Conflict(),
           new ReplicationMessage.Fetch(END),
           new ReplicationMessage.Entries(List.of(new Entry(301, 8L << 24, new byte[] {1, 2}))),
           new ReplicationMessage.Piece(3, new Transfer.Part("state", new byte[] {9})),
           new ReplicationMessage.Install(4),
           new ReplicationMessage.Confirm(2, END),
-          new ReplicationMessage.Open(8L << 24, END),
+          new ReplicationMessage.Open(END),
           new ReplicationMessage.Opened(),
           new ReplicationMessage.Leave(true, "the disk is full"));
 

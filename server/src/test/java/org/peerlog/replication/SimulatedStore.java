@@ -35,6 +35,11 @@ final class SimulatedStore implements Store {
   record Image(List<Entry> entries, long firstLogged, byte[] metadata) {
     static final Image EMPTY = new Image(List.of(), 1, new byte[0]);
 
+    /** What restoring a backup of this disk gives: the log, without the copy's own metadata. */
+    Image asBackup() {
+      return new Image(entries, firstLogged, new byte[0]);
+    }
+
     List<String> content() {
       return entries.stream().map(e -> new String(e.payload(), StandardCharsets.UTF_8)).toList();
     }

@@ -1,10 +1,12 @@
 package org.peerlog.replication;
 
+import static java.util.Objects.requireNonNull;
 import static org.peerlog.value.Invariants.check;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.ConflictException;
@@ -17,7 +19,12 @@ import org.peerlog.store.Write;
  * uniform mix never gets deep into any one corner.
  *
  * <p>The one thing ruled out is what two copies can't survive: a disk going back in time while the
- * other has yet to recover from the same.
+ * other has yet to recover from the same. {@link LostDisksSimulation} does that.
+ *
+ * <p>Even one disk can bring back a write that the other copy lacks. If the replica died before it
+ * could note that it never confirmed that write, the two disks look just as they would had the
+ * write been acknowledged and both disks rolled back. The copies must then end in conflict, and the
+ * calm includes an operator who settles it.
  */
 final class Simulation {
   private static final int STORM_STEPS = 1500;
@@ -39,6 +46,7 @@ final class Simulation {
   private @Nullable SimulatedNode tampered;
   private SimulatedNode primaryInDirectory;
   private boolean stormy = true;
+  private boolean hasOperator = true;
   private int thinning = 1;
   private int writes;
   private int acknowledgements;
@@ -107,13 +115,23 @@ final class Simulation {
    * often on an old disk, and lets the protocol run in lockstep for a few messages only.
    */
   int runEpisodes() {
+    return runEpisodes(() -> nodes.get(random.nextInt(4) / 3), this::any);
+  }
+
+  /** As long as the replica lives, the primary's disk may do anything, and needs no operator. */
+  int runEpisodesAtThePrimary() {
+    hasOperator = false;
+    return runEpisodes(nodes::getFirst, nodes::getFirst);
+  }
+
+  private int runEpisodes(Supplier<SimulatedNode> toRollBack, Supplier<SimulatedNode> toCrash) {
     stormy = false;
     for (int episode = 0; episode < EPISODES; episode++) {
       if (random.nextInt(5) > 0) {
-        rollBack(nodes.get(random.nextInt(4) / 3));
+        rollBack(toRollBack.get());
       }
       if (random.nextBoolean()) {
-        any().crash();
+        toCrash.get().crash();
       }
       nodes.forEach(node -> node.inFlight.clear());
       nodes.forEach(node -> node.event(Replicator::lost));
@@ -171,6 +189,9 @@ final class Simulation {
     int before = acknowledgements;
     for (int round = 0; acknowledgements == before; round++) {
       check(round < CALM_ROUNDS, "no recovery: %s", nodes.stream().map(n -> n.status()).toList());
+      if (nodes.stream().allMatch(node -> node.status().state() == CopyState.CONFLICT)) {
+        settleConflict();
+      }
       for (SimulatedNode node : nodes) {
         revive(node);
         while (!node.inFlight.isEmpty()) {
@@ -187,6 +208,19 @@ final class Simulation {
       query(node);
       check(node.store().openFiles() == 0 || !node.status().paired(), "a checkpoint was left open");
     }
+  }
+
+  /** The operator moves away the disk that was tampered with. */
+  private void settleConflict() {
+    List<String> first = nodes.getFirst().disk().content();
+    List<String> second = nodes.getLast().disk().content();
+    check(hasOperator, "%s and %s are in conflict, though the replica never died", first, second);
+    check(
+        !first.containsAll(second) && !second.containsAll(first),
+        "%s and %s are in conflict, though one extends the other",
+        first,
+        second);
+    requireNonNull(tampered, "two sound disks are in conflict").replaceDisk(Image.EMPTY);
   }
 
   private void observe() {

@@ -27,6 +27,13 @@ class SimulationTest {
   }
 
   @Test
+  void twoHistoriesAreNeverSettledByLosingAWrite() {
+    int seeds = 2000;
+    long conflicts = LongStream.range(0, seeds).parallel().map(SimulationTest::runLostDisks).sum();
+    assertThat(conflicts).as("meetings of two acknowledged histories").isGreaterThan(seeds);
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .containsExactly(LongStream.range(0, 20).map(SimulationTest::run).toArray());
@@ -36,9 +43,18 @@ class SimulationTest {
     return LongStream.range(first, first + seeds).parallel().map(SimulationTest::run).sum();
   }
 
+  private static int runLostDisks(long seed) {
+    try {
+      return new LostDisksSimulation(seed).run();
+    } catch (RuntimeException e) {
+      throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+    }
+  }
+
   private static int run(long seed) {
     try {
       var _ = new Simulation(seed).runEpisodes();
+      var _ = new Simulation(seed).runEpisodesAtThePrimary();
       var _ = new Simulation(seed).runFullStorm();
       return new Simulation(seed).run();
     } catch (RuntimeException e) {

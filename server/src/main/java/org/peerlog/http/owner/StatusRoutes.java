@@ -55,10 +55,9 @@ public final class StatusRoutes {
     ObjectNode copy = place(call.peer(), thisNode);
     copy.put("state", (lacksTokens ? CopyState.CATCHING_UP : status.state()).label());
     copy.put("version", status.version()).put("paired", status.paired());
-    // A reason may name the disk's files, which are no business of an auditor's.
-    return call.isOwner() && !status.reason().isEmpty()
-        ? copy.put("reason", status.reason())
-        : copy;
+    // Any other reason may name the disk's files, which are no business of an auditor's.
+    boolean maySeeReason = call.isOwner() || status.state() == CopyState.CONFLICT;
+    return maySeeReason && !status.reason().isEmpty() ? copy.put("reason", status.reason()) : copy;
   }
 
   private ObjectNode place(Peer peer, int node) {
