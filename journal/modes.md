@@ -30,7 +30,7 @@ knows its own peer's modes and respects them. It can't know the modes of a peer 
 | Never drop a value that reaches another peer | Brings back the quadratic cost that [generalization removed](evaluation.md), for everybody, to serve a rare case |
 | Assume that other peers have this peer's modes for a relation of the same name | Right for the standard rules, and a wrong refusal as soon as one member is stricter |
 | Publish modes in the directory | Rules change without the directory, and a private relation's name would leak |
-| **After a refusal, run the query once more with plans that drop nothing** | Chosen. A query that fits pays nothing. One that really fits no mode runs twice before it is denied |
+| **After a refusal, run the query once more with plans that drop nothing** | Chosen. A query that fits pays nothing. One that really fits no mode starts twice before it is denied |
 
 These were argued, not measured: the first three are wrong or slow by construction. The second attempt uses the same versions and sends no row twice, like any other.
 `ModesTest` has a case for each path above.

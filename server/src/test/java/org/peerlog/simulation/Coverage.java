@@ -43,6 +43,11 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
       count("complete after a failover", verdict.stats().attempts() > 1 ? 1 : 0);
       count("complete over 30 peers or more", verdict.stats().peers() >= 30 ? 1 : 0);
     } else {
+      count(
+          "incomplete: a call fits no mode",
+          verdict.missing().stream().anyMatch(each -> each.reason() == Missing.Reason.NO_MODE)
+              ? 1
+              : 0);
       count("incomplete with rows", audit.rows.isEmpty() ? 0 : 1);
       verdict.missing().stream()
           .map(Missing::reason)

@@ -15,6 +15,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.language.Program;
+import org.peerlog.simulation.oracle.CallPatterns;
 import org.peerlog.simulation.oracle.Dependencies;
 import org.peerlog.simulation.oracle.NaiveFixpoint;
 import org.peerlog.simulation.oracle.PeerState;
@@ -54,8 +55,11 @@ record Judge(
     audit.proofs.stream()
         .limit(PROOFS_JUDGED)
         .forEach(proof -> ProofJudge.judge(audit, states, proof));
+    boolean missesMode =
+        verdict.missing().stream().anyMatch(each -> each.reason() == Missing.Reason.NO_MODE);
+    var patterns = new CallPatterns(audit.question.query(), missesMode ? programs() : List.of());
     for (Missing missing : verdict.missing()) {
-      audit.require(isJust(audit, missing), "the blame is unjust", missing);
+      audit.require(isJust(audit, missing, patterns), "the blame is unjust", missing);
     }
   }
 
@@ -96,7 +100,7 @@ record Judge(
   }
 
   /** Since every reason needs a cause, a query that meets none must be complete. */
-  private boolean isJust(Audit audit, Missing missing) {
+  private boolean isJust(Audit audit, Missing missing, CallPatterns patterns) {
     Peer peer = consortium.directory.peer(Value.of(missing.peer()));
     if (peer == null) {
       return missing.reason() == Missing.Reason.UNKNOWN_PEER && consortium.flaws.strangers();
@@ -113,7 +117,8 @@ record Judge(
               ? audit.node.copies.hasEverStopped(peer)
               : overdue && (hurried ? looksDown(peer, audit.askedAt) : nemesis.isDoomed(peer));
       case DEADLINE -> overdue && hurried;
-      case UNKNOWN_PEER, NO_MODE -> false;
+      case UNKNOWN_PEER -> false;
+      case NO_MODE -> !versions(peer).stream().map(PeerState::program).allMatch(patterns::allFit);
       case UNKNOWN_RELATION ->
           dependencies(audit).calls().stream()
               .filter(Dependencies.Call::remote)
@@ -143,12 +148,16 @@ record Judge(
   }
 
   private Dependencies dependencies(Audit audit) {
+    return new Dependencies(audit.question.query(), programs());
+  }
+
+  private List<Program> programs() {
     List<Program> programs = new ArrayList<>();
     consortium
         .directory
         .peers()
         .forEach(peer -> versions(peer).forEach(state -> programs.add(state.program())));
-    return new Dependencies(audit.question.query(), programs);
+    return programs;
   }
 
   /** No query asks for version 0 of a peer that has a later one. */

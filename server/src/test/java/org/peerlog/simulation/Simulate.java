@@ -41,6 +41,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--proofs", description = "Also ask for proofs of rows, and judge them.")
   boolean proofs;
 
+  @Option(names = "--modes", description = "Add modes to the programs.")
+  boolean modes;
+
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -73,7 +76,11 @@ final class Simulate implements Callable<Integer> {
       try {
         double before = seconds();
         Coverage run =
-            proofs ? Simulation.runWithProofs(first + n, trace) : Simulation.run(first + n, trace);
+            modes
+                ? Simulation.runWithModes(first + n, proofs, trace)
+                : proofs
+                    ? Simulation.runWithProofs(first + n, trace)
+                    : Simulation.run(first + n, trace);
         coverage.accumulateAndGet(run, Coverage::plus);
         if (seconds() - before > SLOW_SECONDS) {
           System.out.printf(

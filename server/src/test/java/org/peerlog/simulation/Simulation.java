@@ -16,7 +16,9 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.language.Query;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.simulation.workload.Dice;
+import org.peerlog.simulation.workload.WithModes;
 import org.peerlog.simulation.workload.Workload;
 import org.peerlog.value.Dates;
 import org.peerlog.value.Value;
@@ -72,6 +74,13 @@ final class Simulation {
     return new Simulation(seed, Workload::draw, /* proving= */ true, tracing).run();
   }
 
+  /** The same workloads, with modes added. */
+  static Coverage runWithModes(long seed, boolean proving, boolean tracing) {
+    return new Simulation(
+            seed, dice -> new WithModes(dice.split(), Workload.draw(dice)), proving, tracing)
+        .run();
+  }
+
   /** The seed chooses everything but the rules, facts and queries. */
   static Coverage run(long seed, Workload workload) {
     return new Simulation(seed, _ -> workload, /* proving= */ false, /* tracing= */ false).run();
@@ -108,11 +117,20 @@ final class Simulation {
     boolean isOwner = dice.chance(0.4);
     String text = consortium.workload.query();
     long version = asOf.getOrDefault(Consortium.name(origin), history.latest());
+    Query query;
+    try {
+      query = Query.parse(text, history.at(version).program(), isOwner);
+    } catch (InvalidException e) {
+      if (e.diagnostic().code().equals("fits_no_mode")) {
+        return;
+      }
+      throw e;
+    }
     var question =
         new Question(
             origin,
             new Question.Asker(isOwner ? "owner" : "auditor", isOwner),
-            Query.parse(text, history.at(version).program(), isOwner),
+            query,
             asOf,
             Dates.TODAY,
             Duration.ofMillis(

@@ -30,6 +30,17 @@ class SimulationTest {
   }
 
   @Test
+  void noCallGetsRoundAModeAndNoneThatFitsOneIsDenied() {
+    Coverage coverage =
+        LongStream.range(0, 200)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithModes(seed, /* proving= */ seed % 2 == 0, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+    assertThat(coverage.counts().get("complete with rows")).isGreaterThan(150);
+    assertThat(coverage.counts().get("incomplete: a call fits no mode")).isGreaterThan(30);
+  }
+
+  @Test
   @Tag("long")
   void andOnManyMoreSeedsWhichMeetEveryReasonForAnIncompleteAnswer() {
     Coverage coverage = run(300, 3000);

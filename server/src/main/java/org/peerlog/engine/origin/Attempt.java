@@ -40,6 +40,7 @@ final class Attempt {
   private final BatchRelay batchRelay = new BatchRelay();
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final Set<Missing> missing = new LinkedHashSet<>();
+  private boolean hasModeRefusal;
   private long nextId;
   private long stallMillis = STALL_MILLIS;
   private long movedAt;
@@ -104,7 +105,10 @@ final class Attempt {
       stallMillis = STALL_MILLIS;
       movedAt = context.nowMillis();
       checkAt = movedAt + stallMillis;
-      applied.failures().forEach(failure -> missing.add(failure.missing()));
+      for (Message.Failure failure : applied.failures()) {
+        missing.add(failure.missing());
+        hasModeRefusal |= failure.missing().reason() == Missing.Reason.NO_MODE;
+      }
       for (Message.Produced message : applied.produced()) {
         nodes.add(message.node());
         // Only now may the origin's site see this batch: the versions that it rests on are known.
@@ -157,6 +161,10 @@ final class Attempt {
   /** Whether nothing is in flight, no negation or aggregate is undecided, and no call failed. */
   boolean isComplete() {
     return ledger.isSettled() && !ledger.hasWaits() && missing.isEmpty();
+  }
+
+  boolean hasModeRefusal() {
+    return hasModeRefusal;
   }
 
   boolean isSettled() {

@@ -132,6 +132,9 @@ public final class QueryCoordinator {
     if (!attempt.receive(node, report, listener)) {
       sawInconsistency = true;
       retry();
+    } else if (!asWritten && attempt.hasModeRefusal()) {
+      asWritten = true;
+      retry(/* atOnce= */ true);
     } else if (attempt.isSettled()) {
       settle(attempt.missing());
     } else {
@@ -287,11 +290,6 @@ public final class QueryCoordinator {
 
   /** The attempt has done all that it can. An unreachable peer is awaited until the deadline. */
   private void settle(List<Missing> missing) {
-    if (!asWritten && missing.stream().anyMatch(each -> each.reason() == Missing.Reason.NO_MODE)) {
-      asWritten = true;
-      retry(/* atOnce= */ true);
-      return;
-    }
     if (missing.stream().noneMatch(Missing::isUnreachable)) {
       end(missing);
       return;

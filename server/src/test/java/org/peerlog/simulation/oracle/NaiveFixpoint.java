@@ -9,10 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Literal.Atom;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.simulation.oracle.Dependencies.Component;
@@ -23,6 +26,10 @@ import org.peerlog.value.Value;
  * Computes every relation that a query names, whole and at every peer, by applying the rules until
  * nothing changes. No bindings are passed, so it can't share a mistake with a top-down engine. A
  * cycle through negation gets its well-founded meaning, by Van Gelder's alternating fixpoint.
+ *
+ * <p>A relation whose rules are safe only under its modes has no whole to compute. It is worked out
+ * afresh for each call, so the workloads never make one recursive. A call that no order of its body
+ * could fit to the callee's modes can't be read.
  */
 public final class NaiveFixpoint {
   /** A relation at a peer. One of the query's own is at the origin. */
@@ -39,6 +46,11 @@ public final class NaiveFixpoint {
   /** In an alternating fixpoint, the last estimate, which negations are tested against. */
   private Map<Place, Table> estimate = Map.of();
 
+  /**
+   * By name, the relations that are worked out for each call. All peers give one the same modes.
+   */
+  private final Map<String, Relation> needInputs = new HashMap<>();
+
   private boolean guessed;
 
   private NaiveFixpoint(
@@ -49,6 +61,15 @@ public final class NaiveFixpoint {
     this.query = query;
     this.guess = guess;
     query.relations().forEach(relation -> own.put(relation.name(), relation));
+    var loops = new NestedLoops(origin, new Caller(origin, false));
+    for (int found = -1; found < needInputs.size(); ) {
+      found = needInputs.size();
+      peers.values().stream()
+          .flatMap(state -> state.program().relations().stream())
+          .filter(relation -> !relation.modes().equals(Modes.ANY))
+          .filter(relation -> !relation.rules().stream().allMatch(loops::canEnumerate))
+          .forEach(relation -> needInputs.put(relation.name(), relation));
+    }
   }
 
   /**
@@ -87,7 +108,7 @@ public final class NaiveFixpoint {
       peers.forEach(
           (peer, state) -> {
             Relation relation = state.program().relation(name);
-            if (relation != null) {
+            if (relation != null && !needInputs.containsKey(name)) {
               places.put(new Place(peer, name), relation);
             }
           });
@@ -186,13 +207,40 @@ public final class NaiveFixpoint {
     }
 
     @Override
-    public @Nullable Table read(Atom atom, Value target, boolean negated) {
-      if (!(target instanceof Text name) || !mayRead(atom, name)) {
+    public @Nullable Table read(NestedLoops.Call call) {
+      Atom atom = call.atom();
+      if (!(call.peer() instanceof Text name) || !mayRead(atom, name) || fitsNoMode(call, name)) {
         return null;
+      }
+      if (needInputs.containsKey(atom.relation())) {
+        return workOut(call, name);
       }
       var place = new Place(name, atom.relation());
       read.add(place);
-      return negated ? estimate.getOrDefault(place, table(place)) : table(place);
+      return call.negated() ? estimate.getOrDefault(place, table(place)) : table(place);
+    }
+
+    @Override
+    public boolean canCompute(Atom atom, List<Boolean> given) {
+      return CallPatterns.fits(needInputs.get(atom.relation()), given);
+    }
+
+    private @Nullable Table workOut(NestedLoops.Call call, Text target) {
+      if (!canCompute(call.atom(), call.known().stream().map(Optional::isPresent).toList())) {
+        return null;
+      }
+      Program program = requireNonNull(peers.get(target)).program();
+      var table = new Table();
+      for (Rule rule : requireNonNull(program.relation(call.atom().relation())).rules()) {
+        table.addAll(new NestedLoops(target, new Caller(target, false)).solve(rule, call.known()));
+      }
+      return table;
+    }
+
+    private boolean fitsNoMode(NestedLoops.Call call, Text target) {
+      return peers.get(target) instanceof PeerState state
+          && state.surelyFitsNoMode(
+              call.atom().relation(), call.mostGiven(), isQueryText || !target.equals(peer));
     }
 
     private boolean mayRead(Atom atom, Text target) {

@@ -8,7 +8,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Expression;
@@ -17,6 +20,7 @@ import org.peerlog.language.ast.Literal.Aggregate;
 import org.peerlog.language.ast.Literal.Atom;
 import org.peerlog.language.ast.Literal.Comparison;
 import org.peerlog.language.ast.Literal.Negation;
+import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.ast.Term.Variable;
 import org.peerlog.value.Dates;
@@ -28,10 +32,24 @@ import org.peerlog.value.Value;
 final class NestedLoops {
   private static final Value ANY = Value.of(1);
 
+  /**
+   * @param known the value of each argument that has one
+   * @param mostGiven the arguments that any order of the body could have given
+   */
+  record Call(
+      Atom atom,
+      Value peer,
+      boolean negated,
+      List<Optional<Value>> known,
+      Supplier<List<Boolean>> mostGiven) {}
+
   /** Where the rows are. */
   interface Tables {
     /** Null if the relation can't be read. */
-    @Nullable Table read(Atom atom, Value peer, boolean negated);
+    @Nullable Table read(Call call);
+
+    /** Whether the atom's relation can be computed when only these columns are known. */
+    boolean canCompute(Atom atom, List<Boolean> given);
 
     /** Whether to take for true something that can't be known. */
     boolean guess();
@@ -41,27 +59,59 @@ final class NestedLoops {
   private final Tables tables;
   private final Map<String, Value> values = new HashMap<>();
 
+  private List<? extends Term> wholeHead = List.of();
+  private List<Literal> wholeBody = List.of();
+
   NestedLoops(Text self, Tables tables) {
     this.self = self;
     this.tables = tables;
   }
 
   List<List<Value>> solve(List<? extends Term> head, List<Literal> body) {
+    wholeHead = head;
+    wholeBody = body;
+    return rows(head, body);
+  }
+
+  /** The rule's rows that have the known values. */
+  List<List<Value>> solve(Rule rule, List<Optional<Value>> known) {
+    List<Term> head = rule.head().arguments();
+    List<Integer> columns =
+        IntStream.range(0, head.size()).filter(i -> known.get(i).isPresent()).boxed().toList();
     List<List<Value>> rows = new ArrayList<>();
-    loop(
-        safeOrder(body),
+    unify(
+        columns.stream().map(head::get).toList(),
+        columns.stream().map(i -> known.get(i).orElseThrow()).toList(),
         0,
-        () -> rows.add(head.stream().map(term -> requireNonNull(value(term))).toList()));
+        () -> rows.addAll(solve(head, rule.body())));
     return rows;
   }
 
-  /** As written, except that a literal waits for the variables that it needs. */
-  private List<Literal> safeOrder(List<Literal> body) {
-    Set<String> bound = new HashSet<>(values.keySet());
+  /** Whether the rule can be solved with nothing known about its head. */
+  boolean canEnumerate(Rule rule) {
+    Set<String> bound = new HashSet<>();
+    return safeOrder(rule.body(), bound, /* insist= */ true).size() == rule.body().size()
+        && rule.head().arguments().stream().allMatch(term -> isBound(term, bound));
+  }
+
+  private List<List<Value>> rows(List<? extends Term> head, List<Literal> body) {
+    List<Literal> order = safeOrder(body, new HashSet<>(values.keySet()), /* insist= */ false);
+    if (order.size() < body.size()) {
+      throw new AssertionError("no order of this body is safe: " + body);
+    }
+    List<List<Value>> rows = new ArrayList<>();
+    loop(order, 0, () -> rows.add(head.stream().map(term -> requireNonNull(value(term))).toList()));
+    return rows;
+  }
+
+  /**
+   * As written, except that a literal waits for the variables that it needs, and is left out if
+   * they never come.
+   */
+  private List<Literal> safeOrder(List<Literal> body, Set<String> bound, boolean insist) {
     List<Literal> left = new ArrayList<>(body);
     List<Literal> order = new ArrayList<>();
-    while (!left.isEmpty()) {
-      Literal next = left.stream().filter(each -> isReady(each, bound)).findFirst().orElseThrow();
+    while (firstReady(left, bound, insist) instanceof Literal next) {
       left.remove(next);
       order.add(next);
       Stream<? extends Expression> given =
@@ -74,6 +124,21 @@ final class NestedLoops {
       given.flatMap(Expression::variables).forEach(variable -> bound.add(variable.name()));
     }
     return order;
+  }
+
+  /** Unless we insist on its inputs, a call that can't have them goes last, and can't be read. */
+  private @Nullable Literal firstReady(List<Literal> left, Set<String> bound, boolean insist) {
+    return left.stream()
+        .filter(each -> isReady(each, bound) && hasInputs(each, bound))
+        .findFirst()
+        .or(() -> left.stream().filter(each -> !insist && isReady(each, bound)).findFirst())
+        .orElse(null);
+  }
+
+  private boolean hasInputs(Literal literal, Set<String> bound) {
+    return !(literal instanceof Atom atom)
+        || tables.canCompute(
+            atom, atom.arguments().stream().map(term -> isBound(term, bound)).toList());
   }
 
   private static boolean isReady(Literal literal, Set<String> bound) {
@@ -114,7 +179,7 @@ final class NestedLoops {
       }
       case Comparison comparison -> compare(comparison, rest);
       case Aggregate aggregate -> {
-        Value result = fold(aggregate, new HashSet<>(solve(aggregate.terms(), aggregate.body())));
+        Value result = fold(aggregate, new HashSet<>(rows(aggregate.terms(), aggregate.body())));
         if (result != null) {
           unify(List.of(aggregate.result()), List.of(result), 0, rest);
         }
@@ -124,8 +189,12 @@ final class NestedLoops {
 
   private void match(Atom atom, boolean negated, Runnable then) {
     Value peer = atom.peer() == null ? self : requireNonNull(value(atom.peer()));
-    Table table = tables.read(atom, peer, negated);
     List<Term> terms = atom.arguments();
+    List<Optional<Value>> known = terms.stream().map(t -> Optional.ofNullable(value(t))).toList();
+    Table table =
+        tables.read(
+            new Call(
+                atom, peer, negated, known, () -> CallPatterns.atMost(atom, wholeHead, wholeBody)));
     if (table != null) {
       candidates(table, terms).forEach(row -> unify(terms, row, 0, then));
     } else if (tables.guess()) {

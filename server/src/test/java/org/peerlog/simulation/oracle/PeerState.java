@@ -2,9 +2,12 @@ package org.peerlog.simulation.oracle;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -32,6 +35,19 @@ public record PeerState(
 
   public boolean mayDeny(String name) {
     return !exports(name).allMatch(Export.Public.class::isInstance);
+  }
+
+  /**
+   * @param isOutsider whether the call comes from outside this peer's own rules, and so has to fit
+   *     the current modes too
+   */
+  boolean surelyFitsNoMode(String name, Supplier<List<Boolean>> given, boolean isOutsider) {
+    Predicate<Program> refuses =
+        rules ->
+            rules.relation(name) instanceof Relation relation
+                && !relation.modes().equals(Modes.ANY)
+                && !CallPatterns.fits(relation, given.get());
+    return refuses.test(program) || (isOutsider && current.stream().allMatch(refuses));
   }
 
   private Stream<Export> exports(String name) {
