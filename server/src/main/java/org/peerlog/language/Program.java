@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.language.check.Kinds;
 import org.peerlog.language.parser.Edition;
 
 /**
@@ -18,14 +19,18 @@ import org.peerlog.language.parser.Edition;
  */
 public final class Program {
   /** A peer's program before its first write. */
-  public static final Program EMPTY = new Program("", Edition.CURRENT, List.of(), List.of());
+  public static final Program EMPTY =
+      new Program("", Edition.CURRENT, List.of(), List.of(), new Kinds());
 
   private final String source;
   private final Edition edition;
   private final Map<String, Relation> relations = new LinkedHashMap<>();
   private final List<Index> indexes;
+  private final Kinds kinds;
 
-  Program(String source, Edition edition, List<Relation> relations, List<Index> indexes) {
+  Program(
+      String source, Edition edition, List<Relation> relations, List<Index> indexes, Kinds kinds) {
+    this.kinds = kinds;
     this.source = source;
     this.edition = edition;
     relations.forEach(relation -> this.relations.put(relation.name(), relation));
@@ -42,6 +47,10 @@ public final class Program {
   /** Reads stored rules, in the edition of the language that they were installed under. */
   public static Program parse(String source, Edition edition) {
     return ProgramReader.read(source, edition);
+  }
+
+  Kinds kinds() {
+    return kinds;
   }
 
   public Edition edition() {

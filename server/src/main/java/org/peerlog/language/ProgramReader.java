@@ -17,6 +17,7 @@ import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
+import org.peerlog.language.check.Kinds;
 import org.peerlog.language.check.Safety;
 import org.peerlog.language.check.Stratification;
 import org.peerlog.language.check.Use;
@@ -72,13 +73,14 @@ final class ProgramReader {
     List<Index> indexes = new ArrayList<>();
     List<Relation> relations = new ArrayList<>();
     reader.drafts.values().forEach(draft -> relations.add(draft.finish(indexes)));
-    Stratification.check(relations);
-    return new Program(source, edition, relations, indexes);
+    var kinds = new Kinds();
+    Stratification.check(relations).forEach(each -> kinds.add(each, edition != Edition.FIRST));
+    return new Program(source, edition, relations, indexes, kinds);
   }
 
   private void statement(StatementContext statement) {
     if (statement.clause() != null) {
-      rule(ClauseReader.rule(statement.clause()));
+      rule(ClauseReader.rule(statement.clause(), null));
     } else if (statement.declaration() != null) {
       declaration(statement.declaration());
     } else if (statement.index() != null) {
@@ -96,12 +98,13 @@ final class ProgramReader {
     }
   }
 
-  private void rule(Rule rule) {
-    Literal.Atom head = rule.head();
+  private void rule(Rule written) {
+    Literal.Atom head = written.head();
     Draft draft = define(new Name(head.relation(), head.span()), head.arguments().size());
-    draft.rules.add(rule);
     references.add(
         () -> {
+          Rule rule = new BuiltInTests(drafts::containsKey).resolve(written);
+          draft.rules.add(rule);
           Safety.check(rule, draft.modes(), this::modesOf);
           Use.in(rule.body()).forEach(use -> resolve(use.atom()));
         });

@@ -2,9 +2,12 @@ package org.peerlog.language;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Modes;
+import org.peerlog.language.ast.Ordering;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.check.Safety;
@@ -16,8 +19,18 @@ import org.peerlog.value.Value;
  *
  * @param relations those that the query's own rules define
  * @param columns the variables of the body that make up the answer
+ * @param ordering null unless it has {@code order by} or {@code limit}. The engine ignores it, and
+ *     finds every row.
  */
-public record Query(List<Relation> relations, List<Literal> body, List<Term.Variable> columns) {
+public record Query(
+    List<Relation> relations,
+    List<Literal> body,
+    List<Term.Variable> columns,
+    @Nullable Ordering ordering) {
+  public Query(List<Relation> relations, List<Literal> body, List<Term.Variable> columns) {
+    this(relations, body, columns, null);
+  }
+
   /**
    * Reads a query of the peer's owner.
    *
@@ -33,7 +46,16 @@ public record Query(List<Relation> relations, List<Literal> body, List<Term.Vari
    * @throws InvalidException at the first thing that is wrong with the text
    */
   public static Query parse(String text, Program program, boolean owner) {
-    return new QueryReader(program, owner).read(text);
+    return parse(text, program, owner, Map.of());
+  }
+
+  /**
+   * @param parameters the value of each {@code $name} in the text. It stands there as a constant
+   *     would, and is never read as text of the language.
+   */
+  public static Query parse(
+      String text, Program program, boolean owner, Map<String, Value> parameters) {
+    return new QueryReader(program, owner, parameters).read(text);
   }
 
   /** Whether its bodies can be ordered so that every local atom fits these modes. */
@@ -49,7 +71,10 @@ public record Query(List<Relation> relations, List<Literal> body, List<Term.Vari
     }
   }
 
-  /** The query without columns that is true exactly if the row is in this one's answer. */
+  /**
+   * The query without columns that is true exactly if the row is in this one's answer, its limit
+   * aside.
+   */
   public Query filledIn(List<Value> row) {
     List<Literal> filled = new ArrayList<>();
     for (int i = 0; i < columns.size(); i++) {

@@ -12,6 +12,7 @@ import org.peerlog.language.ast.Literal.Atom;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
+import org.peerlog.language.check.Kinds;
 import org.peerlog.language.check.Safety;
 import org.peerlog.language.check.Stratification;
 import org.peerlog.language.check.Use;
@@ -24,15 +25,18 @@ import org.peerlog.language.parser.ClauseReader.Goal;
 import org.peerlog.language.parser.Edition;
 import org.peerlog.language.parser.StatementParser;
 import org.peerlog.language.parser.Tokens;
+import org.peerlog.value.Value;
 
 /** Reads one query. Its errors describe only the relations that the asker may see. */
 final class QueryReader {
   private final Program program;
   private final boolean owner;
+  private final Map<String, Value> parameters;
   private final Map<String, Draft> own = new LinkedHashMap<>();
   private @Nullable Goal goal;
 
-  QueryReader(Program program, boolean owner) {
+  QueryReader(Program program, boolean owner, Map<String, Value> parameters) {
+    this.parameters = parameters;
     this.program = program;
     this.owner = owner;
   }
@@ -43,19 +47,28 @@ final class QueryReader {
       throw new InvalidException(
           "no_goal", end, "the query asks nothing", "end it with a goal, as in `?- part(P).`");
     }
-    own.values()
-        .forEach(
-            draft -> draft.rules.forEach(rule -> Safety.check(rule, Modes.ANY, this::modesOf)));
-    Safety.checkGoal(goal.body(), this::modesOf);
+    var tests = new BuiltInTests(name -> own.containsKey(name) || program.relation(name) != null);
+    for (Draft draft : own.values()) {
+      draft.rules.replaceAll(tests::resolve);
+      draft.rules.forEach(rule -> Safety.check(rule, Modes.ANY, this::modesOf));
+    }
+    List<Literal> body = tests.resolve(goal.body());
+    Safety.checkGoal(body, this::modesOf);
     List<Relation> relations = new ArrayList<>();
     for (Draft draft : own.values()) {
       draft.rules.forEach(rule -> resolve(rule.body()));
       relations.add(draft.finish(new ArrayList<>()));
     }
-    resolve(goal.body());
+    resolve(body);
+    Kinds kinds =
+        program
+            .kinds()
+            .forQuery(
+                name -> program.relation(name) instanceof Relation relation && visible(relation));
     // The peer's rules can't name the query's, so no cycle passes through both.
-    Stratification.check(relations);
-    return new Query(List.copyOf(relations), goal.body(), goal.columns());
+    Stratification.check(relations).forEach(relation -> kinds.add(relation, true));
+    kinds.checkGoal(body);
+    return new Query(List.copyOf(relations), body, goal.columns(), goal.ordering());
   }
 
   private void statement(StatementContext statement) {
@@ -74,9 +87,9 @@ final class QueryReader {
           "put rules before the `?-`, and ask one goal at a time");
     }
     if (statement.goal() != null) {
-      goal = ClauseReader.goal(statement.goal());
+      goal = ClauseReader.goal(statement.goal(), parameters);
     } else if (statement.clause() != null) {
-      define(ClauseReader.rule(statement.clause()));
+      define(ClauseReader.rule(statement.clause(), parameters));
     } else {
       throw new InvalidException(
           "misplaced",

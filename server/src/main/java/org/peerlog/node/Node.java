@@ -27,6 +27,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.http.ApiServer;
 import org.peerlog.http.Services;
+import org.peerlog.node.query.OrderedQueries;
 import org.peerlog.node.query.Workers;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Stores;
@@ -125,10 +126,11 @@ public final class Node implements AutoCloseable {
     // The links close before their users, so that others fail over at once, not after a flush.
     parts.remove(mesh);
     parts.push(mesh);
+    var queries = new OrderedQueries(workers, workers.memory(), Thread::startVirtualThread);
     var access = new Services.Access(keyrings, providers, disclosures, clock);
     var services =
         new Services(
-            folder.address(), folder, copies::copy, workers, access, savedQueries, metrics);
+            folder.address(), folder, copies::copy, queries, access, savedQueries, metrics);
     ApiServer api = own(new ApiServer(services, budget.http()));
 
     mesh.listen(Lane.REPLICATION, copies);

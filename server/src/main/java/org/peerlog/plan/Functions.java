@@ -34,7 +34,42 @@ final class Functions {
       case AT_MOST -> order(operator, left, right) <= 0;
       case GREATER -> order(operator, left, right) > 0;
       case AT_LEAST -> order(operator, left, right) >= 0;
+      case STARTS_WITH -> startsWith(text(operator, left).utf8(), text(operator, right).utf8());
+      case CONTAINS -> contains(text(operator, left).utf8(), text(operator, right).utf8());
+      case NOT_STARTS_WITH -> !compare(Literal.Comparison.Operator.STARTS_WITH, left, right);
+      case NOT_CONTAINS -> !compare(Literal.Comparison.Operator.CONTAINS, left, right);
     };
+  }
+
+  private static boolean startsWith(byte[] text, byte[] prefix) {
+    return prefix.length <= text.length
+        && Arrays.equals(text, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  /** By Knuth, Morris and Pratt. The JDK's search takes quadratic time on texts chosen for it. */
+  private static boolean contains(byte[] text, byte[] piece) {
+    if (piece.length > text.length) {
+      return false;
+    }
+    // For each prefix of the piece, the length of the longest shorter prefix that it ends with.
+    var fallback = new int[piece.length + 1];
+    for (int length = 1; length < piece.length; length++) {
+      fallback[length + 1] = extend(piece, fallback, fallback[length], piece[length]);
+    }
+    int matched = 0;
+    for (int at = 0; at < text.length && matched < piece.length; at++) {
+      matched = extend(piece, fallback, matched, text[at]);
+    }
+    return matched == piece.length;
+  }
+
+  /** How much of the piece is matched after one more byte. */
+  private static int extend(byte[] piece, int[] fallback, int matched, byte next) {
+    int length = matched;
+    while (length > 0 && piece[length] != next) {
+      length = fallback[length];
+    }
+    return piece[length] == next ? length + 1 : 0;
   }
 
   private static int order(Literal.Comparison.Operator operator, Value left, Value right) {

@@ -36,6 +36,10 @@ class ProgramTest {
         "p(S) :- S = self, not p@S(1).",
         "a(1) :- b(1). b(1) :- a(1). c(1) :- not a(1), d(1). d(1) :- c(1), not b(1).",
         "p(N) :- n@a(N), N = count { X : e@a(X, N) }, -1 = min { X : n@a(X) }.",
+        "order(by). limit(X) :- order(X), X != desc, X != trim. trim(1). p(X) :- trim(X).",
+        "contains(1, 2). p(X) :- contains(X, _).",
+        "m(1). m(a). p(X) :- m(X), X < 2. q(X) :- m@a(X), X < today, X != 1.",
+        "n(1). p(X) :- m@a(X), 0 = count { 1 : n(X) }, X < b.",
         ".decl flag(). quiet() :- not flag()."
       })
   void acceptsWhatTheLanguageAllows(String text) {

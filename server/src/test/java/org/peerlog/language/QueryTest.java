@@ -3,10 +3,15 @@ package org.peerlog.language;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Ordering;
 import org.peerlog.language.ast.Term;
+import org.peerlog.value.Value;
 
 class QueryTest {
   private static final Program PROGRAM =
@@ -31,6 +36,27 @@ class QueryTest {
                 " ",
                 Query.parse(text, PROGRAM).columns().stream().map(Term.Variable::name).toList()))
         .isEqualTo(columns);
+  }
+
+  @Test
+  void anAuditorLearnsNothingOfAPrivateRelationsTypes() {
+    String text = "?- secret(X), X < today.";
+    assertThat(Query.parse(text, PROGRAM, false).body()).hasSize(2);
+    assertThatThrownBy(() -> Query.parse(text, PROGRAM, true)).hasMessageContaining("a number");
+  }
+
+  @Test
+  void aParameterIsAConstantWhateverItHolds() {
+    Value hostile = Value.of("x), secret(Y");
+    Map<String, Value> parameters = Map.of("part", hostile, "at", Value.of("b"), "n", Value.of(3));
+    Query query = Query.parse("?- e@$at($part, \"$n\") limit $n.", PROGRAM, false, parameters);
+    var atom = (Literal.Atom) query.body().getFirst();
+    assertThat(atom.peer()).isEqualTo(new Term.Constant(Value.of("b")));
+    assertThat(atom.arguments())
+        .containsExactly(new Term.Constant(hostile), new Term.Constant(Value.of("$n")));
+    assertThat(query.ordering()).isEqualTo(new Ordering(List.of(), 3));
+    assertThatThrownBy(() -> Query.parse("?- open(X) limit $part.", PROGRAM, false, parameters))
+        .hasMessageContaining("whole number");
   }
 
   @Test

@@ -51,6 +51,21 @@ class RefusalTest {
           ^not(1).                                  | syntax | reserved
           ^self(1).                                 | syntax | reserved
           .^frob n.                                 | syntax | `.decl`
+          p(Y) :- e(_, Y), ^Y >= 20270101.          | wrong_kind | text with a number
+          p(X) :- n(X), ^X < today.                 | wrong_kind | as `date`
+          p(1) :- ^today - 30 <= "2027-01-01".      | wrong_kind | without quotes
+          p(1) :- ^today - 2027-01-01 > today.      | wrong_kind | a number with a date
+          p(Z) :- ^Z > 1, Z = Y, q(Y). q(Y) :- r(Y). r(Y) :- e(_, Y). | wrong_kind | text with a number
+          p(M) :- M = max { Y : e(_, Y) }, ^M > 0.  | wrong_kind | text with a number
+          p(N) :- N = count { X : n(X), ^X > a }.   | wrong_kind | a number with text
+          p(Y) :- n(X), Y = trim(^lower(X)).        | wrong_kind | `lower` takes text
+          p(Y) :- e(_, X), Y = 1 + ^ratio(X, 2).    | wrong_kind | takes a number
+          p(X) :- n(X), not ^contains(X, "1").      | wrong_kind | `contains` takes text
+          p(X) :- starts_with(^X, "a").             | unsafe | only tests values
+          p(Y) :- e(_, Y), not contains(Y, ^_).     | unsafe | in a test
+          p(Y) :- e(_, Y), ^contains(Y).            | wrong_arity | 2 columns
+          p(^$part).                                | misplaced | only a query
+          p(X) :- n(X) ^limit 1.                    | syntax | expected `,` or `.`
           p("é^\\q").                               | bad_escape | JSON
           p("^\\u12").                              | bad_escape | JSON
           p(^"\\ud800").                            | bad_escape | surrogate
@@ -119,6 +134,13 @@ class RefusalTest {
           ?- n(X). ^p(1).                           | misplaced | before
           ^.export n. ?- n(X).                      | misplaced | peer's rules
           ^.mode n(?). ?- n(X).                     | misplaced | peer's rules
+          ?- e(X, Y), ^Y > X.                       | wrong_kind | text with a number
+          ?- e(X, _Y) order by ^_Y.                 | unknown_column | does not start with `_`
+          ?- n(Size) order by ^Szie desc.           | unknown_column | did you mean `Size`?
+          ?- n(X) ^ORDER BY X.                      | syntax | lower case
+          ?- n(X) order ^X.                         | syntax | expected `by`
+          ?- n(X) limit ^-1.                        | syntax | a number
+          ?- n(^$size).                             | unknown_parameter | `$size`
           ?- not n(^X).                             | unsafe | `X`
           ^n(7). ?- n(X).                           | name_clash | another name
           ^secret(7). ?- n(X).                      | name_clash | another name

@@ -93,13 +93,14 @@ final class Audit implements AnswerListener {
 
   @Override
   public String toString() {
-    return "query %x at %s on n%d, %s, as of %s, within %s: %s\n%s"
+    return "query %x at %s on n%d, %s, as of %s on %s, within %s: %s\n%s"
         .formatted(
             id,
             question.origin().name(),
             node.id,
             question.asker().name(),
             question.asOf(),
+            question.today(),
             question.timeLeft(),
             text,
             verdict == null

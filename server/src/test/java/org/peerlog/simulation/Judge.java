@@ -90,7 +90,11 @@ record Judge(
     Question question = audit.question;
     for (Set<List<Value>> truth :
         NaiveFixpoint.solve(
-            states, question.origin().name(), question.asker().isOwner(), question.query())) {
+            states,
+            question.origin().name(),
+            question.asker().isOwner(),
+            question.query(),
+            question.today())) {
       audit.require(truth.containsAll(audit.rows), "rows are not true", less(audit.rows, truth));
       audit.require(
           !verdict.isComplete() || audit.rows.containsAll(truth),

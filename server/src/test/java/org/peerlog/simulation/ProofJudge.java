@@ -47,7 +47,8 @@ final class ProofJudge implements Proof.Visitor {
     Proof.visit(proof, judge);
     var all = new Query(audit.question.query().relations(), judge.claims, List.of());
     for (var truth :
-        NaiveFixpoint.solve(states, judge.origin, audit.question.asker().isOwner(), all)) {
+        NaiveFixpoint.solve(
+            states, judge.origin, audit.question.asker().isOwner(), all, audit.question.today())) {
       audit.require(!truth.isEmpty(), "a proof shows what is false or private", judge.claims);
     }
   }

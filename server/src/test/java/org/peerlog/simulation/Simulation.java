@@ -132,7 +132,8 @@ final class Simulation {
             new Question.Asker(isOwner ? "owner" : "auditor", isOwner),
             query,
             asOf,
-            Dates.TODAY,
+            // Queries that share plans and caches have different dates.
+            Dates.of("2027-01-0" + (3 + audits.size() % 3)),
             Duration.ofMillis(
                 (dice.chance(0.1) ? dice.magnitude(MILLISECOND, 3 * SECOND) : Judge.TIME_ENOUGH)
                     / MILLISECOND));

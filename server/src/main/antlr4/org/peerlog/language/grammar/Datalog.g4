@@ -19,16 +19,20 @@ peerName    : name | STRING ;
 
 clause : head (':-' body)? ;
 head   : name arguments ;
-goal   : '?-' body ;
+goal   : '?-' body (ORDER BY sortKey (',' sortKey)*)? (LIMIT limit=(INTEGER | PARAMETER))? ;
 body   : literal (',' literal)* ;
 
-literal : NOT? atom | aggregate | comparison ;
+sortKey : VARIABLE (ASC | DESC)? ;
+
+// A test of two plain terms is parsed as an atom, since the program may have such a relation.
+literal : NOT? (atom | test) | aggregate | comparison ;
 
 atom      : name ('@' peer)? arguments ;
-peer      : VARIABLE | SELF | peerName ;
+test      : TEST '(' sum ',' sum ')' ;
+peer      : VARIABLE | PARAMETER | SELF | peerName ;
 arguments : '(' (term (',' term)*)? ')' ;
 term      : MINUS (INTEGER | DECIMAL) | operand ;
-operand   : VARIABLE | INTEGER | DECIMAL | DATE | STRING | SELF | TODAY | name ;
+operand   : VARIABLE | PARAMETER | INTEGER | DECIMAL | DATE | STRING | SELF | TODAY | name ;
 
 aggregate  : term EQUAL name '{' term (',' term)* ':' body '}' ;
 comparison : sum operator=(EQUAL | NOT_EQUAL | LESS | AT_MOST | GREATER | AT_LEAST) sum ;
@@ -38,7 +42,9 @@ factor     : MINUS factor | '(' sum ')' | call | operand ;
 call       : FUNCTION '(' sum (',' sum)? ')' ;
 
 // Only `not`, `self` and `today` are reserved.
-name : NAME | FUNCTION | DECL | INDEX | MODE | EXPORT | TO ;
+name
+    : NAME | FUNCTION | TEST | DECL | INDEX | MODE | EXPORT | TO | ORDER | BY | ASC | DESC | LIMIT
+    ;
 
 NOT    : 'not' ;
 SELF   : 'self' ;
@@ -48,8 +54,14 @@ INDEX  : 'index' ;
 MODE   : 'mode' ;
 EXPORT : 'export' ;
 TO     : 'to' ;
+ORDER  : 'order' ;
+BY     : 'by' ;
+ASC    : 'asc' ;
+DESC   : 'desc' ;
+LIMIT  : 'limit' ;
 
 FUNCTION : 'ratio' | 'lower' | 'upper' | 'trim' | 'concat' ;
+TEST     : 'starts_with' | 'contains' ;
 
 IF          : ':-' ;
 ASK         : '?-' ;
@@ -80,6 +92,8 @@ DECIMAL  : [0-9]+ '.' [0-9]+ ;
 // Wider than a valid date, so that 2027-4-4 is refused rather than taken for a subtraction.
 DATE     : [0-9] [0-9] [0-9] [0-9] '-' [0-9] [0-9]? '-' [0-9] [0-9]? ;
 STRING   : '"' CHARACTER* '"' ;
+
+PARAMETER : '$' [a-zA-Z_] [a-zA-Z0-9_]* ;
 
 COMMENT : '%' ~[\r\n]* -> skip ;
 SPACE   : [ \t\r\n\f\uFEFF]+ -> skip ;

@@ -8,7 +8,11 @@ import org.peerlog.value.Value;
  * worker; must not block.
  */
 public interface AnswerListener {
-  /** Rows not given before, one after another in {@code cells}, which the listener may keep. */
+  /**
+   * Rows not given before, one after another in {@code cells}, which the listener may keep. A
+   * listener that has no memory for them throws {@link org.peerlog.memory.MemoryLimitException},
+   * and the query then ends with the reason {@code limit}.
+   */
   void rows(Value[] cells, int count);
 
   void verdict(Verdict verdict);

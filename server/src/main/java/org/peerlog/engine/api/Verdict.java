@@ -8,9 +8,19 @@ import java.util.Map;
  *
  * @param versions of every peer that took part
  * @param work what each of them did
+ * @param isOrdered whether the rows came in an order that the query asked for
  */
 public record Verdict(
-    List<Missing> missing, Map<String, Long> versions, Stats stats, Map<String, Work> work) {
+    List<Missing> missing,
+    Map<String, Long> versions,
+    Stats stats,
+    Map<String, Work> work,
+    boolean isOrdered) {
+  public Verdict(
+      List<Missing> missing, Map<String, Long> versions, Stats stats, Map<String, Work> work) {
+    this(missing, versions, stats, work, false);
+  }
+
   public boolean isComplete() {
     return missing.isEmpty();
   }
@@ -30,7 +40,21 @@ public record Verdict(
       int hops,
       int attempts,
       long queuedMillis,
-      long elapsedMillis) {}
+      long elapsedMillis) {
+    public Stats withRows(long count) {
+      return new Stats(
+          count,
+          peers,
+          messages,
+          bytes,
+          factsRead,
+          tuplesShipped,
+          hops,
+          attempts,
+          queuedMillis,
+          elapsedMillis);
+    }
+  }
 
   public record Work(long factsRead, long tuplesShipped) {}
 }

@@ -130,6 +130,9 @@ public final class AnswerLines {
       missing(verdict.missing());
       versions(verdict.versions());
       json.writeStringField("today", today.toString());
+      if (verdict.isOrdered()) {
+        json.writeBooleanField("ordered", true);
+      }
       stats(verdict.stats());
       if (withWork) {
         work(verdict.work());

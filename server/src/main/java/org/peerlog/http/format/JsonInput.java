@@ -156,7 +156,7 @@ final class JsonInput {
     return invalid(problem, example);
   }
 
-  private Value value() throws IOException {
+  Value value() throws IOException {
     if (isLong()) {
       return Value.of(parser.getLongValue());
     }

@@ -14,12 +14,14 @@ import org.peerlog.value.Value;
 /**
  * The body of a request that holds a query.
  *
+ * @param parameters the value of each {@code $name} in the query
  * @param today the date that the body gives, or else the date in UTC on which it was read
  * @param profile whether the verdict should say what each peer did
  * @param row the one to prove
  */
 public record QueryRequest(
     String query,
+    Map<String, Value> parameters,
     Duration deadline,
     Map<String, Long> asOf,
     Date today,
@@ -36,6 +38,7 @@ public record QueryRequest(
 
   private static QueryRequest read(JsonInput in) throws IOException {
     String query = null;
+    Map<String, Value> parameters = Map.of();
     Duration deadline = DEFAULT_DEADLINE;
     Map<String, Long> asOf = Map.of();
     Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
@@ -44,6 +47,7 @@ public record QueryRequest(
     for (String field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
         case "query" -> query = in.text();
+        case "parameters" -> parameters = parameters(in);
         case "deadline_ms" -> deadline = Duration.ofMillis(in.number(1, MAX_DEADLINE.toMillis()));
         case "as_of" -> asOf = versions(in);
         case "today" -> today = in.date();
@@ -55,7 +59,16 @@ public record QueryRequest(
     if (query == null) {
       throw in.invalid("the body has no query");
     }
-    return new QueryRequest(query, deadline, asOf, today, profile, row);
+    return new QueryRequest(query, parameters, deadline, asOf, today, profile, row);
+  }
+
+  private static Map<String, Value> parameters(JsonInput in) throws IOException {
+    in.expect(JsonToken.START_OBJECT, "an object of values by name");
+    var parameters = new HashMap<String, Value>();
+    for (String name = in.nextKey(); name != null; name = in.nextKey()) {
+      parameters.put(name, in.value());
+    }
+    return parameters;
   }
 
   private static Map<String, Long> versions(JsonInput in) throws IOException {

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
@@ -16,6 +18,7 @@ import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.ProofJson;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Ordering;
 import org.peerlog.language.ast.Term;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
@@ -40,6 +43,16 @@ final class Prover {
           "the row has %d values, but the query has %d columns"
               .formatted(row.length, query.columns().size()));
     }
+    if (query.ordering() == null || query.ordering().limit() == Ordering.NO_LIMIT) {
+      return proveTrue(question, row);
+    }
+    // A row that is true may still be beyond the limit, and so not in the answer.
+    return findThen(
+        question, found -> Arrays.equals(found, row), (pinned, _) -> proveTrue(pinned, row));
+  }
+
+  private CompletableFuture<Value> proveTrue(Question question, Value[] row) {
+    Query query = question.query();
     Query ground = query.filledIn(List.of(row));
     List<Term.Variable> hidden = hiddenVariables(query);
     if (hidden.isEmpty()) {
@@ -48,16 +61,27 @@ final class Prover {
     // A proof of a call with free columns would prove every answer of it. So first find values for
     // them, the cheap way.
     var witnesses = new Query(ground.relations(), ground.body(), hidden);
+    return findThen(
+        question.about(witnesses, question.asOf(), false),
+        _ -> true,
+        (pinned, found) ->
+            proofOf(pinned.about(witnesses.filledIn(List.of(found)), pinned.asOf(), true)));
+  }
+
+  /** Finds a row, and goes on with the question at that answer's versions, in the time left. */
+  private CompletableFuture<Value> findThen(
+      Question question,
+      Predicate<Value[]> isWanted,
+      BiFunction<Question, Value[], CompletableFuture<Value>> next) {
     long started = System.nanoTime();
-    return firstRow(question.about(witnesses, question.asOf(), false))
+    return firstRow(question, isWanted)
         .thenCompose(
             found -> {
               Map<String, Long> versions = new HashMap<>(question.asOf());
               versions.putAll(found.versions);
-              return proofOf(
-                  question
-                      .about(witnesses.filledIn(List.of(found.row)), versions, true)
-                      .after(Duration.ofNanos(System.nanoTime() - started)));
+              Question pinned = question.about(question.query(), versions, false);
+              return next.apply(
+                  pinned.after(Duration.ofNanos(System.nanoTime() - started)), found.row);
             });
   }
 
@@ -83,11 +107,11 @@ final class Prover {
   private record Found(Value[] row, Map<String, Long> versions) {}
 
   private CompletableFuture<Value> proofOf(Question question) {
-    return firstRow(question).thenApply(found -> found.row[0]);
+    return firstRow(question, _ -> true).thenApply(found -> found.row[0]);
   }
 
   /** A row is true whatever the verdict, so a proof need not wait for one. */
-  private CompletableFuture<Found> firstRow(Question question) {
+  private CompletableFuture<Found> firstRow(Question question, Predicate<Value[]> isWanted) {
     var result = new CompletableFuture<Found>();
     int width = question.answerWidth();
     return queries
@@ -105,10 +129,13 @@ final class Prover {
 
                     @Override
                     public void rows(Value[] cells, int count) {
-                      if (first == null) {
-                        first = Arrays.copyOf(cells, width);
+                      for (int i = 0; first == null && i < count; i++) {
+                        Value[] row = Arrays.copyOfRange(cells, i * width, (i + 1) * width);
+                        first = isWanted.test(row) ? row : null;
                       }
-                      if (question.wantsProof() && result.complete(new Found(first, Map.of()))) {
+                      if (first != null
+                          && question.wantsProof()
+                          && result.complete(new Found(first, Map.of()))) {
                         query.cancel();
                       }
                     }

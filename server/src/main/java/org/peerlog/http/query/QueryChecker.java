@@ -62,7 +62,8 @@ final class QueryChecker {
           case Reading.Ready(Snapshot snapshot) ->
               new CheckedQuery.Sound(
                   request,
-                  Query.parse(request.query(), snapshot.program(), call.isOwner()),
+                  Query.parse(
+                      request.query(), snapshot.program(), call.isOwner(), request.parameters()),
                   snapshot.program(),
                   snapshot.currentProgram());
           case Reading.VersionGone(String detail) -> new CheckedQuery.Gone(request, detail);

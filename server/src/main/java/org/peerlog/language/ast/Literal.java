@@ -14,6 +14,7 @@ public sealed interface Literal {
 
   record Negation(Atom atom) implements Literal {}
 
+  /** A built-in test, such as {@code contains(Text, Piece)}, is a comparison too. */
   record Comparison(Operator operator, Expression left, Expression right, Span span)
       implements Literal {
     public enum Operator {
@@ -22,12 +23,29 @@ public sealed interface Literal {
       LESS("<"),
       AT_MOST("<="),
       GREATER(">"),
-      AT_LEAST(">=");
+      AT_LEAST(">="),
+      STARTS_WITH("starts_with"),
+      NOT_STARTS_WITH("starts_with"),
+      CONTAINS("contains"),
+      NOT_CONTAINS("contains");
 
       private final String written;
 
       Operator(String written) {
         this.written = written;
+      }
+
+      /** The built-in test of that name, if there is one. */
+      public static @Nullable Operator ofTest(String name, boolean negated) {
+        return switch (name) {
+          case "starts_with" -> negated ? NOT_STARTS_WITH : STARTS_WITH;
+          case "contains" -> negated ? NOT_CONTAINS : CONTAINS;
+          default -> null;
+        };
+      }
+
+      public boolean isTest() {
+        return ofTest(written, false) != null;
       }
 
       /** As it stands in a rule. */

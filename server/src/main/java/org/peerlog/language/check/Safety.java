@@ -141,6 +141,11 @@ public final class Safety {
           }
         }
       }
+      case Comparison(var test, var text, var piece, var _) when test.isTest() -> {
+        String fix = "`%s` only tests values, so use it in a positive atom too".formatted(test);
+        require(text, "in a test", fix);
+        require(piece, "in a test", fix);
+      }
       case Comparison comparison -> {
         // In `X = Y + 1`, X is unbound only because Y is: blame the arithmetic first.
         boolean leftFirst = !(comparison.left() instanceof Variable);

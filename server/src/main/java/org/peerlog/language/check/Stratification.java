@@ -2,6 +2,7 @@ package org.peerlog.language.check;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -19,7 +20,7 @@ import org.peerlog.language.error.InvalidException;
  * be longer than the stack is deep.
  */
 public final class Stratification {
-  private record PeerContext(String relation, Iterator<Use> uses) {}
+  private record Visit(String relation, Iterator<Use> uses) {}
 
   private final Map<String, List<Use>> uses = new LinkedHashMap<>();
   private final Map<String, List<String>> users = new HashMap<>();
@@ -35,9 +36,11 @@ public final class Stratification {
     }
   }
 
-  public static void check(List<Relation> relations) {
+  /** Returns the relations in an order in which each follows those that it uses, cycles aside. */
+  public static List<Relation> check(List<Relation> relations) {
     var graph = new Stratification(relations);
-    Map<String, String> components = graph.components();
+    List<String> order = graph.finishOrder();
+    Map<String, String> components = graph.components(order);
     graph.uses.forEach(
         (user, uses) -> {
           String component = components.getOrDefault(user, user);
@@ -47,6 +50,11 @@ public final class Stratification {
             }
           }
         });
+    Map<String, Integer> places = new HashMap<>();
+    order.forEach(name -> places.put(name, places.size()));
+    return relations.stream()
+        .sorted(Comparator.comparingInt(relation -> places.getOrDefault(relation.name(), -1)))
+        .toList();
   }
 
   private static InvalidException cycle(String user, Literal.Atom used) {
@@ -63,10 +71,10 @@ public final class Stratification {
   }
 
   /** Maps each relation to one that stands for its component. */
-  private Map<String, String> components() {
+  private Map<String, String> components(List<String> finishOrder) {
     Map<String, String> components = new HashMap<>();
     Deque<String> open = new ArrayDeque<>();
-    for (String root : finishOrder().reversed()) {
+    for (String root : finishOrder.reversed()) {
       open.push(root);
       while (!open.isEmpty()) {
         String relation = open.pop();
@@ -81,11 +89,11 @@ public final class Stratification {
   private List<String> finishOrder() {
     List<String> finished = new ArrayList<>();
     Map<String, List<Use>> unvisited = new HashMap<>(uses);
-    Deque<PeerContext> path = new ArrayDeque<>();
+    Deque<Visit> path = new ArrayDeque<>();
     for (String root : uses.keySet()) {
       enter(root, unvisited, path);
       while (!path.isEmpty()) {
-        PeerContext visit = path.element();
+        Visit visit = path.element();
         if (visit.uses().hasNext()) {
           enter(visit.uses().next().atom().relation(), unvisited, path);
         } else {
@@ -96,11 +104,10 @@ public final class Stratification {
     return finished;
   }
 
-  private static void enter(
-      String relation, Map<String, List<Use>> unvisited, Deque<PeerContext> path) {
+  private static void enter(String relation, Map<String, List<Use>> unvisited, Deque<Visit> path) {
     List<Use> next = unvisited.remove(relation);
     if (next != null) {
-      path.push(new PeerContext(relation, next.iterator()));
+      path.push(new Visit(relation, next.iterator()));
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.peerlog.language.parser;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,6 +18,7 @@ import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Literal.Aggregate;
 import org.peerlog.language.ast.Literal.Atom;
 import org.peerlog.language.ast.Literal.Comparison;
+import org.peerlog.language.ast.Ordering;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.ast.Term.Variable;
@@ -35,6 +38,8 @@ import org.peerlog.language.grammar.DatalogParser.LiteralContext;
 import org.peerlog.language.grammar.DatalogParser.ProductContext;
 import org.peerlog.language.grammar.DatalogParser.SumContext;
 import org.peerlog.language.grammar.DatalogParser.TermContext;
+import org.peerlog.language.grammar.DatalogParser.TestContext;
+import org.peerlog.value.Value;
 
 /**
  * Turns the parse tree of one rule, or of a query's goal, into literals in which the same name
@@ -46,7 +51,7 @@ public final class ClauseReader {
           Variable::span, Comparator.comparingInt(Span::line).thenComparingInt(Span::column));
 
   /** What follows {@code ?-}. */
-  public record Goal(List<Literal> body, List<Variable> columns) {}
+  public record Goal(List<Literal> body, List<Variable> columns, @Nullable Ordering ordering) {}
 
   /** The inside of one aggregate's braces. */
   private record Braces(int number, Map<String, Variable> groups) {}
@@ -54,15 +59,21 @@ public final class ClauseReader {
   /** The first occurrence of each variable that occurs outside all braces. */
   private final Map<String, Variable> outer = new HashMap<>();
 
+  private final @Nullable Map<String, Value> parameters;
   private @Nullable Braces braces;
   private int fresh;
   private int literals;
   private int operators;
 
-  private ClauseReader() {}
+  private ClauseReader(@Nullable Map<String, Value> parameters) {
+    this.parameters = parameters;
+  }
 
-  public static Rule rule(ClauseContext clause) {
-    var reader = new ClauseReader();
+  /**
+   * @param parameters those of the query that the rule is in; null for a peer's rule
+   */
+  public static Rule rule(ClauseContext clause, @Nullable Map<String, Value> parameters) {
+    var reader = new ClauseReader(parameters);
     var head =
         new Atom(
             Tokens.name(clause.head().name()),
@@ -73,15 +84,15 @@ public final class ClauseReader {
     return new Rule(head, body);
   }
 
-  public static Goal goal(GoalContext goal) {
-    var reader = new ClauseReader();
+  public static Goal goal(GoalContext goal, Map<String, Value> parameters) {
+    var reader = new ClauseReader(parameters);
     List<Literal> body = reader.body(goal.body());
-    return new Goal(
-        body,
+    List<Variable> columns =
         reader.outer.values().stream()
             .filter(variable -> !variable.name().startsWith("_"))
             .sorted(AS_WRITTEN)
-            .toList());
+            .toList();
+    return new Goal(body, columns, OrderingReader.read(goal, columns, parameters));
   }
 
   /** Reads the braces last, since what is outside them decides which variables are theirs. */
@@ -116,6 +127,9 @@ public final class ClauseReader {
   }
 
   private Literal literal(LiteralContext context) {
+    if (context.test() != null) {
+      return test(context.test(), context.NOT() != null);
+    }
     if (context.atom() == null) {
       return comparison(context.comparison());
     }
@@ -167,6 +181,12 @@ public final class ClauseReader {
           case DatalogLexer.GREATER -> Comparison.Operator.GREATER;
           default -> Comparison.Operator.AT_LEAST;
         };
+    operators = 0;
+    return new Comparison(operator, sum(context.sum(0)), sum(context.sum(1)), Tokens.span(context));
+  }
+
+  private Comparison test(TestContext context, boolean negated) {
+    var operator = requireNonNull(Comparison.Operator.ofTest(context.TEST().getText(), negated));
     operators = 0;
     return new Comparison(operator, sum(context.sum(0)), sum(context.sum(1)), Tokens.span(context));
   }
@@ -268,6 +288,7 @@ public final class ClauseReader {
     return switch (token.getType()) {
       case DatalogLexer.VARIABLE -> variable(Tokens.name(context), Tokens.span(token));
       case DatalogLexer.SELF -> new Term.Self();
+      case DatalogLexer.PARAMETER -> new Term.Constant(Tokens.parameter(token, parameters));
       case DatalogLexer.TODAY -> new Term.Today();
       case DatalogLexer.DATE -> new Term.Constant(Tokens.date(token));
       case DatalogLexer.INTEGER, DatalogLexer.DECIMAL ->

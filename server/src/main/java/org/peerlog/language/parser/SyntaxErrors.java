@@ -2,6 +2,7 @@ package org.peerlog.language.parser;
 
 import static org.peerlog.language.grammar.DatalogLexer.ASK;
 import static org.peerlog.language.grammar.DatalogLexer.AT;
+import static org.peerlog.language.grammar.DatalogLexer.BY;
 import static org.peerlog.language.grammar.DatalogLexer.CLOSE;
 import static org.peerlog.language.grammar.DatalogLexer.CLOSE_BRACE;
 import static org.peerlog.language.grammar.DatalogLexer.COLON;
@@ -12,6 +13,7 @@ import static org.peerlog.language.grammar.DatalogLexer.DOT;
 import static org.peerlog.language.grammar.DatalogLexer.EQUAL;
 import static org.peerlog.language.grammar.DatalogLexer.IF;
 import static org.peerlog.language.grammar.DatalogLexer.INTEGER;
+import static org.peerlog.language.grammar.DatalogLexer.LIMIT;
 import static org.peerlog.language.grammar.DatalogLexer.MINUS;
 import static org.peerlog.language.grammar.DatalogLexer.NAME;
 import static org.peerlog.language.grammar.DatalogLexer.NOT;
@@ -31,6 +33,7 @@ import static org.peerlog.language.grammar.DatalogLexer.VOCABULARY;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.DefaultErrorStrategy;
 import org.antlr.v4.runtime.NoViableAltException;
 import org.antlr.v4.runtime.Parser;
@@ -49,6 +52,9 @@ final class SyntaxErrors extends DefaultErrorStrategy {
   private static final int[] PUNCTUATION = {
     OPEN, AT, COMMA, CLOSE, OPEN_BRACE, CLOSE_BRACE, COLON, IF, ASK, DOT
   };
+
+  private static final Pattern ENDING_WORD =
+      Pattern.compile("(?=[A-Z])(?i)(order|by|asc|desc|limit)");
 
   // The parser's first choice at the current token. By the time it fails it has left the optional
   // parts behind, and would say that it wants `)` where `,` would do as well.
@@ -110,6 +116,11 @@ final class SyntaxErrors extends DefaultErrorStrategy {
     }
     if (expected.contains(QUESTION)) {
       return "write `+` for a column that callers must give, and `?` for any other";
+    }
+    boolean isAtEnding =
+        !expected.contains(NAME) && (expected.contains(LIMIT) || expected.contains(BY));
+    if (isAtEnding && ENDING_WORD.matcher(found.getText()).matches()) {
+      return "write it in lower case, as in `?- part(P) order by P desc limit 10.`";
     }
     ParserRuleContext in = parser.getContext();
     Token previous = parser.getTokenStream().LT(-1);
@@ -176,6 +187,9 @@ final class SyntaxErrors extends DefaultErrorStrategy {
     }
     if (expected.contains(TO) && !expected.contains(NAME)) {
       words.add("`to`");
+    }
+    if (expected.contains(BY) && !expected.contains(NAME)) {
+      words.add("`by`");
     }
     if (expected.contains(EQUAL) || expected.contains(PLUS)) {
       words.add("an operator");

@@ -1,11 +1,14 @@
 package org.peerlog.language.parser;
 
 import java.util.HexFormat;
+import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
+import org.peerlog.language.error.Spelling;
 import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.value.Date;
 import org.peerlog.value.Numeric;
@@ -70,6 +73,32 @@ public final class Tokens {
               .formatted(Type.DATE.description()));
     }
     return date;
+  }
+
+  /**
+   * @param parameters null in a peer's rules, which have none
+   */
+  static Value parameter(Token token, @Nullable Map<String, Value> parameters) {
+    if (parameters == null) {
+      throw new InvalidException(
+          "misplaced",
+          span(token),
+          "only a query can have parameters",
+          "write a constant or a variable here");
+    }
+    String name = token.getText().substring(1);
+    Value value = parameters.get(name);
+    if (value == null) {
+      throw new InvalidException(
+          "unknown_parameter",
+          span(token),
+          "no value is given for " + quoted(token.getText()),
+          Spelling.suggest(
+              name,
+              parameters.keySet().stream(),
+              "add it to the query's parameters, without the `$`"));
+    }
+    return value;
   }
 
   /** A bare name, or text in quotes. */

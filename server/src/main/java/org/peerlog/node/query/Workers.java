@@ -96,6 +96,10 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     workers.forEach(Worker::start);
   }
 
+  public MemoryBudget memory() {
+    return memory;
+  }
+
   @Override
   public CompletionStage<Admission> admit(Question question) {
     return admissions.admit(question);

@@ -19,6 +19,7 @@ import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.simulation.oracle.Dependencies.Component;
+import org.peerlog.value.Date;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -39,6 +40,7 @@ public final class NaiveFixpoint {
   private final Text origin;
   private final boolean askedByOwner;
   private final Query query;
+  private final Date today;
   private final Guess guess;
   private final Map<String, Relation> own = new HashMap<>();
   private final Map<Place, Table> tables = new HashMap<>();
@@ -54,14 +56,20 @@ public final class NaiveFixpoint {
   private boolean guessed;
 
   private NaiveFixpoint(
-      Map<Text, PeerState> peers, Text origin, boolean askedByOwner, Query query, Guess guess) {
+      Map<Text, PeerState> peers,
+      Text origin,
+      boolean askedByOwner,
+      Query query,
+      Date today,
+      Guess guess) {
+    this.today = today;
     this.peers = peers;
     this.origin = origin;
     this.askedByOwner = askedByOwner;
     this.query = query;
     this.guess = guess;
     query.relations().forEach(relation -> own.put(relation.name(), relation));
-    var loops = new NestedLoops(origin, new Caller(origin, false));
+    var loops = new NestedLoops(origin, today, new Caller(origin, false));
     for (int found = -1; found < needInputs.size(); ) {
       found = needInputs.size();
       peers.values().stream()
@@ -78,13 +86,13 @@ public final class NaiveFixpoint {
    * @param peers those that took part
    */
   public static List<Set<List<Value>>> solve(
-      Map<Text, PeerState> peers, Text origin, boolean askedByOwner, Query query) {
+      Map<Text, PeerState> peers, Text origin, boolean askedByOwner, Query query, Date today) {
     List<Component> components =
         new Dependencies(query, peers.values().stream().map(PeerState::program).toList())
             .components();
     List<Set<List<Value>>> answers = new ArrayList<>();
     for (Guess guess : Guess.values()) {
-      var fixpoint = new NaiveFixpoint(peers, origin, askedByOwner, query, guess);
+      var fixpoint = new NaiveFixpoint(peers, origin, askedByOwner, query, today, guess);
       components.forEach(fixpoint::compute);
       answers.add(fixpoint.answer());
       if (!fixpoint.guessed) {
@@ -96,7 +104,8 @@ public final class NaiveFixpoint {
 
   private Set<List<Value>> answer() {
     return new LinkedHashSet<>(
-        new NestedLoops(origin, new Caller(origin, true)).solve(query.columns(), query.body()));
+        new NestedLoops(origin, today, new Caller(origin, true))
+            .solve(query.columns(), query.body()));
   }
 
   private void compute(Component component) {
@@ -172,12 +181,13 @@ public final class NaiveFixpoint {
     return result;
   }
 
-  private static boolean apply(List<Rule> rules, Caller caller, Table table) {
+  private boolean apply(List<Rule> rules, Caller caller, Table table) {
     boolean grew = false;
     for (Rule rule : rules) {
       grew |=
           table.addAll(
-              new NestedLoops(caller.peer, caller).solve(rule.head().arguments(), rule.body()));
+              new NestedLoops(caller.peer, today, caller)
+                  .solve(rule.head().arguments(), rule.body()));
     }
     return grew;
   }
@@ -232,7 +242,8 @@ public final class NaiveFixpoint {
       Program program = requireNonNull(peers.get(target)).program();
       var table = new Table();
       for (Rule rule : requireNonNull(program.relation(call.atom().relation())).rules()) {
-        table.addAll(new NestedLoops(target, new Caller(target, false)).solve(rule, call.known()));
+        table.addAll(
+            new NestedLoops(target, today, new Caller(target, false)).solve(rule, call.known()));
       }
       return table;
     }

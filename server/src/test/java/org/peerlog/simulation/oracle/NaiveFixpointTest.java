@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
+import org.peerlog.value.Dates;
 import org.peerlog.value.Value;
 
 /** The judge is judged by hand-worked answers. Two answers are those under the two guesses. */
@@ -49,7 +50,8 @@ class NaiveFixpointTest {
             Value.of("a"), new PeerState(A, List.of(A), Map.of()),
             Value.of("b"), new PeerState(B, List.of(B), Map.of()));
     assertThat(
-            NaiveFixpoint.solve(peers, Value.of("a"), false, Query.parse(text, A)).stream()
+            NaiveFixpoint.solve(peers, Value.of("a"), false, Query.parse(text, A), Dates.TODAY)
+                .stream()
                 .map(rows -> rows.stream().map(List::toString).sorted().toList().toString())
                 .collect(joining(" ")))
         .isEqualTo(expected);

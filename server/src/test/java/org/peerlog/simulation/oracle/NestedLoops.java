@@ -23,8 +23,7 @@ import org.peerlog.language.ast.Literal.Negation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.ast.Term.Variable;
-import org.peerlog.value.Dates;
-import org.peerlog.value.Int;
+import org.peerlog.value.Date;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -56,13 +55,15 @@ final class NestedLoops {
   }
 
   private final Text self;
+  private final Date today;
   private final Tables tables;
   private final Map<String, Value> values = new HashMap<>();
 
   private List<? extends Term> wholeHead = List.of();
   private List<Literal> wholeBody = List.of();
 
-  NestedLoops(Text self, Tables tables) {
+  NestedLoops(Text self, Date today, Tables tables) {
+    this.today = today;
     this.self = self;
     this.tables = tables;
   }
@@ -235,26 +236,16 @@ final class NestedLoops {
       unify(List.of(free), List.of(right), 0, then);
     } else if (comparison.right() instanceof Variable free && right == null && left != null) {
       unify(List.of(free), List.of(left), 0, then);
-    } else if (left != null
-        && right != null
-        && holds(comparison.operator(), left.compareTo(right))) {
-      then.run();
+    } else if (left != null && right != null) {
+      Boolean holds = Calculator.holds(comparison.operator(), left, right);
+      if (holds == null ? tables.guess() : holds) {
+        then.run();
+      }
     }
   }
 
-  private static boolean holds(Comparison.Operator operator, int order) {
-    return switch (operator) {
-      case EQUAL -> order == 0;
-      case NOT_EQUAL -> order != 0;
-      case LESS -> order < 0;
-      case AT_MOST -> order <= 0;
-      case GREATER -> order > 0;
-      case AT_LEAST -> order >= 0;
-    };
-  }
-
   private @Nullable Value fold(Aggregate aggregate, Set<List<Value>> tuples) {
-    List<Value> firsts = tuples.stream().map(List::getFirst).sorted().toList();
+    List<Value> firsts = tuples.stream().map(List::getFirst).sorted(Calculator::order).toList();
     return switch (aggregate.fold()) {
       case COUNT -> Value.of(firsts.size());
       case MIN -> firsts.isEmpty() ? null : firsts.getFirst();
@@ -279,8 +270,8 @@ final class NestedLoops {
       case Variable variable -> values.get(variable.name());
       case Term.Constant(var value) -> value;
       case Term.Self _ -> self;
-      case Term.Today _ -> Dates.TODAY;
-      case Expression.Call _ -> failure();
+      case Term.Today _ -> today;
+      case Expression.Call call -> call(call);
       case Expression.Minus(var operand) ->
           calculate(Expression.Operator.SUBTRACT, Value.of(0), value(operand));
       case Expression.Arithmetic(var operator, var left, var right) ->
@@ -290,25 +281,16 @@ final class NestedLoops {
 
   private @Nullable Value calculate(
       Expression.Operator operator, @Nullable Value left, @Nullable Value right) {
-    if (!(left instanceof Int one && right instanceof Int other)) {
-      return failure();
-    }
-    long a = one.value();
-    long b = other.value();
-    try {
-      return Value.of(
-          switch (operator) {
-            case ADD -> Math.addExact(a, b);
-            case SUBTRACT -> Math.subtractExact(a, b);
-            case MULTIPLY -> Math.multiplyExact(a, b);
-            case DIVIDE -> Math.divideExact(a, b);
-          });
-    } catch (ArithmeticException _) {
-      return failure();
-    }
+    return orGuess(
+        left == null || right == null ? null : Calculator.calculate(operator, left, right));
   }
 
-  private @Nullable Value failure() {
-    return tables.guess() ? ANY : null;
+  private @Nullable Value call(Expression.Call call) {
+    List<Value> arguments = call.arguments().stream().map(this::value).toList();
+    return orGuess(arguments.contains(null) ? null : Calculator.apply(call.function(), arguments));
+  }
+
+  private @Nullable Value orGuess(@Nullable Value result) {
+    return result == null && tables.guess() ? ANY : result;
   }
 }

@@ -1,6 +1,9 @@
 package org.peerlog.simulation.workload;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static org.peerlog.value.Type.DATE;
+import static org.peerlog.value.Type.DECIMAL;
 import static org.peerlog.value.Type.INT;
 import static org.peerlog.value.Type.TEXT;
 
@@ -8,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.peerlog.value.Dates;
+import org.peerlog.value.Numeric;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
@@ -17,6 +22,7 @@ final class RandomPrograms implements Workload {
 
   final Dice dice;
   final Flaws flaws;
+  final boolean hasAllKinds;
   final List<Signature> signatures = new ArrayList<>();
   private final List<String> peers;
   private final int largest;
@@ -33,11 +39,16 @@ final class RandomPrograms implements Workload {
     signatures.add(new Signature("pair", List.of(INT, INT), 0));
     signatures.add(new Signature("item", List.of(INT), 0));
     signatures.add(new Signature("knows", List.of(TEXT), 0));
+    hasAllKinds = dice.chance(0.6);
+    if (hasAllKinds) {
+      signatures.add(new Signature("expiry", List.of(INT, DATE), 0));
+      signatures.add(new Signature("amount", List.of(DECIMAL, INT), 0));
+    }
     int stratum = 1;
     for (int left = dice.between(2, 5); left > 0; left--) {
       List<Type> types =
           IntStream.range(0, dice.pick(0, 1, 1, 2, 2, 2, 2, 3, 3, 3))
-              .mapToObj(column -> dice.chance(column == 0 ? 0.1 : 0.25) ? TEXT : INT)
+              .mapToObj(column -> dice.chance(column == 0 ? 0.1 : 0.25) ? TEXT : orderedType())
               .toList();
       signatures.add(new Signature("r" + signatures.size(), types, stratum));
       stratum += dice.below(2);
@@ -52,7 +63,18 @@ final class RandomPrograms implements Workload {
     return signatures.stream().filter(relation -> relation.stratum() > 0).toList();
   }
 
+  /** Any type but text, which here holds the names of peers. */
+  Type orderedType() {
+    return hasAllKinds ? dice.pick(List.of(INT, INT, INT, DATE, DECIMAL)) : INT;
+  }
+
   Value value(Type type) {
+    if (type == DATE) {
+      return Dates.of("2027-01-0" + dice.between(2, 6));
+    }
+    if (type == DECIMAL) {
+      return requireNonNull(Numeric.parse(dice.pick("-0.5", "0.25", "0.5", "1.0", "1.5", "2")));
+    }
     if (type == INT) {
       return Value.of(dice.between(0, largest));
     }

@@ -1,5 +1,7 @@
 package org.peerlog.simulation.workload;
 
+import static org.peerlog.value.Type.DATE;
+import static org.peerlog.value.Type.DECIMAL;
 import static org.peerlog.value.Type.INT;
 import static org.peerlog.value.Type.TEXT;
 
@@ -115,7 +117,8 @@ final class RuleWriter {
             case 0, 1 -> negation(stratum);
             case 2 -> aggregate(stratum);
             case 3 -> comparison();
-            case 4 -> assignment();
+            case 4 ->
+                programs.hasAllKinds && dice.chance(0.7) ? computation(stratum) : assignment();
             default -> programs.flaws.strangers() ? rare() : negation(stratum);
           });
       if (dice.chance(0.15)) {
@@ -172,7 +175,8 @@ final class RuleWriter {
             ? List.of(new Variable("1", INT))
             : locals.subList(0, dice.between(1, locals.size()));
     Type first = terms.getFirst().type();
-    String fold = dice.pick("count", "min", "max", first == INT ? "sum" : "count");
+    String fold =
+        dice.pick("count", "min", "max", first == INT || first == DECIMAL ? "sum" : "count");
     Type type = fold.equals("count") ? INT : first;
     return "%s = %s { %s : %s }"
         .formatted(
@@ -183,7 +187,10 @@ final class RuleWriter {
   }
 
   private String comparison() {
-    Type type = dice.chance(0.7) ? INT : TEXT;
+    if (programs.hasAllKinds && dice.chance(0.3)) {
+      return test();
+    }
+    Type type = dice.chance(0.7) ? programs.orderedType() : TEXT;
     return known(type)
         + dice.pick(" != ", " != ", " < ", " <= ", " > ", " >= ", " = ")
         + known(type);
@@ -209,6 +216,50 @@ final class RuleWriter {
     return guard
         + (dice.chance(0.8) ? result + " = " + expression : expression + " = " + result)
         + ", %s >= -1, %1$s <= 6".formatted(result);
+  }
+
+  private String test() {
+    if (programs.flaws.hazards() && dice.chance(0.5)) {
+      // Only a peer that is asked by name can give a value whose kind is not known at install.
+      variables++;
+      return "%s@%s(_, Odd%d), %s"
+          .formatted(
+              dice.pick("expiry", "amount", "pair"),
+              programs.value(TEXT),
+              variables,
+              dice.pick("Odd%d >= today", "Odd%d < 1.5", "not contains(Odd%d, m)")
+                  .formatted(variables));
+    }
+    String not = dice.pick("", "not ");
+    return switch (dice.below(5)) {
+      case 0 -> not + "starts_with(%s, %s)".formatted(known(TEXT), dice.pick("m", known(TEXT)));
+      case 1 -> not + "contains(concat(%s, %s), \"1m\")".formatted(known(TEXT), known(TEXT));
+      case 2 -> "upper(%s) < \"M2\"".formatted(known(TEXT));
+      case 3 -> "%s * %s <= ratio(%s, 3)".formatted(known(DECIMAL), known(DECIMAL), known(INT));
+      default -> "%s + %s > today".formatted(known(DATE), known(INT));
+    };
+  }
+
+  /** Binds a variable to something computed from dates, decimals or text. */
+  private String computation(int stratum) {
+    String date = known(DATE);
+    String other = known(DATE);
+    String amount = known(DECIMAL);
+    String count = known(INT);
+    String name = known(TEXT);
+    return switch (dice.below(stratum == ABOVE_ALL ? 6 : 4)) {
+      case 0 ->
+          "%s = %s %s %s, %1$s >= 2026-12-31, %1$s <= 2027-01-08"
+              .formatted(fresh(DATE), date, dice.pick("+", "-"), count);
+      case 1 -> "%s = %s - %s, %1$s >= -1, %1$s <= 6".formatted(fresh(INT), date, other);
+      case 2 ->
+          "%s = %s %s, %1$s >= -1, %1$s <= 2.5"
+              .formatted(fresh(DECIMAL), amount, dice.pick("+ 0.25", "- 1", "* " + count));
+      case 3 -> "%s = lower(trim(concat(\" \", upper(%s))))".formatted(fresh(TEXT), name);
+      // These make new values without end, so only a query, which does not recurse on them, may.
+      case 4 -> "%s = ratio(%s, 7) * %s".formatted(fresh(DECIMAL), count, amount);
+      default -> "%s = -%s * 0.000000000000000003".formatted(fresh(DECIMAL), amount);
+    };
   }
 
   /** A relation that a peer may lack, or have with another arity. */
@@ -241,12 +292,15 @@ final class RuleWriter {
   }
 
   private String constant(Type type) {
+    if (type == DATE && dice.chance(0.4)) {
+      return "today";
+    }
     return type == TEXT && dice.chance(0.15) ? "self" : programs.value(type).toString();
   }
 
   private String fresh(Type type) {
     variables++;
-    bound.add(new Variable((type == INT ? "X" : "S") + variables, type));
+    bound.add(new Variable((type == TEXT ? "S" : type == DATE ? "D" : "X") + variables, type));
     return bound.getLast().name();
   }
 

@@ -18,7 +18,7 @@ public interface Workload {
    * The ways in which it may fail to have a complete answer.
    *
    * @param strangers calls to peers and relations that don't exist
-   * @param hazards division by what may be zero
+   * @param hazards division by what may be zero, and values of the wrong kind
    * @param paradoxes cycles through negation
    */
   record Flaws(boolean strangers, boolean hazards, boolean paradoxes) {}

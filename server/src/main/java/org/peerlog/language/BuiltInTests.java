@@ -1,0 +1,44 @@
+package org.peerlog.language;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Literal.Aggregate;
+import org.peerlog.language.ast.Literal.Atom;
+import org.peerlog.language.ast.Literal.Comparison;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.ast.Term;
+
+/**
+ * Turns the atoms {@code starts_with(A, B)} and {@code contains(A, B)} into comparisons, unless a
+ * relation has that name. So this can be done only once a whole text has been read.
+ */
+record BuiltInTests(Predicate<String> isRelation) {
+  Rule resolve(Rule rule) {
+    return rule.body().isEmpty() ? rule : new Rule(rule.head(), resolve(rule.body()));
+  }
+
+  List<Literal> resolve(List<Literal> body) {
+    return body.stream().map(this::resolve).toList();
+  }
+
+  private Literal resolve(Literal literal) {
+    return switch (literal) {
+      case Atom atom -> resolve(literal, atom, false);
+      case Literal.Negation(var atom) -> resolve(literal, atom, true);
+      case Aggregate(var result, var fold, var terms, var body, var groups, var span) ->
+          new Aggregate(result, fold, terms, resolve(body), groups, span);
+      case Comparison _ -> literal;
+    };
+  }
+
+  private Literal resolve(Literal written, Atom atom, boolean negated) {
+    Comparison.Operator test = Comparison.Operator.ofTest(atom.relation(), negated);
+    if (test == null || atom.peer() != null || isRelation.test(atom.relation())) {
+      return written;
+    }
+    List<Term> arguments = atom.arguments();
+    Draft.checkArity(atom.relation(), 2, arguments.size(), atom.span());
+    return new Comparison(test, arguments.get(0), arguments.get(1), atom.span());
+  }
+}
