@@ -16,6 +16,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -53,19 +54,26 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   private final Map<Path, CompletableFuture<Void>> vacating = new HashMap<>();
   private boolean closed;
 
-  /** Hosts nothing until {@link #follow} is called. */
+  /**
+   * Hosts nothing until {@link #follow} is called.
+   *
+   * @param secret an HMAC key that only this node has, and that outlives its data folder
+   */
   public Copies(
       int node,
+      SecretKey secret,
       Path dataFolder,
       Stores stores,
       Links links,
       MeterRegistry registry,
       Duration commitDelay) {
-    this(node, dataFolder, stores, links, registry, commitDelay, ReplicationLimits.DEFAULTS);
+    this(
+        node, secret, dataFolder, stores, links, registry, commitDelay, ReplicationLimits.DEFAULTS);
   }
 
   Copies(
       int node,
+      SecretKey secret,
       Path dataFolder,
       Stores stores,
       Links links,
@@ -91,6 +99,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     resources =
         new CopyResources(
             node,
+            secret,
             stores,
             links,
             pool,

@@ -2,6 +2,7 @@ package org.peerlog.copy;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import javax.crypto.SecretKey;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Stores;
 import org.peerlog.transport.Links;
@@ -9,6 +10,7 @@ import org.peerlog.transport.Links;
 /** What the copies on one node share. */
 record CopyResources(
     int node,
+    SecretKey secret,
     Stores stores,
     Links links,
     Executor pool,

@@ -293,6 +293,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   private final class Shell implements ReplicatorHost {
     private final Store disk;
+    private final PositionMac mac = new PositionMac(node.secret(), peer.name());
 
     Shell(Store disk) {
       this.disk = disk;
@@ -329,6 +330,11 @@ final class HostedCopy implements Copy, Mailbox.Owner {
       node.meters().checkpoints.increment();
       LOG.info("{}: sending a checkpoint of version {}", nameOf(peer), disk.lastVersion());
       return new CheckpointReader(disk.checkpoint());
+    }
+
+    @Override
+    public long mac(long version, long epoch) {
+      return mac.of(version, epoch);
     }
 
     @Override

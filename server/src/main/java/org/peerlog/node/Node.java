@@ -111,7 +111,15 @@ public final class Node implements AutoCloseable {
     Mesh mesh = own(new Mesh(folder, metrics));
     Duration commitDelay = folder.get(Settings.STORE_COMMIT_DELAY);
     Copies copies =
-        own(new Copies(id, data, stores, mesh.links(Lane.REPLICATION), metrics, commitDelay));
+        own(
+            new Copies(
+                id,
+                folder.credentials().secret(),
+                data,
+                stores,
+                mesh.links(Lane.REPLICATION),
+                metrics,
+                commitDelay));
     Keyrings keyrings = own(new Keyrings(id, folder, mesh.links(Lane.ACCESS), folder.root(), data));
     Workers workers =
         own(

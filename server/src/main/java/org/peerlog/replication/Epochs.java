@@ -57,7 +57,7 @@ final class Epochs {
   }
 
   LogSummary summary(boolean serving) {
-    return new LogSummary(serving, Position.endOf(store), adopted, ends);
+    return new LogSummary(serving, Position.endOf(store), store.lastMac(), adopted, ends);
   }
 
   /** Whether this copy's log has every entry of the partner's that a client may have seen. */

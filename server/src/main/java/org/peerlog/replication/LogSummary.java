@@ -5,10 +5,11 @@ import java.util.List;
 /**
  * How a copy describes its synced log at a reconciliation.
  *
+ * @param mac the {@link org.peerlog.store.Entry#mac} of its last entry
  * @param adopted the version at which it last began an epoch. Entries up to there may have been
  *     read, whether or not they were ever acknowledged.
  * @param ends the ends of past epochs that it knows of
  */
-record LogSummary(boolean serving, Position end, long adopted, List<Epochs.End> ends) {
-  static final LogSummary UNKNOWN = new LogSummary(false, new Position(0, 0), 0, List.of());
+record LogSummary(boolean serving, Position end, long mac, long adopted, List<Epochs.End> ends) {
+  static final LogSummary UNKNOWN = new LogSummary(false, new Position(0, 0), 0, 0, List.of());
 }

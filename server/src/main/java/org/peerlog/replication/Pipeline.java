@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.ConflictException;
@@ -40,6 +41,7 @@ final class Pipeline {
   private final Store store;
   private final ReplicationLimits limits;
   private final Executor outbox;
+  private final UnaryOperator<Entry> addMac;
   private final Queue<Queued> queued = new ArrayDeque<>();
   private final Queue<Decided> decided = new ArrayDeque<>();
   private long unconfirmedBytes;
@@ -47,7 +49,8 @@ final class Pipeline {
   /** The next group, if it has been prepared already. */
   private @Nullable List<Entry> prepared;
 
-  Pipeline(Store store, ReplicationLimits limits, Executor outbox) {
+  Pipeline(Store store, ReplicationLimits limits, Executor outbox, UnaryOperator<Entry> addMac) {
+    this.addMac = addMac;
     this.store = store;
     this.limits = limits;
     this.outbox = outbox;
@@ -99,7 +102,7 @@ final class Pipeline {
     while (!queued.isEmpty() && unconfirmedBytes < limit) {
       Queued next = queued.element();
       try {
-        Entry entry = store.prepare(next.write, epoch);
+        Entry entry = addMac.apply(store.prepare(next.write, epoch));
         group.add(entry);
         version = entry.version();
         unconfirmedBytes += entry.payload().length;

@@ -28,7 +28,7 @@ final class Primary extends Replicator {
 
   Primary(int peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
-    pipeline = new Pipeline(store, limits, this::later);
+    pipeline = new Pipeline(store, limits, this::later, this::addMac);
   }
 
   @Override
@@ -71,14 +71,40 @@ final class Primary extends Replicator {
     current.match(theirs);
     if (theirs.end().isIn(store)) {
       feed(current);
-    } else if (welcome.holdsYours()) {
+    } else if (welcome.holdsYours() && mayTake(theirs)) {
       send(new ReplicationMessage.Fetch(Position.endOf(store)));
     } else if (epochs.covers(theirs)) {
       feed(current);
+    } else if (welcome.holdsYours()) {
+      leave(
+          ("the replica claims versions up to %d, with no proof that this node wrote them. If"
+                  + " another node was the primary meanwhile, move this copy's folder away, and it"
+                  + " will be rebuilt. Otherwise the replica's disk has been tampered with")
+              .formatted(theirs.end().version()));
     } else {
       send(new ReplicationMessage.Conflict());
       enterConflict(current);
     }
+  }
+
+  /**
+   * Whether to let the replica's log replace or extend this one. The replica's host must not be
+   * able to write, so it has to show that this disk has really gone back in time, by naming a later
+   * version with this node's own code. A copy that has not yet written as the primary, such as an
+   * empty one, has no such means, and must believe its partner.
+   */
+  private boolean mayTake(LogSummary theirs) {
+    LogSummary mine = summary();
+    return !isOwnWork(mine)
+        || (isOwnWork(theirs) && theirs.end().version() > Math.max(mine.adopted(), readable()));
+  }
+
+  private boolean isOwnWork(LogSummary log) {
+    return log.end().version() > 0 && log.mac() == host.mac(log.end().version(), log.end().epoch());
+  }
+
+  private Entry addMac(Entry entry) {
+    return entry.withMac(host.mac(entry.version(), entry.epoch()));
   }
 
   private void confirmed(Reconciliation current, Position end) {

@@ -114,7 +114,9 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
   }
 
   private static ByteWriter put(ByteWriter out, LogSummary summary) {
-    put(put(out, summary.serving()), summary.end()).putVarint(summary.adopted());
+    put(put(out, summary.serving()), summary.end())
+        .putLong(summary.mac())
+        .putVarint(summary.adopted());
     out.putVarint(summary.ends().size());
     summary.ends().forEach(end -> put(out.putVarint(end.epoch()), end.position()));
     return out;
@@ -123,7 +125,10 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
   private static ByteWriter put(ByteWriter out, List<Entry> entries) {
     out.putVarint(entries.size());
     for (Entry entry : entries) {
-      out.putVarint(entry.version()).putVarint(entry.epoch()).putBytes(entry.payload());
+      out.putVarint(entry.version())
+          .putVarint(entry.epoch())
+          .putBytes(entry.payload())
+          .putLong(entry.mac());
     }
     return out;
   }
@@ -145,7 +150,7 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
   }
 
   private static LogSummary summary(ByteReader in) {
-    return new LogSummary(flag(in), position(in), number(in), ends(in));
+    return new LogSummary(flag(in), position(in), in.getLong(), number(in), ends(in));
   }
 
   private static List<Epochs.End> ends(ByteReader in) {
@@ -159,7 +164,7 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
   private static List<Entry> entries(ByteReader in) {
     var entries = new ArrayList<Entry>();
     for (int left = in.getCount(); left > 0; left--) {
-      entries.add(new Entry(number(in), number(in), in.getBytes()));
+      entries.add(new Entry(number(in), number(in), in.getBytes(), in.getLong()));
     }
     return entries;
   }

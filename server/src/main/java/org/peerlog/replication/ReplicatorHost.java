@@ -17,5 +17,10 @@ public interface ReplicatorHost {
   /** Takes a checkpoint of the store. */
   Transfer checkpoint();
 
+  /**
+   * A message authentication code for a place in this peer's log, which only this node can make.
+   */
+  long mac(long version, long epoch);
+
   long random();
 }

@@ -17,6 +17,9 @@ public interface Store extends AutoCloseable {
   /** The version of the last entry that is synced; 0 if there is none. */
   long lastVersion();
 
+  /** The {@link Entry#mac} of the last entry; 0 if there is none. */
+  long lastMac();
+
   /**
    * The epoch of an entry, also if it has been trimmed from the log; 0 for version 0.
    *

@@ -1,8 +1,14 @@
 package org.peerlog.trust;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPrivateKey;
+import javax.crypto.KDF;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.HKDFParameterSpec;
 
 /** What one node shows to others, and the authority that it believes. */
 public record Credentials(PrivateKey key, X509Certificate certificate, X509Certificate authority) {
@@ -15,6 +21,21 @@ public record Credentials(PrivateKey key, X509Certificate certificate, X509Certi
     }
     if (!Keys.match(key, certificate.getPublicKey())) {
       throw new TrustException("the certificate was issued for another key than this node's");
+    }
+  }
+
+  /** A key for codes that this node alone makes and checks, derived from its private key. */
+  public SecretKey secret() {
+    byte[] scalar = ((ECPrivateKey) key).getS().toByteArray();
+    try {
+      return KDF.getInstance("HKDF-SHA256")
+          .deriveKey(
+              "HmacSHA256",
+              HKDFParameterSpec.ofExtract()
+                  .addIKM(scalar)
+                  .thenExpand("peerlog node secret".getBytes(US_ASCII), 32));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK lacks HKDF", e);
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import javax.crypto.spec.SecretKeySpec;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.replication.ReplicationLimits;
@@ -101,7 +102,9 @@ final class Rack implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     disks.put(node, own);
-    var copies = new Copies(node, data, own, new Wire(node), meters(node), COMMIT_DELAY, limits);
+    var secret = new SecretKeySpec(new byte[] {(byte) node}, "HmacSHA256");
+    var copies =
+        new Copies(node, secret, data, own, new Wire(node), meters(node), COMMIT_DELAY, limits);
     running.put(node, copies);
     copies.follow(directory);
     running.values().forEach(other -> other.restored(node));

@@ -14,7 +14,7 @@ import org.peerlog.value.MalformedException;
 class ReplicationFrameTest {
   private static final Position END = new Position(300, 5L << 24);
   private static final LogSummary SUMMARY =
-      new LogSummary(true, END, 299, List.of(new Epochs.End(6L << 24, END)));
+      new LogSummary(true, END, -77, 299, List.of(new Epochs.End(6L << 24, END)));
   private static final List<ReplicationMessage> EVERY_KIND =
       List.of(
           new ReplicationMessage.Knock(),
@@ -22,7 +22,7 @@ class ReplicationFrameTest {
           new ReplicationMessage.Welcome(SUMMARY, true),
           new ReplicationMessage.Conflict(),
           new ReplicationMessage.Fetch(END),
-          new ReplicationMessage.Entries(List.of(new Entry(301, 8L << 24, new byte[] {1, 2}))),
+          new ReplicationMessage.Entries(List.of(new Entry(301, 8L << 24, new byte[] {1, 2}, -5))),
           new ReplicationMessage.Piece(3, new Transfer.Part("state", new byte[] {9})),
           new ReplicationMessage.Install(4),
           new ReplicationMessage.Confirm(2, END),

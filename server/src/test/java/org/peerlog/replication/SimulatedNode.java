@@ -39,6 +39,7 @@ final class SimulatedNode implements ReplicatorHost {
   private final RandomGenerator random;
   private final ReplicationLimits limits;
   private final int logEntries;
+  private final long secret;
   private SimulatedStore store;
   private int flushes;
   private @Nullable Replicator replicator;
@@ -49,6 +50,7 @@ final class SimulatedNode implements ReplicatorHost {
     this.limits = limits;
     this.logEntries = logEntries;
     this.random = random;
+    this.secret = role == CopyRole.PRIMARY ? 0 : 1;
     this.store = new SimulatedStore(Image.EMPTY, logEntries, () -> {});
     this.status = new Status(role, CopyState.STOPPED, 0, 0, false, null, "not running");
   }
@@ -153,6 +155,12 @@ final class SimulatedNode implements ReplicatorHost {
   @Override
   public Transfer checkpoint() {
     return store.transfer();
+  }
+
+  /** Differs between the two nodes and between places, which is all that the protocol needs. */
+  @Override
+  public long mac(long version, long epoch) {
+    return (31 * epoch + version) * 4 + secret + 1;
   }
 
   @Override

@@ -114,6 +114,11 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+  public long lastMac() {
+    return image.entries.isEmpty() ? 0 : image.entries.getLast().mac();
+  }
+
+  @Override
   public long epochAt(long version) {
     return version == 0 ? 0 : image.entries.get((int) version - 1).epoch();
   }
@@ -202,7 +207,8 @@ final class SimulatedStore implements Store {
   /** A checkpoint as one file, which is cut into a few parts whatever its size. */
   Transfer transfer() {
     var out = new ByteWriter(64).putVarint(image.firstLogged).putVarint(lastVersion());
-    image.entries.forEach(entry -> out.putVarint(entry.epoch()).putBytes(entry.payload()));
+    image.entries.forEach(
+        entry -> out.putVarint(entry.epoch()).putBytes(entry.payload()).putLong(entry.mac()));
     byte[] file = out.toArray();
     openFiles++;
     return new Transfer() {
@@ -241,7 +247,7 @@ final class SimulatedStore implements Store {
         long firstLogged = in.getVarint();
         var entries = new ArrayList<Entry>();
         for (int left = in.getCount(); left > 0; left--) {
-          entries.add(new Entry(entries.size() + 1, in.getVarint(), in.getBytes()));
+          entries.add(new Entry(entries.size() + 1, in.getVarint(), in.getBytes(), in.getLong()));
         }
         sync(new Image(entries, firstLogged, image.metadata));
       }

@@ -24,7 +24,8 @@ import org.peerlog.store.Write;
  * <p>Even one disk can bring back a write that the other copy lacks. If the replica died before it
  * could note that it never confirmed that write, the two disks look just as they would had the
  * write been acknowledged and both disks rolled back. The copies must then end in conflict, and the
- * calm includes an operator who settles it.
+ * calm includes an operator who settles it. The operator also acts if the roles have been swapped,
+ * and the primary refuses entries that the other node wrote.
  */
 final class Simulation {
   private static final int STORM_STEPS = 1500;
@@ -47,6 +48,7 @@ final class Simulation {
   private SimulatedNode primaryInDirectory;
   private boolean stormy = true;
   private boolean hasOperator = true;
+  private boolean rolesWereSwapped;
   private int thinning = 1;
   private int writes;
   private int acknowledgements;
@@ -191,6 +193,10 @@ final class Simulation {
       check(round < CALM_ROUNDS, "no recovery: %s", nodes.stream().map(n -> n.status()).toList());
       if (nodes.stream().allMatch(node -> node.status().state() == CopyState.CONFLICT)) {
         settleConflict();
+      } else if (primaryInDirectory.status().reason().startsWith("the replica claims versions")) {
+        check(rolesWereSwapped, "the only primary there has been disowns the replica's entries");
+        tampered = primaryInDirectory;
+        tampered.replaceDisk(Image.EMPTY);
       }
       for (SimulatedNode node : nodes) {
         revive(node);
@@ -269,6 +275,7 @@ final class Simulation {
   private void revive(SimulatedNode node) {
     CopyRole role = node.equals(primaryInDirectory) ? CopyRole.PRIMARY : CopyRole.REPLICA;
     if (node.role != role) {
+      rolesWereSwapped = true;
       node.assume(role);
     }
     if (!node.isUp() || node.status().state() == CopyState.STOPPED) {

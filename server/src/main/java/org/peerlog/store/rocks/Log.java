@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +33,25 @@ final class Log {
 
   /** If the batch is not written the store stops, so the epochs need no undoing. */
   void append(AtomicWrite batch, Entry entry) {
-    batch.putIn(familyId, MetadataKeys.ENTRY.at(entry.version()), entry.payload());
+    batch.putIn(familyId, keyOf(entry), entry.payload());
     if (entry.epoch() != epochAt(entry.version())) {
       batch.put(MetadataKeys.EPOCH.at(entry.version()), Database.number(entry.epoch()));
       epochs.put(entry.version(), entry.epoch());
     }
+  }
+
+  /** The MAC follows the version in the key, so that the payload need not be copied to join it. */
+  private static byte[] keyOf(Entry entry) {
+    byte[] version = MetadataKeys.ENTRY.at(entry.version());
+    return ByteBuffer.allocate(version.length + Long.BYTES)
+        .put(version)
+        .putLong(entry.mac())
+        .array();
+  }
+
+  private static long macIn(byte[] key) {
+    int start = MetadataKeys.ENTRY.at(0).length;
+    return key.length < start + Long.BYTES ? 0 : ByteBuffer.wrap(key).getLong(start);
   }
 
   void trim(AtomicWrite batch, long fromVersion, long untilVersion) {
@@ -58,7 +73,8 @@ final class Log {
                     && bytes <= maxBytes
                     && Database.isAt(iterator, MetadataKeys.ENTRY.at(version));
                 version++, iterator.next()) {
-              entries.add(new Entry(version, epochAt(version), iterator.value()));
+              entries.add(
+                  new Entry(version, epochAt(version), iterator.value(), macIn(iterator.key())));
               bytes += entries.getLast().payload().length;
             }
           }

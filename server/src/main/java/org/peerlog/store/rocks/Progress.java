@@ -1,5 +1,7 @@
 package org.peerlog.store.rocks;
 
+import java.util.List;
+import org.peerlog.store.Entry;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 
@@ -12,13 +14,23 @@ import org.peerlog.value.ByteWriter;
  * @param newerHalf the first version of the log's newer half
  */
 record Progress(
-    long lastVersion, long oldestVersion, long firstLogged, long newerHalf, long newerHalfBytes) {
-  static final Progress NONE = new Progress(0, 0, 1, 1, 0);
+    long lastVersion,
+    long oldestVersion,
+    long firstLogged,
+    long newerHalf,
+    long newerHalfBytes,
+    long lastMac) {
+  static final Progress NONE = new Progress(0, 0, 1, 1, 0, 0);
 
   static Progress decode(byte[] bytes) {
     var in = new ByteReader(bytes);
     return new Progress(
-        in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint());
+        in.getVarint(),
+        in.getVarint(),
+        in.getVarint(),
+        in.getVarint(),
+        in.getVarint(),
+        in.remaining() > 0 ? in.getLong() : 0);
   }
 
   byte[] encode() {
@@ -28,23 +40,25 @@ record Progress(
         .putVarint(firstLogged)
         .putVarint(newerHalf)
         .putVarint(newerHalfBytes)
+        .putLong(lastMac)
         .toArray();
   }
 
-  Progress appended(int entries, long bytes, long logBudgetBytes, long keptAfter) {
-    long last = lastVersion + entries;
+  Progress appended(List<Entry> entries, long bytes, long logBudgetBytes, long keptAfter) {
+    long last = lastVersion + entries.size();
+    long mac = entries.getLast().mac();
     return newerHalfBytes + bytes <= logBudgetBytes / 2 || newerHalf - 1 > keptAfter
-        ? new Progress(last, oldestVersion, firstLogged, newerHalf, newerHalfBytes + bytes)
+        ? new Progress(last, oldestVersion, firstLogged, newerHalf, newerHalfBytes + bytes, mac)
         : new Progress(
-            last, oldestVersion, Math.max(firstLogged, newerHalf), lastVersion + 1, bytes);
+            last, oldestVersion, Math.max(firstLogged, newerHalf), lastVersion + 1, bytes, mac);
   }
 
   Progress trimmed(long throughVersion) {
     long first = Math.max(firstLogged, Math.min(throughVersion, lastVersion) + 1);
-    return new Progress(lastVersion, oldestVersion, first, newerHalf, newerHalfBytes);
+    return new Progress(lastVersion, oldestVersion, first, newerHalf, newerHalfBytes, lastMac);
   }
 
   Progress retaining(long version) {
-    return new Progress(lastVersion, version, firstLogged, newerHalf, newerHalfBytes);
+    return new Progress(lastVersion, version, firstLogged, newerHalf, newerHalfBytes, lastMac);
   }
 }

@@ -101,6 +101,11 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public long lastMac() {
+    return state.progress().lastMac();
+  }
+
+  @Override
   public long epochAt(long version) {
     StoreState current = state;
     long last = current.progress().lastVersion();

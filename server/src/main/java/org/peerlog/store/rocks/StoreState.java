@@ -164,7 +164,7 @@ final class StoreState {
     for (Entry entry : entries) {
       bytes += ENTRY_OVERHEAD + entry.payload().length;
     }
-    Progress next = progress.appended(entries.size(), bytes, logBudgetBytes, logKeptAfter);
+    Progress next = progress.appended(entries, bytes, logBudgetBytes, logKeptAfter);
     Database.Changes changes =
         batch -> {
           effects.writeTo(batch);

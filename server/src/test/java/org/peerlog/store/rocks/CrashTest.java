@@ -61,6 +61,21 @@ class CrashTest {
   }
 
   @Test
+  void macsSurviveInTheCommitLogAndInTheDatabase() throws IOException {
+    Store store = create("a");
+    store.append(List.of(store.prepare(next(store), 1).withMac(7)));
+    store.append(List.of(store.prepare(next(store), 1).withMac(-42)));
+    Path disk = crash(live);
+    Store replayed = start(disk).open(disk.resolve("a"));
+    assertThat(replayed.lastMac()).isEqualTo(-42);
+    assertThat(replayed.readLog(2, 1 << 20)).extracting(Entry::mac).containsExactly(7L, -42L);
+
+    Path again = crash(disk);
+    StoreFolder.delete(again.resolve("commits"));
+    assertThat(start(again).open(again.resolve("a")).lastMac()).isEqualTo(-42);
+  }
+
+  @Test
   void whatOnlyTheCommitLogHeldComesBack() throws IOException {
     Store a = create("a");
     Store b = create("b");

@@ -20,6 +20,9 @@ record Commit(String store, long lease, List<Entry> entries) {
     for (int left = in.getCount(); left > 0; left--) {
       entries.add(new Entry(in.getVarint(), in.getVarint(), in.getBytes()));
     }
+    if (in.remaining() > 0) {
+      entries.replaceAll(entry -> entry.withMac(in.getLong()));
+    }
     return new Commit(store, lease, entries);
   }
 
@@ -28,6 +31,7 @@ record Commit(String store, long lease, List<Entry> entries) {
     for (Entry entry : entries) {
       out.putVarint(entry.version()).putVarint(entry.epoch()).putBytes(entry.payload());
     }
+    entries.forEach(entry -> out.putLong(entry.mac()));
     return out;
   }
 

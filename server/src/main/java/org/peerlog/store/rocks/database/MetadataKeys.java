@@ -16,7 +16,7 @@ public enum MetadataKeys {
   SCHEMA('s'),
   /** By version: a time at which it had been written. */
   MARK('m'),
-  /** By version: an entry. These alone are in the log's column family. */
+  /** By version and MAC: an entry. These alone are in the log's column family. */
   ENTRY('l');
 
   public static final int SPACE_BYTES = Integer.BYTES;

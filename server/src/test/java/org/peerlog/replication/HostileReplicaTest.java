@@ -1,0 +1,90 @@
+package org.peerlog.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.replication.Pair.isSending;
+import static org.peerlog.replication.Pair.latest;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.store.Entry;
+
+/** The replica's host edits its disk or its messages, to get a write into the primary. */
+class HostileReplicaTest {
+  private final Pair pair = new Pair();
+
+  @ParameterizedTest(name = "the primary restarts: {0}; the forged log starts at {1}")
+  @CsvSource({"false, 1", "true, 1", "false, 3", "true, 3"})
+  void aForgedLogOrCheckpointIsRefused(boolean primaryRestarts, long firstLogged) {
+    pair.save("real");
+    Entry real = pair.replica.disk().entries().getLast();
+    var forged = new Entry(2, real.epoch(), "forged".getBytes(UTF_8), real.mac());
+    var disk = new Image(List.of(real, forged), firstLogged, new byte[0]);
+    if (primaryRestarts) {
+      pair.restartBoth(pair.primary.disk(), disk);
+    } else {
+      pair.restart(pair.replica, disk);
+    }
+    pair.settle();
+
+    assertThat(pair.primary.disk().content()).containsExactly("real");
+    assertThat(pair.primary.status().reason()).contains("no proof that this node wrote them");
+    assertThat(pair.primary.status().serving()).isEqualTo(!primaryRestarts);
+  }
+
+  @Test
+  void aReplicaCannotReplaceThePrimarysLogByClaimingToHoldIt() {
+    pair.save("real");
+    pair.restart(pair.primary, pair.primary.disk());
+    long id = ReplicationFrame.decode(pair.primary.inFlight.remove()).reconciliation();
+    var claimed = new LogSummary(true, new Position(9, 99), 0, 9, List.of());
+    pair.replica.inFlight.add(
+        new ReplicationFrame(7, id, new ReplicationMessage.Welcome(claimed, true)).encode());
+    pair.deliver(pair.replica);
+    assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();
+  }
+
+  @Test
+  void aCodeFromAHistoryThatWasGivenUpIsUselessOnceThePrimaryHasPassedIt() {
+    pair.save("common");
+    Image backup = pair.primary.disk().asBackup();
+    pair.save("given up");
+    Entry genuine = pair.replica.disk().entries().getLast();
+    pair.restartBoth(backup, Image.EMPTY);
+    pair.settle();
+    pair.save("new 1", "new 2");
+
+    pair.primary.event(Replicator::lost);
+    pair.primary.event(Replicator::restored);
+    pair.primary.flush();
+    long id = ReplicationFrame.decode(pair.primary.inFlight.remove()).reconciliation();
+    var end = new Position(genuine.version(), genuine.epoch());
+    var claimed = new LogSummary(true, end, genuine.mac(), 2, List.of());
+    pair.replica.inFlight.add(
+        new ReplicationFrame(7, id, new ReplicationMessage.Welcome(claimed, true)).encode());
+    pair.deliver(pair.replica);
+    assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();
+  }
+
+  @ParameterizedTest(name = "a log of {0}")
+  @CsvSource({"0", "1000"})
+  void aPrimaryWhoseDiskReallyIsOldCatchesUpAndIsThenOnItsGuardAgain(int logEntries) {
+    var honest = new Pair(logEntries);
+    honest.save("a");
+    Image old = honest.primary.disk();
+    honest.save("b", "c");
+    honest.restart(honest.primary, old);
+    honest.settle();
+    assertThat(latest(honest.primary)).containsExactly("a", "b", "c");
+
+    var entries = new ArrayList<>(honest.replica.disk().entries());
+    entries.add(new Entry(4, entries.getLast().epoch(), "forged".getBytes(UTF_8)));
+    honest.restart(honest.replica, new Image(entries, 1, new byte[0]));
+    honest.settle();
+    assertThat(latest(honest.primary)).containsExactly("a", "b", "c");
+  }
+}
