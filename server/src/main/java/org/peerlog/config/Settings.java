@@ -138,6 +138,15 @@ public final class Settings {
               0,
               "Memory for the tables of all running queries. 0: half of the heap."));
 
+  public static final Setting<Long> QUERY_CACHE =
+      add(
+          bytes(
+              "query.cache",
+              "0",
+              0,
+              "Memory for remembering, across queries, what subgoals expand to. 0: a fifth of the"
+                  + " heap, up to 2 GiB."));
+
   public static final Setting<Integer> QUERY_SORT_ABOVE =
       add(
           number(

@@ -23,7 +23,6 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.replication.Replicator;
-import org.peerlog.store.Lookahead;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Stores;
@@ -142,11 +141,6 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   public Reading open(Peer peer, Pin pin) {
     HostedCopy copy = hosted.get(peer.id());
     return copy == null ? NOT_HERE : copy.open(pin);
-  }
-
-  @Override
-  public Lookahead lookahead() {
-    return resources.stores().lookahead();
   }
 
   @Override

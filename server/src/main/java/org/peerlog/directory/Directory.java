@@ -2,10 +2,11 @@ package org.peerlog.directory;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /** The membership at one moment. Immutable: a change is a new directory with a higher serial. */
@@ -15,7 +16,7 @@ public final class Directory {
   private final List<Peer> peers;
   private final Int2ObjectMap<NodeAddress> nodesById = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Peer> peersById = new Int2ObjectOpenHashMap<>();
-  private final Map<Value, Peer> peersByName = new HashMap<>();
+  private final Map<Row, Peer> peersByName = new Object2ObjectOpenHashMap<>();
 
   public Directory(long serial, List<NodeAddress> nodes, List<Peer> peers) {
     this.serial = serial;
@@ -24,7 +25,7 @@ public final class Directory {
     nodes.forEach(node -> nodesById.put(node.id(), node));
     for (Peer peer : peers) {
       peersById.put(peer.id(), peer);
-      peersByName.put(peer.name(), peer);
+      peersByName.put(Row.of(peer.name()), peer);
     }
   }
 
@@ -49,6 +50,11 @@ public final class Directory {
   }
 
   public @Nullable Peer peer(Value name) {
+    return peer(Row.of(name));
+  }
+
+  /** For a name that is still encoded. */
+  public @Nullable Peer peer(Row name) {
     return peersByName.get(name);
   }
 }

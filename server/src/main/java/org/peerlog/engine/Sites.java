@@ -7,10 +7,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.NodeHealth;
-import org.peerlog.engine.site.FaultException;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.SiteContext;
+import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Message.Fault.Cause;
 import org.peerlog.engine.wire.MessageSink;
@@ -18,7 +19,6 @@ import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
-import org.peerlog.store.Lookahead;
 
 /** Opens, schedules and closes the sites of all the queries that pass through one engine. */
 final class Sites {
@@ -43,7 +43,7 @@ final class Sites {
   private final NodeHealth health;
   private final TimerQueue timers;
   private final Accounts accounts;
-  private final Lookahead lookahead;
+  private final Workspace workspace;
   private final RunQueue runQueue;
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -71,7 +71,7 @@ final class Sites {
     this.sink = sink;
     this.health = health;
     this.timers = timers;
-    this.lookahead = context.snapshots().lookahead();
+    this.workspace = new Workspace(context.expansions());
     this.runQueue = new RunQueue(context.limits().sliceFuel());
   }
 
@@ -269,7 +269,7 @@ final class Sites {
     slots.put(first.query(), slot);
     try {
       slot.memory.reserve(TERMS_EXPANSION * first.terms().length);
-      slot.site = new Site(context, lookahead, first, terms, slot.memory, host.randomLong());
+      slot.site = new Site(context, workspace, first, terms, slot.memory, host.randomLong());
     } catch (MemoryLimitException _) {
       giveUp(slot, Cause.TOO_BIG, origin.id());
     }

@@ -15,6 +15,11 @@ public final class MemoryLimitException extends RuntimeException {
     this.isTooLargeAlone = isTooLargeAlone;
   }
 
+  /** For something that passes a fixed bound, whatever memory there is. */
+  public static MemoryLimitException tooLarge() {
+    return new MemoryLimitException(true);
+  }
+
   /** Whether it would have been refused on an idle node too, so that trying again is no use. */
   public boolean isTooLargeAlone() {
     return isTooLargeAlone;

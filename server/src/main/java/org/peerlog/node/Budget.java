@@ -15,6 +15,8 @@ final class Budget {
   private static final long HEAP_PER_UPLOAD_BYTES = 128 << 20;
   private static final long MOST_FOR_STORES_BYTES = 1 << 30;
 
+  private static final long MOST_FOR_CACHE_BYTES = 2L << 30;
+
   private final NodeFolder folder;
   private final long heapBytes = Runtime.getRuntime().maxMemory();
   private final int cores = Runtime.getRuntime().availableProcessors();
@@ -35,6 +37,7 @@ final class Budget {
     return new Workers.Settings(
         threads(Settings.QUERY_THREADS, cores),
         bytes(Settings.QUERY_MEMORY, heapBytes / 2),
+        bytes(Settings.QUERY_CACHE, Math.min(heapBytes / 5, MOST_FOR_CACHE_BYTES)),
         folder.get(Settings.QUERY_SORT_ABOVE));
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /**
@@ -13,9 +14,11 @@ import org.peerlog.value.Value;
  * go to that peer by itself, and need not make a round trip by way of the origin.
  *
  * @param width of the first call's answers, whose columns the operands' slots stand for
- * @param arguments the binding, and after it the peer
+ * @param arguments the second call's binding
+ * @param peerColumn the one that names the peer
  */
-public record Continuation(Goal goal, boolean negated, int width, Operands arguments) {
+public record Continuation(
+    Goal goal, boolean negated, int width, Operands arguments, int peerColumn) {
   /** Null unless the plan is a query's body that begins with two such calls. */
   public static @Nullable Continuation in(Plan plan) {
     if (!plan.isQueryBody()
@@ -32,7 +35,7 @@ public record Continuation(Goal goal, boolean negated, int width, Operands argum
             : step instanceof Step.Await await ? await.target() : null;
     if (second == null
         || !(second.callee() instanceof Callee.Named(Goal goal))
-        || !(second.peer() instanceof Operand.Slot)
+        || !(second.peer() instanceof Operand.Slot(int peerSlot))
         || second.arguments().contains(Operand.Slot.SELF)
         || second.arguments().contains(Operand.Slot.TODAY)) {
       return null;
@@ -40,6 +43,7 @@ public record Continuation(Goal goal, boolean negated, int width, Operands argum
     // The first step fills the slots after the peer's name and the date, one for each column.
     List<Operand> arguments =
         second.arguments().stream()
+            .limit(goal.adornment().given())
             .map(
                 operand ->
                     operand instanceof Operand.Slot(int slot)
@@ -47,17 +51,27 @@ public record Continuation(Goal goal, boolean negated, int width, Operands argum
                         : operand)
             .toList();
     return new Continuation(
-        goal, step instanceof Step.Await, first.match().width(), new Operands(arguments));
+        goal,
+        step instanceof Step.Await,
+        first.match().width(),
+        new Operands(arguments),
+        peerSlot - Plan.BINDING_SLOT);
   }
 
-  public Value peerIn(Value[] answer) {
-    return arguments.last(answer);
+  /** From one of the first call's answers to the second call's binding. */
+  public Projection binding() {
+    return new Projection(arguments);
+  }
+
+  /** The name of the peer to ask about one of the first call's answers. */
+  public Row peerIn(Row answer) {
+    return answer.columns(peerColumn, 1);
   }
 
   public void writeTo(ByteWriter out) {
     out.putString(goal.relation());
     goal.adornment().writeTo(out);
-    out.putByte(negated ? 1 : 0).putVarint(width);
+    out.putByte(negated ? 1 : 0).putVarint(width).putVarint(peerColumn);
     for (Operand argument : arguments) {
       if (argument instanceof Operand.Slot(int column)) {
         out.putVarint(column);
@@ -71,12 +85,13 @@ public record Continuation(Goal goal, boolean negated, int width, Operands argum
     var goal = new Goal(in.getString(), Adornment.readFrom(in), Evidence.NONE);
     boolean negated = in.getByte() != 0;
     int width = in.getInt(Byte.MAX_VALUE);
+    int peerColumn = in.getInt(width - 1);
     List<Operand> arguments = new ArrayList<>();
-    while (arguments.size() <= goal.adornment().given()) {
+    while (arguments.size() < goal.adornment().given()) {
       int column = in.getInt(width);
       arguments.add(
           column < width ? new Operand.Slot(column) : new Operand.Constant(in.getValue()));
     }
-    return new Continuation(goal, negated, width, new Operands(arguments));
+    return new Continuation(goal, negated, width, new Operands(arguments), peerColumn);
   }
 }

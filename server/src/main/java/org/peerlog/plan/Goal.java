@@ -1,12 +1,28 @@
 package org.peerlog.plan;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
 
 /** A relation and a binding pattern: what a subquery asks for, less the bindings. */
 public record Goal(String relation, Adornment adornment, Evidence evidence) {
+  private static final List<Evidence> EVIDENCE = List.of(Evidence.values());
+
   /** The wanted columns, and after them the proof if there is one. */
   public int answerWidth() {
     return adornment.wanted() + (evidence == Evidence.NONE ? 0 : 1);
+  }
+
+  public void writeTo(ByteWriter out) {
+    out.putString(relation);
+    adornment.writeTo(out);
+    out.putByte(EVIDENCE.indexOf(evidence));
+  }
+
+  public static Goal readFrom(ByteReader in) {
+    return new Goal(
+        in.getString(), Adornment.readFrom(in), EVIDENCE.get(in.getInt(EVIDENCE.size() - 1)));
   }
 
   // Written out, since those that a record is given are slow until they have been compiled.

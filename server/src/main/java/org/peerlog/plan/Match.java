@@ -39,6 +39,12 @@ public record Match(Operands columns, int firstNew) {
     return values;
   }
 
+  /** Matches this one's row and then the next step's, as one row. */
+  public Match then(Match next) {
+    return new Match(
+        new Operands(Stream.concat(columns.stream(), next.columns.stream()).toList()), firstNew);
+  }
+
   public Stream<Operand> operands() {
     return comparedColumns().mapToObj(columns::get);
   }

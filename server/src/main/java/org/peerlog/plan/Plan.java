@@ -1,6 +1,6 @@
 package org.peerlog.plan;
 
-import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
@@ -15,6 +15,8 @@ public final class Plan {
   /** The slot of a frame at which the binding starts. */
   public static final int BINDING_SLOT = 2;
 
+  private static final AtomicLong SERIALS = new AtomicLong();
+
   private final Goal goal;
   private final Source source;
   private final boolean selfContained;
@@ -24,9 +26,11 @@ public final class Plan {
   private final int bindingWidth;
   private final int answerWidth;
   private final int frameSize;
-  private final int callSites;
+  private final Branch[] calls;
   private final Branch[] roots;
-  private final PrefetchHint[] leads;
+  private final boolean readsFacts;
+  private final int shapeHash;
+  private final long serial = SERIALS.incrementAndGet();
 
   /**
    * Whose rules these are.
@@ -49,10 +53,12 @@ public final class Plan {
   /**
    * The steps of all its rules.
    *
+   * @param calls the branches that make calls, by their call site
    * @param forwards whether some rule ends in a {@link Step.Forward}
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and read for every binding.
-  public record Steps(Branch[] roots, int frameSize, int callSites, boolean forwards) {}
+  public record Steps(
+      Branch[] roots, int frameSize, Branch[] calls, boolean forwards, boolean readsFacts) {}
 
   public Plan(
       Goal goal,
@@ -60,9 +66,7 @@ public final class Plan {
       boolean selfContained,
       boolean isPublic,
       boolean joinsCalls,
-      Steps steps,
-      List<PrefetchHint> leads) {
-    this.leads = leads.toArray(PrefetchHint[]::new);
+      Steps steps) {
     this.joinsCalls = joinsCalls;
     this.isPublic = isPublic;
     this.goal = goal;
@@ -72,7 +76,9 @@ public final class Plan {
     this.answerWidth = goal.answerWidth();
     this.forwards = steps.forwards();
     this.frameSize = steps.frameSize();
-    this.callSites = steps.callSites();
+    this.calls = steps.calls();
+    this.readsFacts = steps.readsFacts();
+    this.shapeHash = (goal.hashCode() * 31 + frameSize) * 31 + calls.length;
     this.roots = steps.roots();
   }
 
@@ -89,7 +95,7 @@ public final class Plan {
     return goal.relation().equals(QUERY) && !source.inBraces() && bindingWidth == 0;
   }
 
-  /** Whether it needs no other peer and no recursion, and so can be finished on the spot. */
+  /** Whether it needs no other peer and no recursion, and so can be evaluated inline. */
   public boolean isSelfContained() {
     return selfContained;
   }
@@ -112,8 +118,19 @@ public final class Plan {
     return joinsCalls;
   }
 
-  public PrefetchHint[] leads() {
-    return leads;
+  /** Whether it looks anything up, itself or in a call that is evaluated inline. */
+  public boolean readsFacts() {
+    return readsFacts;
+  }
+
+  /** No other plan in this process has the same. */
+  public long serial() {
+    return serial;
+  }
+
+  /** Tells most of one program's plans apart, and is the same in every run. */
+  public int shapeHash() {
+    return shapeHash;
   }
 
   public Branch[] roots() {
@@ -128,33 +145,29 @@ public final class Plan {
     return answerWidth;
   }
 
-  /** The frame that its roots start from, for the binding that the array begins with. */
-  public Value[] newFrame(Value peer, Date today, Value[] binding) {
+  /** A frame whose binding is still to be filled in. */
+  public Value[] newFrame(Value peer, Date today) {
     var frame = new Value[frameSize];
     frame[0] = peer;
     frame[1] = today;
-    for (int i = 0; i < bindingWidth; i++) {
-      frame[BINDING_SLOT + i] = binding[i];
-    }
     return frame;
   }
 
-  /** The same, for a binding that is still in its caller's frame. */
+  /** The frame for a call whose binding is in its caller's frame. */
   public Value[] newFrame(Value peer, Date today, Operands binding, Value[] callers) {
-    var frame = new Value[frameSize];
-    frame[0] = peer;
-    frame[1] = today;
+    Value[] frame = newFrame(peer, today);
     for (int i = 0; i < bindingWidth; i++) {
       frame[BINDING_SLOT + i] = binding.at(i, callers);
     }
     return frame;
   }
 
-  public int frameSize() {
-    return frameSize;
+  public int callSites() {
+    return calls.length;
   }
 
-  public int callSites() {
-    return callSites;
+  /** The branch whose {@link Branch#callSite} this is. */
+  public Branch callSite(int number) {
+    return calls[number];
   }
 }

@@ -15,9 +15,4 @@ public interface Stores extends AutoCloseable {
   /** Also closes the stores that are still open. */
   @Override
   void close();
-
-  /** A new one, for one thread, that understands these stores' snapshots. */
-  default Lookahead lookahead() {
-    return Lookahead.NONE;
-  }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * MalformedException}, and no length is believed beyond the bytes that are there.
  */
 public final class ByteReader {
+  static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -114,6 +116,20 @@ public final class ByteReader {
 
   public long getLong() {
     return (long) LONGS.get(bytes, advance(Long.BYTES));
+  }
+
+  public int getFixedInt() {
+    return (int) INTS.get(bytes, advance(Integer.BYTES));
+  }
+
+  /** A view of the next bytes. Whether they are whole values is not checked. */
+  public Row getRow(int length) {
+    int from = advance(length);
+    return new Row(bytes, from, from + length);
+  }
+
+  public Row getRow() {
+    return getRow(getInt());
   }
 
   public byte[] getRaw(int length) {

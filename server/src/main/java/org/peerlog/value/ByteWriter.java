@@ -73,6 +73,39 @@ public final class ByteWriter {
     return this;
   }
 
+  public ByteWriter putRaw(Row row) {
+    return putRaw(row.bytes(), row.from(), row.length());
+  }
+
+  /** The number of bytes, then the row. */
+  public ByteWriter putRow(Row row) {
+    return putVarint(row.length()).putRaw(row);
+  }
+
+  /** As {@link #putRow(Row)}, for a row that is not encoded yet. */
+  public ByteWriter putRow(Value[] row) {
+    int start = putByte(0).size();
+    for (Value value : row) {
+      putValue(value);
+    }
+    int length = size - start;
+    if (length < MORE) {
+      bytes[start - 1] = (byte) length;
+      return this;
+    }
+    byte[] encoded = Arrays.copyOfRange(bytes, start, size);
+    size = start - 1;
+    return putBytes(encoded);
+  }
+
+  /** Four bytes, big-endian. */
+  public ByteWriter putFixedInt(int value) {
+    reserve(Integer.BYTES);
+    ByteReader.INTS.set(bytes, size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
   /** The length, then the bytes. */
   public ByteWriter putBytes(byte[] source) {
     return putVarint(source.length).putRaw(source, 0, source.length);
@@ -122,6 +155,11 @@ public final class ByteWriter {
   /** The buffer itself: the first {@link #size} bytes count, until the next write. */
   public byte[] array() {
     return bytes;
+  }
+
+  /** A view of the buffer, which is valid until it is cleared. */
+  public Row asRow() {
+    return new Row(bytes, 0, size);
   }
 
   public byte[] toArray() {

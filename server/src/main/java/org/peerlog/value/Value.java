@@ -46,4 +46,9 @@ public abstract sealed class Value implements Comparable<Value> permits Numeric,
     }
     return kind().compareTo(other.kind());
   }
+
+  /** At least the number of bytes that {@link ByteWriter#putValue} writes for it. */
+  public final int mostEncodedBytes() {
+    return this instanceof Text text ? text.utf8().length + 5 : 22;
+  }
 }

@@ -29,6 +29,7 @@ import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.keelworks.Ask;
@@ -42,7 +43,6 @@ import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
-import org.peerlog.store.Lookahead;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
@@ -51,6 +51,7 @@ import org.peerlog.store.Stores;
 import org.peerlog.store.Write;
 import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.value.Dates;
+import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /**
@@ -58,15 +59,16 @@ import org.peerlog.value.Value;
  * network. Every round asks the same questions. See journal/evaluator-cost.md.
  *
  * <p>Arguments: a folder for the stores, which are loaded once; the number of nodes; the number of
- * rounds; and "audits", or the names of guards.
+ * rounds; and "audits", or the names of guards. With {@code -Dcache=0}, every subgoal is expanded
+ * afresh.
  */
 public final class EngineBenchmark implements Snapshots {
   private static final Keelworks WORLD = new Keelworks(1, new Scale(400, 20_000_000));
   private static final int AUDITS = 200;
+  private static final long CACHE_BYTES = Long.getLong("cache", 128 << 20);
   private static final int AT_ONCE = 8;
   private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  private final Stores stores;
   private final List<Store> copies;
   private final Directory directory;
   private final List<Machine> machines = new ArrayList<>();
@@ -76,7 +78,6 @@ public final class EngineBenchmark implements Snapshots {
   private long frames;
 
   private EngineBenchmark(Stores stores, Path folder, int nodes) {
-    this.stores = stores;
     int peers = WORLD.scale().peers();
     copies =
         IntStream.range(0, peers)
@@ -120,11 +121,6 @@ public final class EngineBenchmark implements Snapshots {
     return store.snapshot(store.lastVersion(), store.lastVersion());
   }
 
-  @Override
-  public Lookahead lookahead() {
-    return stores.lookahead();
-  }
-
   private void measure(String name, int count, Supplier<Ask> asks) {
     List<Question> questions = IntStream.range(0, count).mapToObj(_ -> read(asks.get())).toList();
     finished.clear();
@@ -162,13 +158,12 @@ public final class EngineBenchmark implements Snapshots {
 
   private void ask(Question question) {
     var lines = new AnswerLines(List.of());
-    int width = question.answerWidth();
     var listener =
         new AnswerListener() {
           @Override
-          public void rows(Value[] cells, int count) {
-            for (int row = 0; row < count; row++) {
-              lines.row(cells, row * width, width);
+          public void rows(List<Row> rows) {
+            for (Row row : rows) {
+              lines.row(row);
               if (lines.size() >= 56 << 10) {
                 var _ = lines.take();
               }
@@ -237,7 +232,8 @@ public final class EngineBenchmark implements Snapshots {
               program -> planners.computeIfAbsent(program, Planner::new),
               _ -> {},
               EngineLimits.usual(0),
-              new MemoryBudget(2L << 30));
+              new MemoryBudget(2L << 30),
+              new ExpansionCache(CACHE_BYTES, node));
       engine = new Engine(context, this);
     }
 

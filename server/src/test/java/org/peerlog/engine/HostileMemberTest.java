@@ -14,7 +14,6 @@ import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
-import org.peerlog.store.Page;
 import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
 
@@ -177,7 +176,7 @@ class HostileMemberTest {
         0,
         new byte[0],
         sealedBatches,
-        Page.EMPTY);
+        List.of());
   }
 
   /** Asks that the replies come by way of the origin too. */

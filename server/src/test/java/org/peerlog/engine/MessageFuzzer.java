@@ -20,6 +20,7 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
@@ -35,6 +36,7 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.transport.Seals;
 import org.peerlog.value.Dates;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -181,7 +183,8 @@ public final class MessageFuzzer {
               program -> PLANNERS.get(PROGRAMS.indexOf(program)),
               _ -> {},
               EngineLimits.usual(0),
-              new MemoryBudget(1 << 20));
+              new MemoryBudget(1 << 20),
+              new ExpansionCache(1 << 14, node));
       engines.add(new Engine(context, new Machine(node)));
     }
   }
@@ -289,9 +292,9 @@ public final class MessageFuzzer {
     @Nullable Verdict verdict;
 
     @Override
-    public void rows(Value[] cells, int count) {
-      for (int at = 0; at < 3 * count; at += 3) {
-        rows.add(String.join(" ", Arrays.stream(cells, at, at + 3).map(Value::toString).toList()));
+    public void rows(List<Row> found) {
+      for (Row row : found) {
+        rows.add(String.join(" ", Arrays.stream(row.values()).map(Value::toString).toList()));
       }
     }
 

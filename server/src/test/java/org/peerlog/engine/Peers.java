@@ -28,6 +28,7 @@ import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
+import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
@@ -44,6 +45,7 @@ import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.transport.Seals;
 import org.peerlog.value.Dates;
+import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /**
@@ -77,18 +79,11 @@ final class Peers {
     /** Each notice as "peer reason", joined by commas. */
     final List<String> notices = new ArrayList<>();
 
-    private final int width;
     private @Nullable Verdict verdict;
 
-    private Answer(int width) {
-      this.width = width;
-    }
-
     @Override
-    public void rows(Value[] found, int count) {
-      for (int row = 0; row < count; row++) {
-        cells.add(List.of(Arrays.copyOfRange(found, row * width, (row + 1) * width)));
-      }
+    public void rows(List<Row> found) {
+      found.forEach(row -> cells.add(List.of(row.values())));
     }
 
     List<String> rows() {
@@ -164,7 +159,8 @@ final class Peers {
               Planner::new,
               this::log,
               limits,
-              memories.getLast());
+              memories.getLast(),
+              new ExpansionCache(1 << 16, node));
       engines.add(new Engine(context, new Machine(node)));
     }
   }
@@ -194,7 +190,7 @@ final class Peers {
             Dates.TODAY,
             Duration.ofMinutes(1),
             wantsProof);
-    var answer = new Answer(question.answerWidth());
+    var answer = new Answer();
     origin().ask(random.nextLong(), question, answer);
     return answer;
   }

@@ -54,8 +54,8 @@ class UnfoldingTest {
           sound(P) :- part(P), not by(P, P). by(P, P) :- passed@b(P). | 2 4
           """)
   void everyPartGetsTheOneGradeThatIsDue(String rules, String sound) {
-    for (int spotFuel : new int[] {0, 1000}) {
-      var limits = new EngineLimits(2, 2, 1 << 20, 1 << 10, 0, spotFuel);
+    for (int inlineFuel : new int[] {0, 1000}) {
+      var limits = new EngineLimits(2, 2, 1 << 20, 1 << 10, 0, inlineFuel);
       var answer =
           new Peers(limits, GRADES + rules, LAB, OTHER_LAB).asOwner("?- part(P), grade(P, G).");
       assertThat(answer.missing()).isEmpty();
@@ -97,8 +97,8 @@ class UnfoldingTest {
         walk(Q, M) :- walk(P, N), next(P, Q), Q > 1, passed@b(Q), not vouched@b(Q), M = N + 10.
         walk(Q, M) :- walk(P, N), next(P, Q), Q > 1, not passed@b(Q), M = N + 1.
         """;
-    for (int spotFuel : new int[] {0, 1000}) {
-      var limits = new EngineLimits(2, 2, 1 << 20, 1 << 10, 0, spotFuel);
+    for (int inlineFuel : new int[] {0, 1000}) {
+      var limits = new EngineLimits(2, 2, 1 << 20, 1 << 10, 0, inlineFuel);
       var answer =
           new Peers(limits, rules, LAB, OTHER_LAB)
               .asOwner("?- S = sum { N, P : walk(P, N) }, not walk(5, 4).");

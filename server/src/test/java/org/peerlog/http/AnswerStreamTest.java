@@ -29,6 +29,7 @@ import org.peerlog.engine.api.Wait;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.value.Invariants;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -56,7 +57,7 @@ class AnswerStreamTest {
       Iterator<JsonNode> lines = answer.get();
       assertThat(lines.next()).isEqualTo(parse("{\"columns\": [\"N\", \"T\"]}"));
       for (int n = 0; n < 2; n++) {
-        asked.listener().rows(new Value[] {Value.of(n), Value.of("é")}, 1);
+        asked.listener().rows(List.of(Row.of(Value.of(n), Value.of("é"))));
         assertThat(lines.next()).isEqualTo(parse("{\"rows\": [[" + n + ", \"é\"]]}"));
       }
       asked.listener().verdict(COMPLETE);
@@ -249,7 +250,7 @@ class AnswerStreamTest {
       String body = "{\"query\": \"?- e(N, _).\", \"row\": [1]}";
       try (Socket _ = api.connect(api.head("/why", "Content-Length: " + body.length()) + body)) {
         TestApi.Asked search = api.asked();
-        search.listener().rows(new Value[] {Value.of("x")}, 1);
+        search.listener().rows(List.of(Row.of(Value.of("x"))));
         search.listener().awaitsPeer();
         assertThat(api.asked().question().wantsProof()).isTrue();
         eventually(search.cancelled()::get);
@@ -262,7 +263,7 @@ class AnswerStreamTest {
     try (var api = new TestApi(folder, ROOMY);
         Socket client = api.connectAndQuery()) {
       TestApi.Asked asked = api.asked();
-      asked.listener().rows(new Value[] {Value.of(1), new Text(new byte[] {'a', (byte) 0xE2})}, 1);
+      asked.listener().rows(List.of(Row.of(Value.of(1), new Text(new byte[] {'a', (byte) 0xE2}))));
       asked.listener().verdict(COMPLETE);
       assertThat(Utf8.decode(client.getInputStream().readAllBytes())).contains("[1,\"a\uFFFD\"]");
     }
@@ -309,7 +310,7 @@ class AnswerStreamTest {
 
   private static void produce(TestApi.Asked asked, int rows) {
     for (int n = 0; n < rows; n++) {
-      asked.listener().rows(new Value[] {Value.of(n), PADDING}, 1);
+      asked.listener().rows(List.of(Row.of(Value.of(n), PADDING)));
     }
   }
 

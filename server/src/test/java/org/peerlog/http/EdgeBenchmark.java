@@ -26,6 +26,7 @@ import org.peerlog.http.format.QueryRequest;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Declaration;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
@@ -69,11 +70,14 @@ final class EdgeBenchmark {
   }
 
   private static void shipped(Value[] cells) {
+    List<Row> rows =
+        IntStream.range(0, cells.length / WIDTH)
+            .mapToObj(row -> Row.of(Arrays.copyOfRange(cells, row * WIDTH, (row + 1) * WIDTH)))
+            .toList();
     var lines = new AnswerLines(List.of());
     for (int row = 0; row < ROWS; row++) {
-      int from = row * WIDTH % cells.length;
-      lines.row(cells, from, WIDTH);
-      if (from == 0) {
+      lines.row(rows.get(row % rows.size()));
+      if (row % rows.size() == 0) {
         var _ = lines.take();
       }
     }

@@ -10,8 +10,10 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /**
@@ -20,12 +22,10 @@ import org.peerlog.value.Value;
  */
 final class RequestBenchmark {
   private static final int BATCHES = 500;
-  private static final Value[] TWO_ROWS = {
-    Value.of(1),
-    Value.of("P-7000001 maker-17 certified"),
-    Value.of(2),
-    Value.of("P-7000002 maker-9 certified")
-  };
+  private static final List<Row> TWO_ROWS =
+      List.of(
+          Row.of(Value.of(1), Value.of("P-7000001 maker-17 certified")),
+          Row.of(Value.of(2), Value.of("P-7000002 maker-9 certified")));
 
   private interface Round {
     void play() throws Exception;
@@ -55,7 +55,7 @@ final class RequestBenchmark {
             client.getOutputStream().write(query);
             AnswerListener listener = api.asked().listener();
             for (int i = 0; i < BATCHES; i++) {
-              listener.rows(TWO_ROWS, 2);
+              listener.rows(TWO_ROWS);
             }
             listener.verdict(TestApi.COMPLETE);
             readUntil(in, "{\"status\"");

@@ -10,6 +10,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.proof.Proof;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -48,7 +49,7 @@ class WhyTest {
         new FutureTask<>(
             () -> api.asOwner("POST /why", "{\"query\": \"?- e(N, T).\", \"row\": [1, \"x\"]}"));
     Thread.startVirtualThread(reply);
-    api.asked().listener().rows(new Value[] {proof}, 1);
+    api.asked().listener().rows(List.of(Row.of(proof)));
     return reply.get();
   }
 }

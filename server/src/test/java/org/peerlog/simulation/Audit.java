@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -62,17 +63,19 @@ final class Audit implements AnswerListener {
   }
 
   @Override
-  public void rows(Value[] cells, int count) {
+  public void rows(List<Row> found) {
     require(verdict == null, "rows came after the verdict");
     if (question.wantsProof()) {
-      Arrays.stream(cells, 0, count)
+      found.stream()
+          .map(row -> row.values()[0])
           .forEach(proof -> require(proofs.add((Text) proof), "a proof came twice"));
       rows.add(List.of());
       return;
     }
     int width = question.query().columns().size();
-    for (int i = 0; i < count; i++) {
-      List<Value> row = List.of(Arrays.copyOfRange(cells, i * width, (i + 1) * width));
+    for (Row each : found) {
+      List<Value> row = List.of(each.values());
+      require(row.size() == width, "a row of the wrong width", row);
       require(rows.add(row), "a row came twice", row);
     }
   }

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
+import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
@@ -79,7 +80,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
                 program -> planners.computeIfAbsent(program, Planner::new),
                 _ -> {},
                 tuning.limits(),
-                budget);
+                budget,
+                // From a cache that holds next to nothing, to one that seldom drops an entry.
+                new ExpansionCache(id % 4 == 3 ? 256 << id % 7 : 1 << 17, id));
     memoryBytes = tuning.memoryBytes();
     memory = new MemoryBudget(memoryBytes);
     engine = new Engine(context.apply(memory), this);

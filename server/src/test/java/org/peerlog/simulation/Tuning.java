@@ -29,7 +29,7 @@ record Tuning(EngineLimits limits, long memoryBytes, int pageRows, long turnNano
                 (int) dice.magnitude(1, 1 << 14),
                 (int) sealedBatches.magnitude(16, 1 << 14),
                 usual.fewNodes(),
-                (int) dice.magnitude(1, usual.spotFuel()));
+                (int) dice.magnitude(1, usual.inlineFuel()));
     return new Tuning(
         limits, memory, dice.pick(1, 2, 3, 8, 1024), dice.magnitude(MICROSECOND, 30 * MICROSECOND));
   }

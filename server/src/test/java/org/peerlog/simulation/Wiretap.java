@@ -9,14 +9,15 @@ import java.util.Map;
 import java.util.Set;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.Codec;
-import org.peerlog.engine.wire.Headers;
 import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.ReturnAddress;
-import org.peerlog.engine.wire.Subquery;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryBudget;
 import org.peerlog.value.ByteReader;
-import org.peerlog.value.Value;
+import org.peerlog.value.Row;
 
 /** Sees every frame, and so knows what no node can: whether any is still on its way. */
 final class Wiretap {
@@ -172,24 +173,23 @@ final class Wiretap {
 
   private static final class Offers implements Batch {
     final Set<Long> queries = new HashSet<>();
-    private final BatchReader reader = new BatchReader(new Headers());
+    private final MemoryAccount memory = new MemoryBudget(1L << 60).open(0, "wiretap");
     private long query;
 
     void read(Message.Work work) {
       query = work.query();
-      reader.read(work.batch(), this);
+      BatchReader.read(work.batch(), new CallHeaders(memory), this);
     }
 
     @Override
-    public void offer(ReturnAddress address, int callee, long tag, Value[] answer) {
-      queries.add(query);
+    public void call(CallHeader header, int caller, int callee, long tag, Row binding) {
+      if (header.kind() == CallHeader.Kind.OFFER) {
+        queries.add(query);
+      }
     }
 
     @Override
-    public void call(Subquery subquery, int caller, int callee, long tag, Value[] binding) {}
-
-    @Override
-    public void answer(long inbox, long tag, Value[] cells, int from, int width) {}
+    public void answer(long inbox, long tag, Row answer) {}
 
     @Override
     public void edge(long inbox, long parent, long child) {}

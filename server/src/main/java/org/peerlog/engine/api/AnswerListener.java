@@ -1,7 +1,7 @@
 package org.peerlog.engine.api;
 
 import java.util.List;
-import org.peerlog.value.Value;
+import org.peerlog.value.Row;
 
 /**
  * Hears one query's answer: any number of row batches, then one verdict. Called on the query's
@@ -9,11 +9,11 @@ import org.peerlog.value.Value;
  */
 public interface AnswerListener {
   /**
-   * Rows not given before, one after another in {@code cells}, which the listener may keep. A
-   * listener that has no memory for them throws {@link org.peerlog.memory.MemoryLimitException},
-   * and the query then ends with the reason {@code limit}.
+   * Rows that were not given before, which the listener may keep. A listener that has no memory for
+   * them throws {@link org.peerlog.memory.MemoryLimitException}, and the query then ends with the
+   * reason {@code limit}.
    */
-  void rows(Value[] cells, int count);
+  void rows(List<Row> rows);
 
   void verdict(Verdict verdict);
 

@@ -8,7 +8,8 @@ package org.peerlog.engine.api;
  * @param batchBytes or once it has this much to send
  * @param sealedBatchBytes the largest batch that may travel by way of the origin
  * @param fewNodes in a consortium of no more, none does
- * @param spotFuel the most that one binding may cost on the spot, where it can't be interrupted
+ * @param inlineFuel the most that a call may cost if it is evaluated inline, where it can't be
+ *     paused
  */
 public record EngineLimits(
     int sliceFuel,
@@ -16,7 +17,7 @@ public record EngineLimits(
     int batchBytes,
     int sealedBatchBytes,
     int fewNodes,
-    int spotFuel) {
+    int inlineFuel) {
 
   public static EngineLimits usual(int fewNodes) {
     return new EngineLimits(4096, 65_536, 1 << 20, 8 << 10, fewNodes, 32_768);

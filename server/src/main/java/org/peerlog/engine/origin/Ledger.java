@@ -14,7 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.table.LevelCounts;
+import org.peerlog.engine.collection.LevelCounts;
 import org.peerlog.engine.wire.Message;
 
 /**

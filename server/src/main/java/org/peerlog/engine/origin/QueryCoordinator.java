@@ -77,7 +77,7 @@ public final class QueryCoordinator {
     startedAt = context.nowMillis();
     deadline = startedAt + question.timeLeft().toMillis();
     memory = context.openAccount(query, question);
-    results = new ResultCollector(question.answerWidth(), memory);
+    results = new ResultCollector(memory);
     routePlanner = new RoutePlanner(context.node(), question.origin().id(), context.health());
     blame = new Blame(context, query, question.origin().id());
     notices = new WaitNotices(listener);

@@ -10,17 +10,15 @@ import java.util.function.IntFunction;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.engine.table.DedupSet;
+import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.memory.MemoryAccount;
-import org.peerlog.store.Page;
-import org.peerlog.value.Value;
+import org.peerlog.value.Row;
 
 /** What a query has come to so far, over all its attempts: rows, versions and costs. */
 final class ResultCollector {
-  private final DedupSet rows;
-  private final int columns;
+  private final RowSet rows;
   private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
   private long rowsDelivered;
   private long messages;
@@ -37,9 +35,8 @@ final class ResultCollector {
     }
   }
 
-  ResultCollector(int columns, MemoryAccount memory) {
-    this.rows = new DedupSet(memory);
-    this.columns = columns;
+  ResultCollector(MemoryAccount memory) {
+    this.rows = new RowSet(memory);
   }
 
   /** Returns false if the report rests on another version of some peer than earlier ones did. */
@@ -71,21 +68,16 @@ final class ResultCollector {
   }
 
   /** Gives the listener those rows that it has not had. */
-  void deliver(Page found, AnswerListener listener) {
-    var fresh = new Value[found.rows() * columns];
-    int count = 0;
-    for (int first = 0; first < found.rows(); first += DedupSet.MOST_WAITING) {
-      for (int row = first; row < Math.min(found.rows(), first + DedupSet.MOST_WAITING); row++) {
-        rows.put(found.cells(), row * columns, columns);
-      }
-      for (long bits = rows.sift(); bits != 0; bits &= bits - 1) {
-        int row = first + Long.numberOfTrailingZeros(bits);
-        System.arraycopy(found.cells(), row * columns, fresh, count++ * columns, columns);
+  void deliver(List<Row> found, AnswerListener listener) {
+    List<Row> fresh = new ArrayList<>(found.size());
+    for (Row row : found) {
+      if (RowSet.isNew(rows.add(0, row))) {
+        fresh.add(row);
       }
     }
-    if (count > 0) {
-      rowsDelivered += count;
-      listener.rows(fresh, count);
+    if (!fresh.isEmpty()) {
+      rowsDelivered += fresh.size();
+      listener.rows(fresh);
     }
   }
 

@@ -1,269 +1,252 @@
 package org.peerlog.engine.site;
 
-import static java.util.Objects.requireNonNull;
-
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.evaluation.Evaluator;
+import org.peerlog.engine.evaluation.OwnReads;
+import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.evaluation.QueryContext;
+import org.peerlog.engine.exchange.Outbox;
+import org.peerlog.engine.table.Inbox;
+import org.peerlog.engine.table.Router;
+import org.peerlog.engine.table.Subquery;
+import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
+import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Route;
-import org.peerlog.engine.wire.Subquery;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Callee;
 import org.peerlog.plan.Continuation;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
 import org.peerlog.plan.Plan;
-import org.peerlog.plan.Target;
 import org.peerlog.value.MalformedException;
-import org.peerlog.value.Value;
+import org.peerlog.value.Row;
 
 /**
- * Carries calls to subgoal tables and replies to inboxes, on this node or by way of the outbox.
- * Every call between peers passes here, and is checked against the callee's {@link Exports}.
+ * Carries calls to subqueries and replies to inboxes. What is for another node is written to the
+ * outbox. What is for another peer on this node is received as if it had come in a batch, and so
+ * meets the same checks.
  */
-final class CallRouter {
-  private final Site site;
+final class CallRouter implements Router {
+  private final int node;
+  private final Directory directory;
+  private final Route route;
+  private final QueryContext query;
+  private final Outbox outbox;
+  private final LocalPeers peers;
+  private final TableContext tables;
+  private final Subqueries subqueries;
   private final List<Inbox> inboxes = new ArrayList<>();
   private final long firstInbox;
-  private final BatchReader reader;
-  private final Batch local = new Delivery(-1);
-  private @Nullable Subquery lastForwarded;
+  private final Batch local;
+  private int lastCallee;
 
-  // An answer and a call often go to the same peer, one after the other.
-  private @Nullable Value lastName;
-  private @Nullable Peer lastNamed;
+  /** The parts of a site that the router connects. */
+  record Parts(int node, long siteId, Directory directory, Route route, Outbox outbox) {}
 
-  CallRouter(Site site, long siteId) {
-    this.site = site;
-    this.firstInbox = siteId & ~ReturnAddress.MAX_INBOX;
-    this.reader = new BatchReader(site.headers);
+  CallRouter(
+      Parts parts, QueryContext query, LocalPeers peers, Function<Router, TableContext> tablesOf) {
+    node = parts.node;
+    directory = parts.directory;
+    route = parts.route;
+    outbox = parts.outbox;
+    this.query = query;
+    this.peers = peers;
+    firstInbox = parts.siteId & ~ReturnAddress.MAX_INBOX;
+    local = new Receiver(node);
+    lastCallee = query.origin().id();
+    tables = tablesOf.apply(this);
+    subqueries = new Subqueries(tables, query, peers);
   }
 
-  long register(Inbox inbox) {
+  TableContext tables() {
+    return tables;
+  }
+
+  /** The peer on this node that was called last. */
+  int lastCallee() {
+    return lastCallee;
+  }
+
+  /** Takes in a batch from another node. */
+  void receive(int sender, byte[] batch) {
+    BatchReader.read(batch, tables.headers(), new Receiver(sender));
+  }
+
+  @Override
+  public long register(Plan caller, Inbox inbox) {
     if (inboxes.size() > ReturnAddress.MAX_INBOX) {
-      throw site.tooBig();
+      throw MemoryLimitException.tooLarge();
     }
+    long number = firstInbox + inboxes.size();
     inboxes.add(inbox);
-    return firstInbox + inboxes.size() - 1;
+    if (query.ownReads() instanceof OwnReads own) {
+      own.noteInbox(caller, number);
+    }
+    return number;
   }
 
-  /** Makes a tail call. Equal subqueries in a row are one object, which is cheap to compare. */
-  void forward(Subgoal.Forwarding subgoal, Target target, Value[] frame) {
-    Goal goal = target.callee().goal();
-    LongList negated = subgoal.table.negated;
-    if (lastForwarded == null
-        || !lastForwarded.address().equals(subgoal.address)
-        || !lastForwarded.goal().equals(goal)
-        || !lastForwarded.negated().equals(negated)) {
-      lastForwarded = new Subquery(goal, subgoal.address, negated, true);
-    }
-    subgoal.postpone();
-    call(subgoal.table, target.callee(), lastForwarded, subgoal.tag, target.arguments().in(frame));
-  }
-
-  /**
-   * @param arguments the binding, and after it the name of the peer to ask
-   */
-  void call(SubgoalTable caller, Callee callee, Subquery subquery, long tag, Value[] arguments) {
-    int level = subquery.address().level();
-    Peer from = caller.visit.peer;
-    Value name = arguments[arguments.length - 1];
-    Peer to = named(name);
-    if (to != null && to.id() == from.id()) {
-      if (Exports.ownPlan(caller, callee) instanceof Plan plan) {
-        SubgoalTable table = caller.visit.table(plan, subquery.negated());
-        if (caller.plan.source().isQueryText() && table.discloses(subquery.address())) {
-          table.bindingsFromOthers++;
-        }
-        table.request(
-            Exports.admitted(subquery, caller.visit, plan, /* isEntry= */ !subquery.forwarded()),
-            tag,
-            arguments);
-      } else {
-        Exports.refuse(level, caller.visit, callee.goal(), Exports.outsider(caller));
-      }
-      return;
-    }
-    int node = to == null ? Route.NOWHERE : site.terms.route().nodeOf(to);
-    if (to == null) {
-      site.outbox.fail(
+  @Override
+  public void call(Evaluator caller, Callee callee, CallHeader header, long tag, Row arguments) {
+    PeerContext from = caller.peer();
+    Row name = arguments.columns(0, 1);
+    Row binding = new Row(arguments.bytes(), name.to(), arguments.to());
+    int level = header.address().level();
+    if (!(directory.peer(name) instanceof Peer to)) {
+      String detail = "a call at " + from.name() + " names it, but it is not in the directory";
+      fail(
           level,
-          new Missing(
-              name.toString(),
-              Missing.Reason.UNKNOWN_PEER,
-              "a call at " + from.name() + " names it, but it is not in the directory"));
-    } else if (node == Route.NOWHERE) {
-      site.outbox.fail(level, Missing.unreachable(to));
+          new Missing(name.reader().getValue().toString(), Missing.Reason.UNKNOWN_PEER, detail));
+    } else if (to.id() == from.id()) {
+      if (subqueries.ofOwnCall(header, from, caller.plan(), callee) instanceof Subquery subquery) {
+        if (subquery.discloses() && caller.plan().source().isQueryText()) {
+          subquery.countRequest();
+        }
+        subquery.add(tag, binding);
+      }
+    } else if (tupleFor(from, to, level, binding) instanceof Batch batch) {
+      batch.call(header, from.id(), to.id(), tag, binding);
     } else {
-      tupleFor(node, caller.visit, to.id(), level, arguments, 0, arguments.length - 1)
-          .call(subquery, from.id(), to.id(), tag, arguments);
+      fail(level, Missing.unreachable(to));
     }
   }
 
-  /**
-   * Sends one answer towards its return address: by way of the peer that its continuation names, if
-   * that can be reached.
-   */
-  void answer(
-      PeerContext from, ReturnAddress address, long tag, Value[] cells, int offset, int width) {
-    Continuation continuation = address.continuation();
-    if (continuation != null) {
-      Value[] answer =
-          cells.length == width ? cells : Arrays.copyOfRange(cells, offset, offset + width);
-      Peer to = named(continuation.peerIn(answer));
-      if (to != null && to.id() == from.id) {
-        offer(from, address, continuation, tag, answer);
+  @Override
+  public void answer(PeerContext from, CallHeader call, long tag, Row answer) {
+    ReturnAddress address = call.address();
+    if (address.continuation() instanceof Continuation continuation
+        && directory.peer(continuation.peerIn(answer)) instanceof Peer to) {
+      CallHeader offer = tables.headers().offer(call);
+      if (to.id() == from.id()) {
+        takeOffer(offer, to.id(), tag, answer);
         return;
       }
-      int node = to == null ? Route.NOWHERE : site.terms.route().nodeOf(to);
-      if (to != null && node != Route.NOWHERE) {
-        tupleFor(node, from, to.id(), address.level(), answer, 0, width)
-            .offer(address, to.id(), tag, answer);
+      if (tupleFor(from, to, address.level(), answer) instanceof Batch batch) {
+        batch.call(offer, from.id(), to.id(), tag, answer);
         return;
       }
     }
-    answer(from, address, address.inbox(), tag, cells, offset, width);
+    deliver(from, address, address.inbox(), tag, answer);
   }
 
-  /** Sends one answer straight to an inbox at its return address. */
-  void answer(
-      PeerContext from,
-      ReturnAddress address,
-      long inbox,
-      long tag,
-      Value[] cells,
-      int offset,
-      int width) {
+  @Override
+  public void deliver(PeerContext from, ReturnAddress address, long inbox, long tag, Row answer) {
+    replyTo(from, address, answer).answer(inbox, tag, answer);
+  }
+
+  @Override
+  public void edge(PeerContext from, ReturnAddress address, long parent, long child) {
+    replyTo(from, address, Row.EMPTY).edge(address.inbox(), parent, child);
+  }
+
+  @Override
+  public void complete(PeerContext from, ReturnAddress address, long tag) {
     Batch batch =
         isOwn(from, address)
             ? local
-            : tupleFor(address.node(), from, address.peer(), address.level(), cells, offset, width);
-    batch.answer(inbox, tag, cells, offset, width);
-  }
-
-  void edge(PeerContext from, ReturnAddress address, long parent, long child) {
-    Batch batch =
-        isOwn(from, address)
-            ? local
-            : tupleFor(address.node(), from, address.peer(), address.level(), Value.NONE, 0, 0);
-    batch.edge(address.inbox(), parent, child);
-  }
-
-  void complete(PeerContext from, ReturnAddress address, long tag) {
-    Batch batch =
-        isOwn(from, address)
-            ? local
-            : batchFor(address.node(), from.id, address.peer(), address.level());
+            : batchFor(from, address.node(), address.peer(), address.level());
     batch.complete(address.inbox(), tag);
   }
 
-  void receive(int node, byte[] batch) {
-    reader.read(batch, new Delivery(node));
+  @Override
+  public void row(Row row) {
+    outbox.row(row);
   }
 
-  private @Nullable Peer named(Value name) {
-    if (!name.equals(lastName)) {
-      lastName = name;
-      lastNamed = site.directory.peer(name);
-    }
-    return lastNamed;
+  @Override
+  public void fail(int level, Missing missing) {
+    outbox.fail(level, missing);
   }
 
   private boolean isOwn(PeerContext from, ReturnAddress address) {
-    return address.peer() == from.id && address.node() == site.node;
+    return address.peer() == from.id() && address.node() == node;
+  }
+
+  private Batch replyTo(PeerContext from, ReturnAddress address, Row tuple) {
+    return isOwn(from, address)
+        ? local
+        : tupleFor(from, address.node(), address.peer(), address.level(), tuple);
+  }
+
+  /** Null if neither copy of that peer may be used. */
+  private @Nullable Batch tupleFor(PeerContext from, Peer to, int level, Row tuple) {
+    int toNode = route.nodeOf(to);
+    return toNode == Route.NOWHERE ? null : tupleFor(from, toNode, to.id(), level, tuple);
   }
 
   /**
-   * The batch for one tuple between two peers, which is counted whether or not it leaves this node.
+   * The batch for a tuple between two peers, which is counted whether or not it leaves the node.
    */
-  private Batch tupleFor(
-      int node, PeerContext from, int toPeer, int level, Value[] cells, int offset, int width) {
+  private Batch tupleFor(PeerContext from, int toNode, int toPeer, int level, Row tuple) {
     from.countTuple();
-    if (node == site.node) {
-      site.outbox.countBytes(cells, offset, width);
+    if (toNode == node) {
+      outbox.countLocalBytes(tuple);
     }
-    return batchFor(node, from.id, toPeer, level);
+    return batchFor(from, toNode, toPeer, level);
   }
 
-  private void offer(
-      PeerContext visit,
-      ReturnAddress address,
-      Continuation continuation,
-      long tag,
-      Value[] answer) {
-    visit.shortcut(address, continuation).offer(tag, answer);
+  private Batch batchFor(PeerContext from, int toNode, int toPeer, int level) {
+    outbox.countEntry(from.id(), toPeer);
+    return toNode == node ? local : outbox.batchFor(toNode, toPeer, level);
   }
 
-  private Batch batchFor(int node, int fromPeer, int toPeer, int level) {
-    site.outbox.countMessage(fromPeer, toPeer);
-    return node == site.node ? local : site.outbox.batchFor(node, toPeer, level);
+  /** An offer that is declined goes on to the origin as the plain answer that it was. */
+  private void takeOffer(CallHeader offer, int callee, long tag, Row answer) {
+    ReturnAddress address = offer.address();
+    if (subqueries.ofRepeatedOffer(offer, callee) instanceof Subquery subquery) {
+      subquery.add(tag, answer);
+    } else if (address.node() != route.originNode()
+        || address.peer() != route.originPeer()
+        || address.level() != 0) {
+      throw new MalformedException("only the origin's own query has a continuation");
+    } else if (peers.open(callee, 0) instanceof PeerTables at) {
+      if (subqueries.ofOffer(offer, at) instanceof Subquery subquery) {
+        subquery.add(tag, answer);
+      } else {
+        deliver(at.peer(), address, address.inbox(), tag, answer);
+      }
+    }
   }
 
-  /** Takes in what one node sent, or what one peer here has for another. */
-  private final class Delivery implements Batch {
+  /** Takes in what the peers of one node, which may be this one, have for the peers here. */
+  private final class Receiver implements Batch {
     private final int sender;
-    private final boolean isLocal;
 
-    /**
-     * @param sender negative for this node's own traffic
-     */
-    Delivery(int sender) {
+    Receiver(int sender) {
       this.sender = sender;
-      this.isLocal = sender < 0;
     }
 
     @Override
-    public void call(Subquery subquery, int callerId, int calleeId, long tag, Value[] binding) {
-      Peer caller = site.directory.peer(callerId);
-      if (caller == null || callerId == calleeId || !(isLocal || caller.livesOn(sender))) {
+    public void call(CallHeader header, int callerId, int callee, long tag, Row binding) {
+      if (!(directory.peer(callerId) instanceof Peer caller)
+          || callerId == callee
+          || !(this == local || caller.livesOn(sender))) {
         throw new MalformedException("a node spoke for a peer that is not its own");
       }
-      int level = subquery.address().level();
-
-      Goal goal = subquery.goal();
-      if (goal.evidence() == Evidence.DIRECT
-          && (callerId != site.origin.id() || subquery.address().peer() != callerId)) {
-        goal = new Goal(goal.relation(), goal.adornment(), Evidence.RELAYED);
-      }
-      PeerContext visit = site.visit(calleeId, level);
-      if (visit == null) {
-        return;
-      }
-      if (Exports.plan(visit, goal, caller) instanceof Plan plan) {
-        SubgoalTable table = visit.table(plan, subquery.negated());
-        table.bindingsFromOthers++;
-        table.request(Exports.admitted(subquery, visit, plan, /* isEntry= */ true), tag, binding);
-      } else {
-        Exports.refuse(level, visit, goal, caller);
+      lastCallee = callee;
+      if (header.kind() == CallHeader.Kind.OFFER) {
+        takeOffer(header, callee, tag, binding);
+      } else if (subqueries.ofCall(limitEvidence(header, callerId), caller, callee)
+          instanceof Subquery subquery) {
+        subquery.countRequest();
+        subquery.add(tag, binding);
       }
     }
 
     @Override
-    public void offer(ReturnAddress address, int callee, long tag, Value[] answer) {
-      if (address.node() != site.originNode()
-          || address.peer() != site.origin.id()
-          || address.level() != 0) {
-        throw new MalformedException("only the origin's own query has a sequel");
-      }
-      if (site.visit(callee, address.level()) instanceof PeerContext visit) {
-        CallRouter.this.offer(visit, address, requireNonNull(address.continuation()), tag, answer);
-      }
-    }
-
-    @Override
-    public void answer(long inbox, long tag, Value[] cells, int from, int width) {
+    public void answer(long inbox, long tag, Row answer) {
       Inbox target = inbox(inbox);
-      if (width != target.width()) {
-        throw new MalformedException("an answer of the wrong width");
-      }
-      site.agenda.spend(1);
-      target.answer(tag, cells, from);
+      answer.checkWidth(target.width());
+      tables.agenda().spend(1);
+      target.answer(tag, answer);
     }
 
     @Override
@@ -274,6 +257,17 @@ final class CallRouter {
     @Override
     public void complete(long inbox, long tag) {
       inbox(inbox).complete(tag);
+    }
+
+    /** A proof may show what the asker may read only if it goes straight to the origin. */
+    private CallHeader limitEvidence(CallHeader header, int caller) {
+      Goal goal = header.goal();
+      if (goal.evidence() != Evidence.DIRECT
+          || (caller == route.originPeer() && header.address().peer() == caller)) {
+        return header;
+      }
+      var relayed = new Goal(goal.relation(), goal.adornment(), Evidence.RELAYED);
+      return tables.headers().of(header.kind(), relayed, header.address());
     }
 
     private Inbox inbox(long inbox) {

@@ -6,6 +6,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Snapshots;
+import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
@@ -18,4 +19,5 @@ public record SiteContext(
     Function<Program, Planner> planners,
     Disclosures disclosures,
     EngineLimits limits,
-    MemoryBudget memory) {}
+    MemoryBudget memory,
+    ExpansionCache expansions) {}

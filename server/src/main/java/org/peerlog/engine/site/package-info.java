@@ -1,16 +1,18 @@
 /**
- * dQSQ at one node: a net of subgoal tables and call tables, for one attempt of one query. The
- * parts call one another in a circle, as the recursion does. Start at {@link
- * org.peerlog.engine.site.Site}.
+ * One attempt of one query at one node. This package joins three others, which do not know of it:
+ * {@code evaluation} runs rules, {@code table} remembers subgoals and joins their answers, and
+ * {@code exchange} sends batches and reports.
  *
- * <ul>
- *   <li>A call comes through the {@code CallRouter} and {@code Exports} to a peer's {@code
- *       PeerContext}, and there to a {@code SubgoalTable}.
- *   <li>The {@code Interpreter} runs its rules; or the {@code InlineEvaluator} does, if they need
- *       no other peer and no recursion.
- *   <li>A rule that makes a call is parked in a {@code JoinTable} or an {@code AwaitTable}, which
- *       is the {@code Inbox} for its answers.
- *   <li>Work waits on the {@code Agenda}, and what is for other nodes in the {@code Outbox}.
- * </ul>
+ * <p>A binding that comes from another node takes this path:
+ *
+ * <ol>
+ *   <li>The {@link org.peerlog.engine.site.Site} takes its message from the queue.
+ *   <li>The {@code CallRouter} reads it from the batch. {@code LocalPeers} pins the callee's
+ *       version, checks its exports, and finds the {@code table.Subquery} for the call.
+ *   <li>The subquery queues it. When its turn comes, its {@code table.GoalTable} has the {@code
+ *       evaluation.Evaluator} expand it into answers and further calls.
+ *   <li>The {@code CallRouter} writes each of those into the {@code exchange.Outbox}, or gives it
+ *       to a table on this node.
+ * </ol>
  */
 package org.peerlog.engine.site;

@@ -2,88 +2,88 @@ package org.peerlog.engine.wire;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.ByteWriter;
-import org.peerlog.value.Text;
-import org.peerlog.value.Value;
+import org.peerlog.value.Row;
 
 /**
- * Packs all that one site has for one node. A subquery is spelled out once, and its bindings refer
- * to it.
+ * Encodes all that one site has for one node. A header is spelled out once, and later entries refer
+ * to it by number. Rows are copied as they are, so the receiver can use them where they lie.
  */
 public final class BatchWriter implements Batch {
-  /**
-   * An entry starts with a varint: a subquery's number or an inbox, and one of these in the low
-   * bits.
-   */
+  // An entry starts with a varint: a header's number or an inbox, and one of these in the low bits.
   static final int CALL = 0;
-
   static final int ANSWER = 1;
   static final int EDGE = 2;
   static final int COMPLETE = 3;
-  static final int OFFER = 4;
 
-  /** The site's part of the inboxes that follow. */
-  static final int SITE = 5;
+  /** Gives the site's part of the inboxes that follow. */
+  static final int SITE = 4;
 
-  static final int KIND_BITS = 3;
+  static final int ENTRY_BITS = 3;
+  static final List<CallHeader.Kind> KINDS = List.of(CallHeader.Kind.values());
 
-  /** How far back to look for a subquery before spelling it out again. */
-  private static final int RECENT = 16;
+  /** How far back to look for a header before spelling it out again. */
+  private static final int RECENT_HEADERS = 16;
 
-  /** In this many leading columns, a value that is the same as the last one there is left out. */
-  static final int REPEATABLE = Byte.SIZE;
+  /** More than an entry takes, apart from its row and its header. */
+  private static final int ENTRY_BYTES = 48;
 
-  private static final int LONGEST_REPEATED = 128;
+  private static final int FIRST_BYTES = 256;
 
-  private final Headers headers;
-  private final ByteWriter out = new ByteWriter(256);
-  private final List<Subquery> subqueries = new ArrayList<>(2);
-  private final @Nullable Value[] above = new Value[REPEATABLE];
-  private @Nullable ReturnAddress lastOffered;
+  /** The buffer doubles as it grows, and is then copied into a frame. */
+  private static final long COPIES = 3;
+
+  private final MemoryAccount memory;
+  private final ByteWriter out = new ByteWriter(FIRST_BYTES);
+  private final List<CallHeader> headers = new ArrayList<>(2);
+  private long reservedFor = FIRST_BYTES;
   private long lastSite;
 
-  public BatchWriter(Headers headers) {
-    this.headers = headers;
+  // Where the last call's row lies in the buffer, if it was written out.
+  private int lastRowFrom;
+  private int lastRowLength;
+
+  public BatchWriter(MemoryAccount memory) {
+    this.memory = memory;
   }
 
   @Override
-  public void call(Subquery subquery, int caller, int callee, long tag, Value[] binding) {
-    int number = numberOf(subquery);
+  public void call(CallHeader header, int caller, int callee, long tag, Row binding) {
+    reserve(binding.length());
+    int number = numberOf(header);
     start(CALL, number);
-    if (number == subqueries.size()) {
-      subqueries.add(subquery);
-      headers.subqueries.write(subquery, out);
+    if (number == headers.size()) {
+      define(header);
     }
     out.putVarint(caller).putVarint(callee).putVarint(tag);
-    values(binding, 0, subquery.goal().adornment().given());
-  }
-
-  @Override
-  public void offer(ReturnAddress address, int callee, long tag, Value[] answer) {
-    boolean repeats = address.equals(lastOffered);
-    start(OFFER, repeats ? 0 : 1);
-    if (!repeats) {
-      headers.addresses.write(address, out);
+    // A part is often offered to its maker, and then called about at the same peer. The low bit of
+    // the length says that the row is the start of the last one.
+    if (binding.length() <= lastRowLength && binding.isAt(out.array(), lastRowFrom)) {
+      out.putVarint(2L * binding.length() + 1);
+      lastRowLength = 0;
+    } else {
+      lastRowFrom = out.putVarint(2L * binding.length()).size();
+      lastRowLength = binding.length();
+      out.putRaw(binding);
     }
-    lastOffered = address;
-    out.putVarint(callee).putVarint(tag);
-    values(answer, 0, answer.length);
   }
 
   @Override
-  public void answer(long inbox, long tag, Value[] cells, int from, int width) {
-    startReply(ANSWER, inbox).putVarint(tag).putVarint(width);
-    values(cells, from, width);
+  public void answer(long inbox, long tag, Row answer) {
+    reserve(answer.length());
+    startReply(ANSWER, inbox).putVarint(tag).putRow(answer);
   }
 
   @Override
   public void edge(long inbox, long parent, long child) {
+    reserve(0);
     startReply(EDGE, inbox).putVarint(parent).putVarint(child);
   }
 
   @Override
   public void complete(long inbox, long tag) {
+    reserve(0);
     startReply(COMPLETE, inbox).putVarint(tag);
   }
 
@@ -91,54 +91,51 @@ public final class BatchWriter implements Batch {
     return out.size();
   }
 
-  public byte[] toArray() {
+  /** Returns the batch, and gives the writer's memory back to the query's account. */
+  public byte[] finish() {
+    memory.release(COPIES * (reservedFor - FIRST_BYTES));
     return out.toArray();
   }
 
-  private int numberOf(Subquery subquery) {
-    for (int i = subqueries.size() - 1; i >= Math.max(0, subqueries.size() - RECENT); i--) {
-      if (subqueries.get(i).equals(subquery)) {
+  private int numberOf(CallHeader header) {
+    for (int i = headers.size() - 1; i >= Math.max(0, headers.size() - RECENT_HEADERS); i--) {
+      if (headers.get(i) == header) {
         return i;
       }
     }
-    return subqueries.size();
+    return headers.size();
   }
 
-  private ByteWriter startReply(int kind, long inbox) {
+  /** An empty address stands for that of the header before. */
+  private void define(CallHeader header) {
+    reserve(header.encodedGoal.length() + header.encodedAddress.length());
+    boolean repeats =
+        !headers.isEmpty() && headers.getLast().addressNumber() == header.addressNumber();
+    out.putByte(KINDS.indexOf(header.kind()))
+        .putRow(header.encodedGoal)
+        .putRow(repeats ? Row.EMPTY : header.encodedAddress);
+    headers.add(header);
+  }
+
+  private ByteWriter startReply(int entry, long inbox) {
     long site = inbox & ~ReturnAddress.MAX_INBOX;
     if (site != lastSite) {
       lastSite = site;
       start(SITE, 0).putLong(site);
     }
-    return start(kind, (int) (inbox - site));
+    return start(entry, (int) (inbox - site));
   }
 
-  private ByteWriter start(int kind, int subject) {
-    return out.putVarint((long) subject << KIND_BITS | kind);
+  private ByteWriter start(int entry, int subject) {
+    return out.putVarint((long) subject << ENTRY_BITS | entry);
   }
 
-  /** A byte with a bit for each column that is repeated, and then the values of the others. */
-  private void values(Value[] cells, int from, int width) {
-    if (width == 0) {
-      return;
+  private void reserve(int rowBytes) {
+    long needed = (long) out.size() + ENTRY_BYTES + rowBytes;
+    if (needed > reservedFor) {
+      long more = Math.max(needed - reservedFor, reservedFor / 2);
+      memory.reserve(COPIES * more);
+      reservedFor += more;
     }
-    int place = out.size();
-    out.putByte(0);
-    for (int i = 0; i < width; i++) {
-      Value value = cells[from + i];
-      if (i >= REPEATABLE) {
-        out.putValue(value);
-      } else if (value.equals(above[i]) && mayRepeat(value)) {
-        out.array()[place] |= (byte) (1 << i);
-      } else {
-        out.putValue(value);
-        above[i] = value;
-      }
-    }
-  }
-
-  /** Only what is short, so that a small batch can't stand for a vast one. */
-  static boolean mayRepeat(Value value) {
-    return !(value instanceof Text text) || text.utf8().length <= LONGEST_REPEATED;
   }
 }

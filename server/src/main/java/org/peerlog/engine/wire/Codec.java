@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.peerlog.engine.api.Missing;
-import org.peerlog.store.Page;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -246,7 +245,7 @@ public final class Codec {
         in.getVarint(),
         in.getBytes(),
         sealedBatches(in),
-        Page.EMPTY);
+        List.of());
   }
 
   private static List<Message.SealedBatch> sealedBatches(ByteReader in) {

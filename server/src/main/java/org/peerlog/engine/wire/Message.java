@@ -2,7 +2,7 @@ package org.peerlog.engine.wire;
 
 import java.util.List;
 import org.peerlog.engine.api.Missing;
-import org.peerlog.store.Page;
+import org.peerlog.value.Row;
 
 /** One frame between two nodes. All of a node's peers share its frames. */
 public sealed interface Message {
@@ -99,7 +99,7 @@ public sealed interface Message {
       long bytes,
       byte[] batch,
       List<SealedBatch> sealedBatches,
-      Page rows)
+      List<Row> rows)
       implements Message {
     /** Roughly, and but for the rows, which never wait. */
     public long memoryBytes() {

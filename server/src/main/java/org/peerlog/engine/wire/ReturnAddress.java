@@ -1,47 +1,83 @@
 package org.peerlog.engine.wire;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Continuation;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
 
 /**
- * The call table that a subquery's answers go to. Each answer carries a tag that only that table
- * can read.
+ * The table that a call's answers go to. Each answer carries a tag that only that table can read.
  *
  * @param inbox the table's number at its site, up to {@link #MAX_INBOX}, and in the bits above,
- *     that site's id. An origin holds on to the sealed batches that it passes on, and must not be
- *     able to replay one to another site, whose table of that number might answer the origin.
- * @param level how many negations and aggregates lie above the call
+ *     that site's id. An origin holds the sealed batches that it relays, and must not be able to
+ *     replay one to another site, whose table of that number might answer the origin.
+ * @param negated opaque names of the relations whose negations and aggregates lie above the call. A
+ *     relation that finds itself here is not stratified.
  * @param traced see {@link org.peerlog.plan.Target#traced}
  * @param awaits whether the caller would like to hear that a binding is complete
- * @param continuation what the caller will do next with each answer, if the peer that it names may
- *     do that instead
+ * @param continuation what the caller will do next with each answer, if the peer that the answer
+ *     names may do that instead
  */
 public record ReturnAddress(
     int node,
     int peer,
     long inbox,
-    int level,
+    LongList negated,
     boolean traced,
     boolean awaits,
     @Nullable Continuation continuation) {
   public static final int MAX_INBOX = (1 << 20) - 1;
 
-  /** Untraced tags are below this, and it stands for all traced ones. */
-  static final int TAG_LIMIT = (1 << 28) - 1;
+  /** The tags of a call that is not traced have at most this many bits. */
+  public static final int TAG_BITS = 28;
 
-  /** A number for this address and an untraced tag, unique within an attempt. */
-  public long key(long tag) {
-    return (long) node << 48 | (inbox & MAX_INBOX) << 28 | (traced ? TAG_LIMIT : tag);
+  private static final int TRACED = 1;
+  private static final int AWAITS = 2;
+  private static final int CONTINUES = 4;
+
+  /** How many negations and aggregates lie above the call. */
+  public int level() {
+    return negated.size();
   }
 
-  /** Where an answer goes once its continuation has been taken. */
+  /** Where an answer goes once its continuation has been run. */
   public long continuationInbox() {
     return inbox + 1;
   }
 
   public ReturnAddress withoutContinuation() {
-    return continuation == null
-        ? this
-        : new ReturnAddress(node, peer, inbox, level, traced, awaits, null);
+    return new ReturnAddress(node, peer, inbox, negated, traced, awaits, null);
+  }
+
+  void writeTo(ByteWriter out) {
+    out.putVarint(node).putVarint(peer).putLong(inbox).putVarint(negated.size());
+    negated.forEach(out::putVarint);
+    out.putByte(
+        (traced ? TRACED : 0) | (awaits ? AWAITS : 0) | (continuation != null ? CONTINUES : 0));
+    if (continuation != null) {
+      continuation.writeTo(out);
+    }
+  }
+
+  static ReturnAddress readFrom(ByteReader in) {
+    int node = in.getInt(Codec.MAX_NODE);
+    int peer = in.getInt();
+    long inbox = in.getLong();
+    int level = in.getInt(Codec.MAX_LEVEL);
+    LongList negated = level == 0 ? LongList.of() : new LongArrayList();
+    while (negated.size() < level) {
+      negated.add(in.getVarint());
+    }
+    int flags = in.getByte();
+    return new ReturnAddress(
+        node,
+        peer,
+        inbox,
+        negated,
+        (flags & TRACED) != 0,
+        (flags & AWAITS) != 0,
+        (flags & CONTINUES) != 0 ? Continuation.readFrom(in) : null);
   }
 }

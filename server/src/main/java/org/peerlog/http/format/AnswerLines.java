@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
+import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Date;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -50,36 +52,47 @@ public final class AnswerLines {
     }
   }
 
-  /** The row that is {@code width} cells from {@code from}. */
-  public void row(Value[] cells, int from, int width) {
-    written.put(inRows ? NEXT_ROW : FIRST_ROW);
+  public void row(Row row) {
+    ByteWriter out = written.bytes;
+    byte[] opening = inRows ? NEXT_ROW : FIRST_ROW;
+    out.putRaw(opening, 0, opening.length);
     inRows = true;
-    for (int i = from; i < from + width; i++) {
-      if (i > from) {
-        written.write(',');
+    byte[] bytes = row.bytes();
+    for (int at = row.from(); at < row.to(); ) {
+      if (at > row.from()) {
+        out.putByte(',');
       }
-      if (cells[i] instanceof Text text) {
-        text(text);
+      int end = at + bytes[at]; // If this is a short text; see ByteWriter.
+      if (bytes[at] > 0 && isPlain(bytes, at + 1, end)) {
+        out.putByte('"').putRaw(bytes, at + 1, end - at - 1).putByte('"');
+        at = end;
       } else {
-        written.put(JsonValues.of(cells[i]).getBytes(US_ASCII));
+        var in = new ByteReader(bytes, at, row.to());
+        value(in.getValue());
+        at = in.position();
       }
     }
-    written.write(']');
+    out.putByte(']');
   }
 
-  private void text(Text text) {
+  private void value(Value value) {
+    if (!(value instanceof Text text)) {
+      written.put(JsonValues.of(value).getBytes(US_ASCII));
+      return;
+    }
     written.write('"');
     // Decoding also mends bad UTF-8, which only a member that breaks the protocol can send.
     written.put(
-        isPlain(text.utf8())
+        isPlain(text.utf8(), 0, text.utf8().length)
             ? text.utf8()
             : JsonStringEncoder.getInstance().quoteAsUTF8(text.toString()));
     written.write('"');
   }
 
-  private static boolean isPlain(byte[] utf8) {
-    for (byte next : utf8) {
-      if (next < ' ' || next == '"' || next == '\\') {
+  /** Whether the text is ASCII that JSON takes as it is. */
+  private static boolean isPlain(byte[] utf8, int from, int to) {
+    for (int at = from; at < to; at++) {
+      if (utf8[at] < ' ' || utf8[at] == '"' || utf8[at] == '\\') {
         return false;
       }
     }

@@ -24,7 +24,7 @@ import org.peerlog.engine.api.Wait;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.QueryRequest;
-import org.peerlog.value.Value;
+import org.peerlog.value.Row;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,11 +113,11 @@ final class AnswerStream implements Queries.Client {
   }
 
   @Override
-  public synchronized void rows(Value[] cells, int count) {
+  public synchronized void rows(List<Row> rows) {
     if (isOver) {
       return;
     }
-    if (spool.add(cells, count)) {
+    if (spool.add(rows)) {
       onLoop(this::send);
     }
     if (spool.hasUncutRows() && !isWakingSoon) {

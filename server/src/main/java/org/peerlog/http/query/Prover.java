@@ -21,6 +21,7 @@ import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Ordering;
 import org.peerlog.language.ast.Term;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -128,9 +129,9 @@ final class Prover {
                     private Value @Nullable [] first;
 
                     @Override
-                    public void rows(Value[] cells, int count) {
-                      for (int i = 0; first == null && i < count; i++) {
-                        Value[] row = Arrays.copyOfRange(cells, i * width, (i + 1) * width);
+                    public void rows(List<Row> rows) {
+                      for (int i = 0; first == null && i < rows.size(); i++) {
+                        Value[] row = rows.get(i).values(width);
                         first = isWanted.test(row) ? row : null;
                       }
                       if (first != null

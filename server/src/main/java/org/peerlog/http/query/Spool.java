@@ -9,7 +9,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.value.Date;
-import org.peerlog.value.Value;
+import org.peerlog.value.Row;
 
 /** The lines of one answer that have not been sent, cut into parts. Not thread-safe. */
 final class Spool {
@@ -17,22 +17,20 @@ final class Spool {
 
   record Part(ByteBuffer lines, int rows) {}
 
-  private final int width;
   private final AnswerLines lines;
   private final Deque<Part> parts = new ArrayDeque<>();
   private long partsBytes;
   private int uncutRows;
 
   Spool(List<String> columns) {
-    this.width = columns.size();
     this.lines = new AnswerLines(columns);
   }
 
   /** Returns whether that has filled a part. */
-  boolean add(Value[] cells, int count) {
+  boolean add(List<Row> rows) {
     boolean filled = false;
-    for (int row = 0; row < count; row++) {
-      lines.row(cells, row * width, width);
+    for (Row row : rows) {
+      lines.row(row);
       uncutRows++;
       if (lines.size() >= PART_BYTES) {
         cut();

@@ -24,7 +24,7 @@ import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
-import org.peerlog.value.Value;
+import org.peerlog.value.Row;
 
 /**
  * Puts the {@link AdmissionQueue} between clients and workers, under a lock and on the real clock.
@@ -191,8 +191,8 @@ public final class Admissions implements Queries {
     }
 
     @Override
-    public void rows(Value[] cells, int count) {
-      requireNonNull(client).rows(cells, count);
+    public void rows(List<Row> rows) {
+      requireNonNull(client).rows(rows);
     }
 
     @Override

@@ -3,7 +3,6 @@ package org.peerlog.node.query;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
@@ -18,6 +17,7 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.Decimal;
+import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -84,10 +84,10 @@ final class OrderedAnswer implements Queries.Admitted, Queries.Client {
   }
 
   @Override
-  public synchronized void rows(Value[] cells, int count) {
+  public synchronized void rows(List<Row> found) {
     try {
-      for (int row = 0; row < count; row++) {
-        keep(Arrays.copyOfRange(cells, row * width, (row + 1) * width));
+      for (Row row : found) {
+        keep(row.values(width));
       }
     } catch (MemoryLimitException e) {
       dropRows();
@@ -141,7 +141,7 @@ final class OrderedAnswer implements Queries.Admitted, Queries.Client {
         client().confirmed(); // So that the rows can leave while more are handed over.
       }
       for (List<Value[]> batch = nextBatch(); !batch.isEmpty(); batch = nextBatch()) {
-        client().rows(batch.stream().flatMap(Arrays::stream).toArray(Value[]::new), batch.size());
+        client().rows(batch.stream().map(Row::of).toList());
         delivered += batch.size();
       }
     } catch (MemoryLimitException _) {

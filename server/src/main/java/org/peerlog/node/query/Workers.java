@@ -17,6 +17,7 @@ import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Snapshots;
+import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.language.Program;
@@ -25,6 +26,7 @@ import org.peerlog.node.admission.Admissions;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.SecretSeed;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,9 +48,10 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   /**
    * @param memoryBytes for the tables of all queries together
+   * @param cacheBytes for the {@link ExpansionCache}
    * @param fewNodes see {@link EngineLimits#fewNodes}
    */
-  public record Settings(int threads, long memoryBytes, int fewNodes) {}
+  public record Settings(int threads, long memoryBytes, long cacheBytes, int fewNodes) {}
 
   public Workers(
       int node,
@@ -70,7 +73,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             planners::get,
             disclosures,
             EngineLimits.usual(settings.fewNodes()),
-            memory);
+            memory,
+            new ExpansionCache(settings.cacheBytes(), SecretSeed.VALUE));
     for (int i = 0; i < settings.threads(); i++) {
       workers.add(new Worker(i, context, links, this::afterTick));
     }

@@ -205,8 +205,7 @@ public final class Planner {
         relation.export() instanceof Export.Public,
         rules.stream().filter(steps -> steps.getLast().step() instanceof Step.Forward).count()
             < calls(relation),
-        tree,
-        PrefetchHints.of(tree.roots(), adornment.given()));
+        tree);
   }
 
   private long calls(Relation relation) {
@@ -254,7 +253,6 @@ public final class Planner {
         context.scope().isSelfContained(body),
         false,
         !context.scope().isSelfContained(body),
-        StepTree.of(List.of(steps), inputs.size()),
-        List.of());
+        StepTree.of(List.of(steps), inputs.size()));
   }
 }

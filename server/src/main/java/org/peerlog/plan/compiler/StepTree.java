@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Match;
@@ -16,6 +17,7 @@ import org.peerlog.plan.Step;
 
 /** The steps of a goal's rules, merged wherever rules begin alike. */
 final class StepTree {
+  private final Map<Integer, Branch> calls = new TreeMap<>();
   private int callSites;
 
   private StepTree() {}
@@ -41,8 +43,9 @@ final class StepTree {
         all.stream()
             .mapToInt(Placed::slotsAfter)
             .reduce(Plan.BINDING_SLOT + bindingWidth, Math::max),
-        tree.callSites,
-        all.stream().anyMatch(placed -> placed.step() instanceof Step.Forward));
+        tree.calls.values().toArray(Branch.NONE),
+        all.stream().anyMatch(placed -> placed.step() instanceof Step.Forward),
+        all.stream().map(Placed::step).anyMatch(StepTree::readsFacts));
   }
 
   /** Also adds to {@code read} every slot that the merged steps read. */
@@ -81,7 +84,12 @@ final class StepTree {
                 .forEach(live::set);
           }
           boolean once = later.get(placed.slotsBefore(), placed.slotsAfter()).isEmpty();
-          branches.add(new Branch(step, next, refuted, live.stream().toArray(), once, callSite));
+          // The first slots are the same in every frame, and need not be kept.
+          int[] kept = live.stream().filter(slot -> slot >= Plan.BINDING_SLOT).toArray();
+          branches.add(new Branch(step, next, refuted, kept, once, callSite));
+          if (calls) {
+            this.calls.put(callSite, branches.getLast());
+          }
           read.or(live);
           step.operands()
               .flatMapToInt(Operand::slots)
@@ -89,5 +97,11 @@ final class StepTree {
               .forEach(read::set);
         });
     return branches.toArray(Branch.NONE);
+  }
+
+  private static boolean readsFacts(Step step) {
+    return step instanceof Step.Lookup
+        || (step instanceof Step.Call call && call.target().local() != null)
+        || (step instanceof Step.Await await && await.target().local() != null);
   }
 }

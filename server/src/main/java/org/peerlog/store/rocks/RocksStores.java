@@ -8,7 +8,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.store.Lookahead;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
@@ -98,10 +97,5 @@ public final class RocksStores implements Stores {
     if (commitLog != null) {
       commitLog.close();
     }
-  }
-
-  @Override
-  public Lookahead lookahead() {
-    return new CacheLookahead();
   }
 }

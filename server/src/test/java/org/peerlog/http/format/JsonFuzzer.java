@@ -16,6 +16,7 @@ import org.peerlog.store.Write;
 import org.peerlog.value.Dates;
 import org.peerlog.value.Invariants;
 import org.peerlog.value.Numeric;
+import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /** Any body is read or refused; and rows that were read come back the same from an answer. */
@@ -39,7 +40,7 @@ public final class JsonFuzzer {
   static void checkRoundTrip(List<Value[]> rows) throws IOException {
     var lines = new AnswerLines(List.of());
     var _ = lines.take();
-    rows.forEach(row -> lines.row(row, 0, row.length));
+    rows.forEach(row -> lines.row(Row.of(row)));
     ByteBuffer written = lines.take();
     var read = new ArrayList<List<Value>>();
     for (JsonNode row :

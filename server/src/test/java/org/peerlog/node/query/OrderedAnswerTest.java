@@ -28,6 +28,7 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.Dates;
+import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
 /** The test plays the engine, and gives the rows (N, N mod 10) in a shuffled order. */
@@ -140,7 +141,7 @@ class OrderedAnswerTest {
   private static void giveRows(OrderedAnswer answer, int count) {
     List<Integer> numbers = new ArrayList<>(IntStream.range(0, count).boxed().toList());
     Collections.shuffle(numbers, new Random(1));
-    numbers.forEach(n -> answer.rows(new Value[] {Value.of(n), Value.of(n % 10)}, 1));
+    numbers.forEach(n -> answer.rows(List.of(Row.of(Value.of(n), Value.of(n % 10)))));
   }
 
   private Verdict finish(OrderedAnswer answer) {
@@ -170,8 +171,8 @@ class OrderedAnswerTest {
     int refusals;
 
     @Override
-    public void rows(Value[] cells, int count) {
-      IntStream.range(0, count).forEach(row -> firsts.add(cells[2 * row]));
+    public void rows(List<Row> rows) {
+      rows.forEach(row -> firsts.add(row.values()[0]));
     }
 
     @Override

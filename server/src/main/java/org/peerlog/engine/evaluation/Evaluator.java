@@ -1,0 +1,168 @@
+package org.peerlog.engine.evaluation;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Plan;
+import org.peerlog.store.Snapshot;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/**
+ * Expands the subgoals of one plan at one peer, for one query.
+ *
+ * <p>Invariant: a remembered expansion is used only if the interpreter would give the same now. Its
+ * entry names the store's generation, the plan, the date and the binding, which must all be equal.
+ * It also lists the lookups that it rests on, and the store's change feed must say that none of
+ * them differs between the entry's version and this query's. Exports are checked before anything is
+ * expanded, and what is disclosed is counted afterwards, so neither depends on the cache.
+ */
+public final class Evaluator {
+  /** The hash of a subgoal that is never remembered. */
+  static final long NOT_CACHED = 0;
+
+  private final PeerContext peer;
+  private final Plan plan;
+  private final Workspace workspace;
+  private final Snapshot snapshot;
+  private final long generation;
+  private final long day;
+  private final boolean isCached;
+  private final long seed;
+
+  public Evaluator(PeerContext peer, Plan plan) {
+    this.peer = peer;
+    this.plan = plan;
+    workspace = peer.query.workspace;
+    snapshot = peer.snapshot;
+    generation = snapshot.generation();
+    day = peer.query.today.epochDay();
+    // A proof depends on who asks. A plan that reads no facts is quicker to run than to look up.
+    isCached =
+        !plan.source().isQueryText()
+            && plan.goal().evidence() == Evidence.NONE
+            && plan.readsFacts();
+    long ofPeer = HashCommon.mix(workspace.cache.seed() + generation) + day;
+    seed = HashCommon.mix(HashCommon.mix(ofPeer) + plan.shapeHash());
+  }
+
+  public PeerContext peer() {
+    return peer;
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  /**
+   * Locates a subgoal in the cache. It is worked out early, so that the entry can be prefetched.
+   */
+  public long hash(Row binding) {
+    return isCached ? binding.hash(seed) : NOT_CACHED;
+  }
+
+  /**
+   * @param hash that of the binding
+   */
+  public Expansion expand(Row binding, long hash) {
+    if (isCached && remembered(binding, hash) instanceof Expansion expansion) {
+      return expansion;
+    }
+    Value[] frame = plan.newFrame(peer.name(), peer.query.today);
+    ByteReader in = binding.reader();
+    for (int i = 0; i < plan.bindingWidth(); i++) {
+      frame[Plan.BINDING_SLOT + i] = in.getValue();
+    }
+    var usage = new Usage(peer.query.memory, isCached);
+    Expansion expansion =
+        interpret(usage, (interpreter, out) -> interpreter.run(plan.roots(), frame, out));
+    if (usage.isRepeatable && expansion.paused().isEmpty() && expansion.errors().isEmpty()) {
+      remember(binding, hash, expansion, usage);
+    }
+    return expansion;
+  }
+
+  /** Goes on with a rule that was suspended at a call, given one answer of that call. */
+  public Expansion resume(ResumePoint point, Row kept, Row answer) {
+    Value[] frame = plan.newFrame(peer.name(), peer.query.today);
+    ByteReader in = kept.reader();
+    for (int slot : point.live()) {
+      frame[slot] = in.getValue();
+    }
+    boolean matches = point.match().apply(answer.values(point.match().width()), 0, frame);
+    return interpret(
+        new Usage(peer.query.memory, false),
+        (interpreter, out) -> {
+          if (matches) {
+            interpreter.run(point.next(), frame, out);
+          }
+        });
+  }
+
+  public Expansion resume(Paused paused) {
+    return interpret(
+        new Usage(peer.query.memory, false), (interpreter, out) -> interpreter.resume(paused, out));
+  }
+
+  private Expansion interpret(Usage usage, BiConsumer<Interpreter, Output> work) {
+    // A goal that finishes in one go can tell a negation that it is complete, so it gets more fuel.
+    var limits = peer.query.limits;
+    int fuel = plan.isSelfContained() ? limits.inlineFuel() : limits.sliceFuel();
+    var builder = new ExpansionBuilder(plan, usage, fuel, workspace.emptyEffects());
+    try {
+      work.accept(new Interpreter(peer, usage), builder);
+    } finally {
+      workspace.dropLargeBuffer();
+      usage.releaseMemory();
+    }
+    peer.countFacts(usage.factsRead);
+    if (peer.query.ownReads != null) {
+      peer.query.ownReads.add(usage.ownReads);
+    }
+    return builder.build();
+  }
+
+  private void remember(Row binding, long hash, Expansion expansion, Usage usage) {
+    if (binding.length() + expansion.effects().length() > ExpansionCache.LARGEST_ENTRY_BYTES) {
+      return;
+    }
+    ByteWriter entry = workspace.entry;
+    entry.clear();
+    entry.putVarint(generation).putLong(plan.serial()).putVarint(day).putRow(binding);
+    entry.putVarint(snapshot.version()).putVarint(usage.lookups.size());
+    for (int i = 0; i < usage.lookups.size(); i++) {
+      entry.putFixedInt(usage.lookups.getInt(i));
+    }
+    entry.putVarint(usage.factsRead).putVarint(2L * usage.fuel + (expansion.makesCalls() ? 1 : 0));
+    workspace.cache.put(hash, entry.putRaw(expansion.effects()));
+  }
+
+  private @Nullable Expansion remembered(Row binding, long hash) {
+    ByteWriter entry = workspace.entry;
+    entry.clear();
+    if (!workspace.cache.get(hash, entry)) {
+      return null;
+    }
+    var in = new ByteReader(entry.array(), 0, entry.size());
+    if (in.getVarint() != generation
+        || in.getLong() != plan.serial()
+        || in.getVarint() != day
+        || !in.getRow().equals(binding)) {
+      return null;
+    }
+    long version = in.getVarint();
+    for (int left = in.getInt(); left > 0; left--) {
+      if (!snapshot.isUnchanged(in.getFixedInt(), version)) {
+        return null;
+      }
+    }
+    peer.countFacts(in.getInt());
+    int work = in.getInt();
+    Row effects = in.getRow(in.remaining());
+    return new Expansion(plan, effects, work >> 1, (work & 1) == 1, List.of(), List.of());
+  }
+}

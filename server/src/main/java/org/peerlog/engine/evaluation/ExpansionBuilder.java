@@ -1,0 +1,145 @@
+package org.peerlog.engine.evaluation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.EvaluationException;
+import org.peerlog.plan.Operands;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Step;
+import org.peerlog.plan.Target;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/** Encodes the effects of one {@link Expansion} as the interpreter finds them. */
+final class ExpansionBuilder implements Output {
+  private final Plan plan;
+  private final Usage usage;
+  private final int fuelLimit;
+  private final ByteWriter effects;
+  private boolean makesCalls;
+  private List<Paused> paused = List.of();
+  private List<String> errors = List.of();
+
+  // A self-contained goal's answers may be sent with no table to drop the repeats.
+  private Value @Nullable [] firstAnswer;
+  private @Nullable Set<List<Value>> answers;
+
+  /**
+   * @param effects an empty buffer
+   */
+  ExpansionBuilder(Plan plan, Usage usage, int fuelLimit, ByteWriter effects) {
+    this.plan = plan;
+    this.usage = usage;
+    this.fuelLimit = fuelLimit;
+    this.effects = effects;
+  }
+
+  Expansion build() {
+    return new Expansion(plan, effects.asRow(), usage.fuel, makesCalls, paused, errors);
+  }
+
+  @Override
+  public Plan plan() {
+    return plan;
+  }
+
+  @Override
+  public int fuelLimit() {
+    return fuelLimit;
+  }
+
+  @Override
+  public void answer(Operands columns, Value[] frame) {
+    usage.fuel++;
+    Value[] answer = columns.in(frame);
+    if (!plan.isSelfContained() || plan.isQueryBody() || isNew(answer)) {
+      effects.putByte(Expansion.ANSWER);
+      put(answer);
+    }
+  }
+
+  @Override
+  public void call(Branch branch, Target target, Value[] frame) {
+    usage.fuel++;
+    makesCalls = true;
+    effects.putVarint(branch.callSite() + 1L);
+    Operands operands = target.arguments();
+    var arguments = new Value[operands.size()];
+    arguments[0] = operands.last(frame);
+    for (int i = 1; i < arguments.length; i++) {
+      arguments[i] = operands.at(i - 1, frame);
+    }
+    put(arguments);
+    if (!(branch.step() instanceof Step.Forward)) {
+      put(kept(branch, frame));
+    }
+  }
+
+  @Override
+  public void pause(Paused rest) {
+    if (paused.isEmpty()) {
+      paused = new ArrayList<>();
+    }
+    paused.add(rest);
+  }
+
+  @Override
+  public void fail(EvaluationException error) {
+    if (errors.isEmpty()) {
+      errors = new ArrayList<>();
+    }
+    if (!errors.contains(error.getMessage())) {
+      errors.add(requireNonNull(error.getMessage()));
+    }
+  }
+
+  private boolean isNew(Value[] answer) {
+    if (firstAnswer == null) {
+      firstAnswer = answer;
+      return true;
+    }
+    if (answers == null) {
+      answers = new HashSet<>(List.of(keyOf(firstAnswer)));
+    }
+    return answers.add(keyOf(answer));
+  }
+
+  /** Leaves out the proof, if there is one. */
+  private List<Value> keyOf(Value[] answer) {
+    return Arrays.asList(answer).subList(0, plan.goal().adornment().wanted());
+  }
+
+  private static Value[] kept(Branch branch, Value[] frame) {
+    int[] live = branch.live();
+    Value[] probes =
+        branch.step() instanceof Step.Call call
+            ? call.match().leading(call.probes(), frame)
+            : Value.NONE;
+    Value[] kept = Arrays.copyOf(probes, probes.length + live.length);
+    for (int i = 0; i < live.length; i++) {
+      kept[probes.length + i] = frame[live[i]];
+    }
+    return kept;
+  }
+
+  private void put(Value[] row) {
+    long bytes = 0;
+    for (Value value : row) {
+      bytes += value.mostEncodedBytes();
+    }
+    if (bytes > Row.MAX_BYTES) {
+      throw MemoryLimitException.tooLarge();
+    }
+    usage.allocate(2 * bytes); // The buffer doubles as it grows.
+    effects.putRow(row);
+  }
+}

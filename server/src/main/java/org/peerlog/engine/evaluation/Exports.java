@@ -1,0 +1,144 @@
+package org.peerlog.engine.evaluation;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Question;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.plan.Callee;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Target;
+import org.peerlog.value.Value;
+
+/**
+ * Finds the plan that a call may run at a peer, or says why there is none.
+ *
+ * <p>Invariant: a call from another peer, or from an auditor's text, gets a plan only if the newest
+ * rules export its relation to that caller. A call from another peer or from any query's text must
+ * also fit the newest rules' modes.
+ */
+public final class Exports {
+  private Exports() {}
+
+  /** Makes this peer the query's origin, and returns the plan of the query's body. */
+  public static Plan planQuery(PeerContext origin, Question question) {
+    QueryContext query = origin.query;
+    query.isOwners = question.asker().isOwner();
+    query.ownReads = query.isOwners ? null : new OwnReads();
+    query.textPlanner =
+        origin.planner.forQuery(
+            question.query(),
+            origin.snapshot.currentProgram(),
+            relation -> query.isOwners || isExportedTo(origin, relation, origin.peer()));
+    return query.textPlanner.plan(
+        question.query(), question.wantsProof() ? Evidence.DIRECT : Evidence.NONE);
+  }
+
+  /** The plan for a call that stays at its peer, or null if it is refused. */
+  public static @Nullable Plan planOwnCall(PeerContext peer, Plan caller, Callee callee) {
+    if (callee instanceof Callee.Inline inline) {
+      return inline.plan();
+    }
+    if (!caller.source().isQueryText()) {
+      return peer.planner.plan(callee.goal());
+    }
+    return callee instanceof Callee.OfQuery
+        ? requireNonNull(peer.query.textPlanner).plan(callee.goal())
+        : plan(peer, callee.goal(), restrictedCaller(peer, caller));
+  }
+
+  /**
+   * The plan for a call from outside the peer's own rules, or null if it is refused.
+   *
+   * @param caller null if it may read private relations
+   */
+  public static @Nullable Plan plan(PeerContext peer, Goal goal, @Nullable Peer caller) {
+    Plan plan = planForOutsider(peer, goal);
+    return plan == null
+            || caller == null
+            || isPublic(peer, plan)
+            || isExportedTo(peer, goal.relation(), caller)
+        ? plan
+        : null;
+  }
+
+  /** Null unless any peer at all may call the goal. */
+  public static @Nullable Plan planIfPublic(PeerContext peer, Goal goal) {
+    return planForOutsider(peer, goal) instanceof Plan plan && isPublic(peer, plan) ? plan : null;
+  }
+
+  /** Says why {@link #planOwnCall} gave null. */
+  public static Missing refusalOfOwnCall(PeerContext peer, Plan caller, Goal goal) {
+    return refusal(peer, goal, restrictedCaller(peer, caller));
+  }
+
+  /** Says why {@link #plan} gave null. */
+  public static Missing refusal(PeerContext peer, Goal goal, @Nullable Peer caller) {
+    String relation = goal.relation();
+    Program current = peer.snapshot.currentProgram();
+    if (caller != null && !isExportedTo(peer, relation, caller)) {
+      return current.relation(relation) == null
+              && peer.snapshot.program().relation(relation) == null
+          ? peer.missing(Missing.Reason.UNKNOWN_RELATION, "it has no relation " + relation)
+          : peer.missing(
+              Missing.Reason.DENIED,
+              "it does not export %s to a call from %s in a query asked at %s"
+                  .formatted(relation, caller.name(), peer.query.origin.name()));
+    }
+    return peer.planner.modeRefusal(goal, current) instanceof String why
+        ? peer.missing(Missing.Reason.NO_MODE, why)
+        : peer.missing(
+            Missing.Reason.UNKNOWN_RELATION,
+            "it has no relation %s with %d columns".formatted(relation, goal.adornment().arity()));
+  }
+
+  /** Whether anybody may read what the plan gives. */
+  public static boolean isPublic(PeerContext peer, Plan plan) {
+    return (hasCurrentRules(peer) || plan.source().isQueryText())
+        ? plan.isPublic()
+        : isPublic(peer, plan.goal().relation());
+  }
+
+  static boolean isPublic(PeerContext peer, String relation) {
+    return peer.snapshot.currentProgram().relation(relation) instanceof Relation current
+        && current.export() instanceof Export.Public;
+  }
+
+  static boolean isExportedTo(PeerContext peer, String relation, Peer caller) {
+    return peer.snapshot.currentProgram().relation(relation) instanceof Relation current
+        && current.export().admits(peer.query.origin.name(), caller.name());
+  }
+
+  /** The plan of a call, if it stays at its peer and needs no table. */
+  static @Nullable Plan inlinePlan(PeerContext peer, Plan caller, Target target, Value[] frame) {
+    if (target.local() != null) {
+      return target.local().plan();
+    }
+    return target.arguments().last(frame).equals(peer.name())
+            && planOwnCall(peer, caller, target.callee()) instanceof Plan plan
+            && plan.isSelfContained()
+        ? plan
+        : null;
+  }
+
+  private static @Nullable Plan planForOutsider(PeerContext peer, Goal goal) {
+    return hasCurrentRules(peer)
+        ? peer.planner.plan(goal)
+        : peer.planner.planForOutsider(goal, peer.snapshot.currentProgram());
+  }
+
+  private static boolean hasCurrentRules(PeerContext peer) {
+    return peer.snapshot.program().equals(peer.snapshot.currentProgram());
+  }
+
+  /** A peer's own rules may call anything there, as may its owner. An auditor's text may not. */
+  private static @Nullable Peer restrictedCaller(PeerContext peer, Plan caller) {
+    return caller.source().isQueryText() && !peer.query.isOwners ? peer.peer() : null;
+  }
+}

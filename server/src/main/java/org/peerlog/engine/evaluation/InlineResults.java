@@ -1,0 +1,63 @@
+package org.peerlog.engine.evaluation;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.plan.Plan;
+import org.peerlog.store.Page;
+import org.peerlog.value.Value;
+
+/**
+ * What one query has learned about the costly inline calls at one peer, so that it pays for each
+ * only once. Cheap calls are not kept, since it costs less to work them out again.
+ */
+final class InlineResults {
+  private static final int RESULT_BYTES = 160;
+  private static final int VALUE_BYTES = 32;
+
+  private final MemoryAccount memory;
+  private final Map<Call, Page> answers = new HashMap<>();
+  private final Set<Plan> abandoned = new HashSet<>();
+
+  private record Call(Plan plan, List<Value> binding) {
+    Call(Plan plan, Value[] frame) {
+      this(
+          plan,
+          List.of(
+              Arrays.copyOfRange(
+                  frame, Plan.BINDING_SLOT, Plan.BINDING_SLOT + plan.bindingWidth())));
+    }
+  }
+
+  InlineResults(MemoryAccount memory) {
+    this.memory = memory;
+  }
+
+  @Nullable Page get(Plan plan, Value[] frame) {
+    return answers.get(new Call(plan, frame));
+  }
+
+  void put(Plan plan, Value[] frame, Page found) {
+    var call = new Call(plan, frame);
+    memory.reserve(RESULT_BYTES + bytesOf(call.binding) + bytesOf(Arrays.asList(found.cells())));
+    answers.put(call, found);
+  }
+
+  /** Whether some binding could not be finished inline, so that no other need try. */
+  boolean wasAbandoned(Plan plan) {
+    return abandoned.contains(plan);
+  }
+
+  void abandon(Plan plan) {
+    abandoned.add(plan);
+  }
+
+  private static long bytesOf(List<Value> values) {
+    return values.stream().mapToLong(value -> VALUE_BYTES + value.mostEncodedBytes()).sum();
+  }
+}

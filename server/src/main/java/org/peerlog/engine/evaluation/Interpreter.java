@@ -1,0 +1,238 @@
+package org.peerlog.engine.evaluation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.EvaluationException;
+import org.peerlog.plan.Folds;
+import org.peerlog.plan.Match;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Step;
+import org.peerlog.plan.Target;
+import org.peerlog.store.Page;
+import org.peerlog.value.Value;
+
+/**
+ * Runs a plan's steps depth first over a frame, which is the array of a rule's variables. One
+ * interpreter makes one expansion. It reads the peer's facts and evaluates simple local calls
+ * inline; all else goes to its {@link Output}.
+ */
+@SuppressWarnings("IfChainToSwitch") // A switch on types is several times slower until compiled.
+final class Interpreter {
+  /** A lookup costs about as much as this many rows. */
+  private static final int LOOKUP_FUEL = 4;
+
+  /** An inline call that costs more is remembered for the rest of the query. */
+  private static final int CHEAP_FUEL = 48;
+
+  /** Several rules of one relation often make the same inline call. */
+  private static final int RECENT_CALLS = 8;
+
+  private final PeerContext peer;
+  private final Usage usage;
+  private final List<InlineCall> recent = new ArrayList<>(0);
+
+  Interpreter(PeerContext peer, Usage usage) {
+    this.peer = peer;
+    this.usage = usage;
+  }
+
+  void run(Branch[] branches, Value[] frame, Output out) {
+    run(branches, 0, frame, out);
+  }
+
+  void resume(Paused paused, Output out) {
+    switch (paused) {
+      case Paused.InJoin(var branch, var match, var negated, var page, var row, var frame) ->
+          join(branch, match, negated, page, row, frame, out);
+      case Paused.BetweenBranches(var branches, var next, var frame) ->
+          run(branches, next, frame, out);
+    }
+  }
+
+  private void run(Branch[] branches, int first, Value[] frame, Output out) {
+    for (int i = first; i < branches.length; i++) {
+      if (i > first && usage.fuel >= out.fuelLimit()) {
+        out.pause(new Paused.BetweenBranches(branches, i, frame.clone()));
+        return;
+      }
+      run(branches[i], frame, out);
+    }
+  }
+
+  private void run(Branch branch, Value[] frame, Output out) {
+    Step step = branch.step();
+    if (step instanceof Step.Emit emit) {
+      out.answer(emit.answer(), frame);
+    } else if (step instanceof Step.Lookup lookup) {
+      join(branch, lookup.match(), lookup.negated(), read(lookup, frame, out), 0, frame, out);
+    } else if (step instanceof Step.Forward forward) {
+      out.call(branch, forward.target(), frame);
+    } else if (step instanceof Step.Call call) {
+      if (call.refinement() == null && inline(call.target(), frame, out) instanceof Page answers) {
+        join(branch, call.match(), false, answers, 0, frame, out);
+      } else {
+        out.call(branch, call.target(), frame);
+      }
+    } else {
+      run(filter(branch, frame, out), frame, out);
+    }
+  }
+
+  /** Goes on with each matching row; or, if negated, goes on once if there is none. */
+  private void join(
+      Branch branch,
+      Match match,
+      boolean negated,
+      Page firstPage,
+      int firstRow,
+      Value[] frame,
+      Output out) {
+    Page page = firstPage;
+    int row = firstRow;
+    while (true) {
+      if (row < page.rows()) {
+        usage.fuel++;
+        if (match.apply(page.cells(), match.width() * row++, frame)) {
+          if (negated) {
+            return;
+          }
+          run(branch.next(), frame, out);
+          if (branch.once()) {
+            return;
+          }
+        }
+      } else if (page.rest() != null) {
+        page = counted((Step.Lookup) branch.step(), peer.nextPage(page), false, out);
+        row = 0;
+      }
+      if (row == page.rows() && page.rest() == null) {
+        break;
+      }
+      if (usage.fuel >= out.fuelLimit()) {
+        out.pause(new Paused.InJoin(branch, match, negated, page, row, frame.clone()));
+        return;
+      }
+    }
+    if (negated) {
+      run(branch.next(), frame, out);
+    }
+  }
+
+  /** For the steps that let a frame through at most once: the branches that it goes on to now. */
+  private Branch[] filter(Branch branch, Value[] frame, Output out) {
+    Step step = branch.step();
+    usage.fuel++;
+    try {
+      if (step instanceof Step.Test test) {
+        return test.holds(frame) ? branch.next() : Branch.NONE;
+      } else if (step instanceof Step.InList list) {
+        return list.holds(frame) ? branch.next() : Branch.NONE;
+      } else if (step instanceof Step.Await await) {
+        return await(branch, await, frame, out);
+      } else if (step instanceof Step.Assign assign) {
+        frame[assign.slot()] = usage.made(assign.value().in(frame));
+      } else {
+        var cite = (Step.Cite) step;
+        frame[cite.slot()] = usage.made(ProofSteps.cite(cite, peer, out.plan(), frame));
+      }
+      return branch.next();
+    } catch (EvaluationException e) {
+      out.fail(e);
+      return Branch.NONE;
+    }
+  }
+
+  /** A negation or an aggregate. */
+  private Branch[] await(Branch branch, Step.Await await, Value[] frame, Output out) {
+    if (!(inline(await.target(), frame, out) instanceof Page answers)) {
+      out.call(branch, await.target(), frame);
+      return Branch.NONE;
+    }
+    if (await.fold() == null) {
+      return answers.rows() == 0 ? branch.next() : branch.refuted();
+    }
+    int width = await.target().callee().goal().adornment().wanted();
+    usage.fuel += answers.rows();
+    List<Value> firstColumn =
+        IntStream.range(0, answers.rows()).mapToObj(row -> answers.cells()[row * width]).toList();
+    if (!(Folds.apply(await.fold(), firstColumn) instanceof Value result)) {
+      return Branch.NONE;
+    }
+    frame[await.slot()] = result;
+    return branch.next();
+  }
+
+  /** All the answers of a call, if they can be had now and on the stack; otherwise null. */
+  private @Nullable Page inline(Target target, Value[] callerFrame, Output caller) {
+    usage.fuel++;
+    Plan plan = Exports.inlinePlan(peer, caller.plan(), target, callerFrame);
+    boolean isNested = caller instanceof InlineCall;
+    if (plan == null || (isNested && usage.fuel > caller.fuelLimit())) {
+      return null;
+    }
+    Value[] frame = plan.newFrame(peer.name(), peer.query.today, target.arguments(), callerFrame);
+    Page answers = remembered(plan, frame);
+    if (answers == null && (peer.inlineResults == null || !peer.inlineResults.wasAbandoned(plan))) {
+      int limit = isNested ? caller.fuelLimit() : usage.fuel + peer.query.limits.inlineFuel();
+      answers = evaluate(new InlineCall(plan, frame, limit), frame);
+    }
+    if (answers == null) {
+      usage.isRepeatable = false;
+    } else if (!plan.source().isQueryText()) {
+      usage.noteOwnRead(caller.plan(), plan.goal().relation(), 1, answers.rows());
+    }
+    return answers;
+  }
+
+  private @Nullable Page remembered(Plan plan, Value[] frame) {
+    for (int i = 0; i < recent.size(); i++) {
+      if (recent.get(i).isOf(plan, frame)) {
+        return recent.get(i).answers();
+      }
+    }
+    if (peer.inlineResults != null && peer.inlineResults.get(plan, frame) instanceof Page answers) {
+      usage.isRepeatable = false; // The lookups that these rest on are no longer known.
+      return answers;
+    }
+    return null;
+  }
+
+  private @Nullable Page evaluate(InlineCall call, Value[] frame) {
+    int fuelBefore = usage.fuel;
+    int ownReadsBefore = usage.ownReads.size();
+    try {
+      run(call.plan().roots(), frame, call);
+    } catch (InlineCall.Abandoned _) {
+      // The ordinary call will read the same facts again, and they are to be logged once.
+      usage.ownReads.subList(ownReadsBefore, usage.ownReads.size()).clear();
+      recent.clear();
+      peer.inlineResults().abandon(call.plan());
+      return null;
+    }
+    Page answers = call.answers();
+    if (usage.fuel - fuelBefore > CHEAP_FUEL) {
+      peer.inlineResults().put(call.plan(), frame, answers);
+    } else if (recent.size() < RECENT_CALLS) {
+      recent.add(call);
+    } else {
+      recent.set(usage.fuel % RECENT_CALLS, call);
+    }
+    return answers;
+  }
+
+  private Page read(Step.Lookup lookup, Value[] frame, Output out) {
+    Value[] key = lookup.key().in(frame);
+    usage.dependOn(lookup.index(), key);
+    return counted(lookup, peer.read(lookup.index(), key), true, out);
+  }
+
+  private Page counted(Step.Lookup lookup, Page page, boolean isFirst, Output out) {
+    usage.fuel += LOOKUP_FUEL;
+    usage.factsRead += page.rows();
+    usage.noteOwnRead(out.plan(), lookup.index().relation(), isFirst ? 1 : 0, page.rows());
+    return page;
+  }
+}

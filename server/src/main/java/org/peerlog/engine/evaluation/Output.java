@@ -1,0 +1,25 @@
+package org.peerlog.engine.evaluation;
+
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.EvaluationException;
+import org.peerlog.plan.Operands;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Target;
+import org.peerlog.value.Value;
+
+/** Where the interpreter puts what comes of one plan: an expansion, or an inline call's answers. */
+interface Output {
+  Plan plan();
+
+  /** The work must stop once the interpreter has spent this much in all. */
+  int fuelLimit();
+
+  void answer(Operands columns, Value[] frame);
+
+  /** A call that can't be answered inline. */
+  void call(Branch branch, Target target, Value[] frame);
+
+  void pause(Paused rest);
+
+  void fail(EvaluationException error);
+}

@@ -1,0 +1,16 @@
+package org.peerlog.engine.evaluation;
+
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.Match;
+import org.peerlog.store.Page;
+import org.peerlog.value.Value;
+
+/** A loop of the interpreter that ran out of fuel, with its own copy of the rule's variables. */
+public sealed interface Paused {
+  /** A join that has yet to read the page from this row on, and the pages after it. */
+  record InJoin(Branch branch, Match match, boolean negated, Page page, int row, Value[] frame)
+      implements Paused {}
+
+  /** The branches from this one on have yet to run. */
+  record BetweenBranches(Branch[] branches, int next, Value[] frame) implements Paused {}
+}

@@ -1,0 +1,119 @@
+package org.peerlog.engine.evaluation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.wire.FaultException;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.language.ast.Index;
+import org.peerlog.plan.compiler.Planner;
+import org.peerlog.store.Page;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.UnreadableException;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/** One peer as one query sees it: the snapshot that the query has pinned, and the work done. */
+public final class PeerContext {
+  final QueryContext query;
+  final Snapshot snapshot;
+  final Planner planner;
+
+  /** Null until an inline call has proved costly. */
+  @Nullable InlineResults inlineResults;
+
+  private final Peer peer;
+  private final int id;
+  private final Consumer<PeerContext> onUnreportedWork;
+  private boolean isReported = true;
+  private long factsRead;
+  private long tuplesShipped;
+
+  /**
+   * @param onUnreportedWork is told at once, and again at the first work after each {@link
+   *     #takeWork}
+   */
+  public PeerContext(
+      QueryContext query,
+      Peer peer,
+      Snapshot snapshot,
+      Planner planner,
+      Consumer<PeerContext> onUnreportedWork) {
+    this.query = query;
+    this.peer = peer;
+    this.id = peer.id();
+    this.snapshot = snapshot;
+    this.planner = planner;
+    this.onUnreportedWork = onUnreportedWork;
+    noteWork();
+  }
+
+  public Peer peer() {
+    return peer;
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public Text name() {
+    return peer.name();
+  }
+
+  public Missing missing(Missing.Reason reason, String detail) {
+    return new Missing(peer.name().toString(), reason, detail);
+  }
+
+  /** Counts a binding or an answer that this peer sends to another. */
+  public void countTuple() {
+    tuplesShipped++;
+    noteWork();
+  }
+
+  /** The work since the last report. */
+  public Message.PeerWork takeWork() {
+    var work = new Message.PeerWork(id, snapshot.version(), factsRead, tuplesShipped);
+    factsRead = 0;
+    tuplesShipped = 0;
+    isReported = true;
+    return work;
+  }
+
+  void countFacts(int facts) {
+    factsRead += facts;
+    noteWork();
+  }
+
+  InlineResults inlineResults() {
+    if (inlineResults == null) {
+      inlineResults = new InlineResults(query.memory);
+    }
+    return inlineResults;
+  }
+
+  Page read(Index index, Value[] key) {
+    try {
+      return snapshot.read(index, key);
+    } catch (UnreadableException _) {
+      throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, id);
+    }
+  }
+
+  Page nextPage(Page page) {
+    try {
+      return requireNonNull(page.rest()).get();
+    } catch (UnreadableException _) {
+      throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, id);
+    }
+  }
+
+  private void noteWork() {
+    if (isReported) {
+      isReported = false;
+      onUnreportedWork.accept(this);
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package org.peerlog.engine.evaluation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Operand;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Step;
+import org.peerlog.proof.Proof;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/**
+ * Writes down one step of a proof, at the peer that took it. What is private is withheld here, so
+ * it never leaves.
+ */
+final class ProofSteps {
+  /** Shared premises are written out each time, so a proof can double in size at every step. */
+  private static final int MAX_PROOF_BYTES = 8 << 20;
+
+  private ProofSteps() {}
+
+  static Text cite(Step.Cite step, PeerContext context, Plan plan, Value[] frame) {
+    Value own = context.name();
+    Value peer = step.peer().in(frame);
+    boolean direct = plan.goal().evidence() == Evidence.DIRECT;
+    if ((step.revealsOthers() && !direct)
+        || (peer.equals(own)
+            && !step.reveals().stream().allMatch(name -> mayShow(name, context, direct)))) {
+      return Proof.withheld(own);
+    }
+    List<Text> premises = new ArrayList<>();
+    for (Operand premise : step.premises()) {
+      premises.add(premise.in(frame) instanceof Text text ? text : Proof.withheld(own));
+    }
+    long bytes = premises.stream().mapToLong(premise -> premise.utf8().length).sum();
+    if (bytes > MAX_PROOF_BYTES) {
+      throw MemoryLimitException.tooLarge();
+    }
+    List<Optional<Value>> arguments =
+        step.arguments().stream()
+            .map(argument -> argument.map(operand -> operand.in(frame)))
+            .toList();
+    return Proof.of(new Proof.Claim(step.by(), peer, step.relation(), arguments), premises);
+  }
+
+  private static boolean mayShow(String name, PeerContext context, boolean direct) {
+    boolean askedByOwner = context.query.isOwners && context.id() == context.query.origin.id();
+    if (context.snapshot.program().relation(name) == null || (direct && askedByOwner)) {
+      return true;
+    }
+    return direct
+        ? Exports.isExportedTo(context, name, context.query.origin)
+        : Exports.isPublic(context, name);
+  }
+}

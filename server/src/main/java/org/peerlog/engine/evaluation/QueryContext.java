@@ -1,0 +1,43 @@
+package org.peerlog.engine.evaluation;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.EngineLimits;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.plan.compiler.Planner;
+import org.peerlog.value.Date;
+
+/** What evaluation needs to know of one query, at all the peers that it reaches on one node. */
+public final class QueryContext {
+  final Peer origin;
+  final Date today;
+  final EngineLimits limits;
+  final MemoryAccount memory;
+  final Workspace workspace;
+
+  /** Plans the query's own rules. Only the origin has it. */
+  @Nullable Planner textPlanner;
+
+  /** Whether this is the origin, and its owner is asking. */
+  boolean isOwners;
+
+  /** Only at the origin, and only if an auditor is asking. */
+  @Nullable OwnReads ownReads;
+
+  public QueryContext(
+      Peer origin, Date today, EngineLimits limits, MemoryAccount memory, Workspace workspace) {
+    this.origin = origin;
+    this.today = today;
+    this.limits = limits;
+    this.memory = memory;
+    this.workspace = workspace;
+  }
+
+  public Peer origin() {
+    return origin;
+  }
+
+  public @Nullable OwnReads ownReads() {
+    return ownReads;
+  }
+}

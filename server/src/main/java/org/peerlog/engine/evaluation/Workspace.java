@@ -1,0 +1,58 @@
+package org.peerlog.engine.evaluation;
+
+import org.peerlog.value.ByteWriter;
+
+/** What all the evaluations of one worker share. Confined to that worker. */
+public final class Workspace {
+  /** The most subgoals whose expansions are fetched together. */
+  public static final int PREFETCH_GROUP = 32;
+
+  private static final int KEPT_BYTES = 64 << 10;
+
+  final ExpansionCache cache;
+
+  /** A cache entry that is being read or written. */
+  final ByteWriter entry = new ByteWriter(256);
+
+  private final long[] expected = new long[PREFETCH_GROUP];
+  private int expectedCount;
+  private ByteWriter effects = new ByteWriter(256);
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that prefetch.
+  private long prefetched;
+
+  public Workspace(ExpansionCache cache) {
+    this.cache = cache;
+  }
+
+  /**
+   * Notes that a subgoal will be expanded soon.
+   *
+   * @param hash see {@link Evaluator#hash}
+   */
+  public void expect(long hash) {
+    if (hash != Evaluator.NOT_CACHED) {
+      expected[expectedCount++] = hash;
+    }
+  }
+
+  /** Fetches the expected entries from main memory together, which changes no result. */
+  public void prefetch() {
+    if (expectedCount > 1) {
+      prefetched = cache.prefetch(expected, expectedCount);
+    }
+    expectedCount = 0;
+  }
+
+  ByteWriter emptyEffects() {
+    effects.clear();
+    return effects;
+  }
+
+  /** A buffer that one large expansion has grown is left to that expansion. */
+  void dropLargeBuffer() {
+    if (effects.array().length > KEPT_BYTES) {
+      effects = new ByteWriter(256);
+    }
+  }
+}

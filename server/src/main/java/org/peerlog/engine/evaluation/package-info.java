@@ -1,0 +1,11 @@
+/**
+ * Runs one peer's rules over one snapshot of its facts. Nothing here knows of tables, messages or
+ * other peers: the result is an {@link org.peerlog.engine.evaluation.Expansion}, which lists the
+ * answers that a subgoal has locally and the calls that it needs to make.
+ *
+ * <p>Start at {@link org.peerlog.engine.evaluation.Evaluator}. It looks in the {@code
+ * ExpansionCache}, and otherwise has the {@code Interpreter} write into an {@code
+ * ExpansionBuilder}. This is the only part of the engine in which values are objects; everywhere
+ * else a row stays in its encoded form.
+ */
+package org.peerlog.engine.evaluation;

@@ -1,0 +1,152 @@
+package org.peerlog.engine.exchange;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.wire.Batch;
+import org.peerlog.engine.wire.BatchWriter;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Row;
+
+/**
+ * Gathers all that a site has to say until its {@link Reporter} sends it: one batch for each node,
+ * any rows of the answer, failures, and counts for the query's statistics.
+ */
+public final class Outbox {
+  /** More than this from one site adds nothing for the reader of a verdict. */
+  private static final int MAX_FAILURES = 1000;
+
+  /** Room for more than this is not worth clearing at every report. */
+  private static final int KEPT_PAIRS = 256;
+
+  /** What an entry of a batch takes besides its row. */
+  private static final int ENTRY_BYTES = 6;
+
+  private static final int ROW_OBJECT_BYTES = 48;
+
+  private final MemoryAccount memory;
+  private final int fullBytes;
+  private final Runnable whenFull;
+  private final Int2ObjectMap<Draft> drafts = new Int2ObjectLinkedOpenHashMap<>(4);
+  private final Set<Message.Failure> everFailed = new HashSet<>();
+  private final LongOpenHashSet peerPairs = new LongOpenHashSet(4);
+  private List<Message.Failure> failures = new ArrayList<>();
+  private List<Row> rows = new ArrayList<>();
+  private long lastPeerPair = -1;
+  private int deepestFailure = -1;
+  private long localBytes;
+  private long rowBytes;
+  private long reservedRowBytes;
+
+  /** The batch for one node. */
+  static final class Draft {
+    final int node;
+    final BatchWriter batch;
+
+    /** One of the peers that it is for. */
+    final int peer;
+
+    /** The deepest that any of its entries works at. */
+    int level;
+
+    private Draft(int node, int peer, BatchWriter batch) {
+      this.node = node;
+      this.peer = peer;
+      this.batch = batch;
+    }
+  }
+
+  /**
+   * @param messages between pairs of peers, as if no two shared a node
+   * @param localBytes what the tuples between this node's peers would have taken on the wire
+   */
+  record Contents(
+      Collection<Draft> drafts,
+      List<Row> rows,
+      List<Message.Failure> failures,
+      int messages,
+      long localBytes) {}
+
+  /**
+   * @param whenFull is run whenever a batch, or the rows, have grown past {@code fullBytes}
+   */
+  public Outbox(MemoryAccount memory, int fullBytes, Runnable whenFull) {
+    this.memory = memory;
+    this.fullBytes = fullBytes;
+    this.whenFull = whenFull;
+  }
+
+  /** Where to write an entry of this level, for a peer on another node. */
+  public Batch batchFor(int node, int peer, int level) {
+    Draft draft = drafts.get(node);
+    if (draft == null) {
+      draft = new Draft(node, peer, new BatchWriter(memory));
+      drafts.put(node, draft);
+    }
+    draft.level = Math.max(draft.level, level);
+    if (draft.batch.size() > fullBytes) {
+      whenFull.run();
+    }
+    return draft.batch;
+  }
+
+  /** Counts an entry from one peer to another, whether or not it leaves this node. */
+  public void countEntry(int fromPeer, int toPeer) {
+    long pair = (long) fromPeer << Integer.SIZE | toPeer;
+    if (pair != lastPeerPair) {
+      lastPeerPair = pair;
+      peerPairs.add(pair);
+    }
+  }
+
+  /** Counts the bytes of a tuple between two peers on this node. */
+  public void countLocalBytes(Row tuple) {
+    localBytes += ENTRY_BYTES + tuple.length();
+  }
+
+  /** A row of the query's answer. Only the origin's site has any. */
+  public void row(Row row) {
+    rowBytes += ROW_OBJECT_BYTES + row.length();
+    if (rowBytes > reservedRowBytes) {
+      memory.resize(reservedRowBytes, 2 * rowBytes);
+      reservedRowBytes = 2 * rowBytes;
+    }
+    rows.add(row.copy());
+    if (rowBytes > fullBytes) {
+      whenFull.run();
+    }
+  }
+
+  public void fail(int level, Missing missing) {
+    var failure = new Message.Failure(level, missing);
+    if ((everFailed.size() < MAX_FAILURES || level > deepestFailure) && everFailed.add(failure)) {
+      failures.add(failure);
+      deepestFailure = Math.max(deepestFailure, level);
+    }
+  }
+
+  /** Leaves the outbox empty. */
+  Contents take() {
+    var contents =
+        new Contents(
+            new ArrayList<>(drafts.values()), rows, failures, peerPairs.size(), localBytes);
+    drafts.clear();
+    rows = new ArrayList<>();
+    failures = new ArrayList<>();
+    memory.resize(reservedRowBytes, 0);
+    reservedRowBytes = 0;
+    rowBytes = 0;
+    localBytes = 0;
+    lastPeerPair = -1;
+    peerPairs.clear();
+    peerPairs.trim(KEPT_PAIRS);
+    return contents;
+  }
+}

@@ -1,0 +1,174 @@
+package org.peerlog.engine.exchange;
+
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.engine.api.EngineLimits;
+import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.MessageSink;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.transport.Links;
+
+/**
+ * Sends a site's batches, and then the report that accounts for them in the origin's ledger.
+ *
+ * <p>Invariant: a message is reported as consumed only together with, or after, all that it
+ * produced. Work that is left over counts as a message from the site to itself.
+ */
+public final class Reporter {
+  private static final byte[] NO_BATCH = {};
+
+  /** A step of a chain sends no more batches than this, and would only lose time at the origin. */
+  private static final int CHAIN_BATCHES = 2;
+
+  private final long query;
+  private final int attempt;
+  private final byte[] terms;
+  private final int node;
+  private final int originNode;
+  private final long siteId;
+  private final EngineLimits limits;
+  private final boolean mayRelay;
+  private final Waits waits = new Waits();
+  private final LongArrayList consumed = new LongArrayList();
+  private final IntSet usedLinks = new IntLinkedOpenHashSet(4);
+
+  /** Nodes that are known to have the terms. */
+  private final IntSet informed = new IntOpenHashSet(0);
+
+  private int reports;
+  private long messagesSent;
+  private boolean isInWideRound;
+
+  /**
+   * The state of the site's evaluation at the time of a report.
+   *
+   * @param peers the work that each has done since the last report
+   * @param leftoverLevel the deepest of the work that is left, or -1 if there is none
+   * @param busiestPeer the peer to name if that work is never done
+   */
+  public record Progress(
+      List<Message.PeerWork> peers,
+      int leftoverLevel,
+      int busiestPeer,
+      CriticalPath criticalPath,
+      long millisLeft) {}
+
+  /**
+   * @param mayRelay whether small batches may travel by way of the origin. Among a few nodes they
+   *     are full already, and the detour would only add to the wait.
+   */
+  public Reporter(
+      Message.Opening first,
+      int node,
+      int originNode,
+      long siteId,
+      EngineLimits limits,
+      boolean mayRelay) {
+    this.query = first.query();
+    this.attempt = first.attempt();
+    this.terms = first.terms();
+    this.node = node;
+    this.originNode = originNode;
+    this.siteId = siteId;
+    this.limits = limits;
+    this.mayRelay = mayRelay;
+  }
+
+  public Waits waits() {
+    return waits;
+  }
+
+  /** The nodes that this site has sent to. */
+  public IntSet usedLinks() {
+    return usedLinks;
+  }
+
+  public void consume(long messageId) {
+    consumed.add(messageId);
+  }
+
+  /** That node has the terms, so they need not be sent to it. */
+  public void informed(int other) {
+    informed.add(other);
+  }
+
+  /** Many sites are at work side by side, so the origin should relay what this one sends next. */
+  public void joinWideRound() {
+    isInWideRound = true;
+  }
+
+  public void send(Outbox outbox, Progress progress, MessageSink sink) {
+    Outbox.Contents contents = outbox.take();
+    int toOthers = 0;
+    for (Outbox.Draft draft : contents.drafts()) {
+      toOthers += draft.node == originNode ? 0 : 1;
+      if (draft.batch.size() > Links.MAX_FRAME_BYTES / 4 * 3) {
+        throw MemoryLimitException.tooLarge();
+      }
+    }
+    boolean relays = mayRelay && (isInWideRound || toOthers > CHAIN_BATCHES);
+    int relayBytesLeft = relays ? limits.batchBytes() : 0;
+    isInWideRound = false;
+
+    List<Message.Produced> produced = new ArrayList<>(contents.drafts().size() + 1);
+    List<Message.SealedBatch> relayed = new ArrayList<>();
+    byte[] forOrigin = NO_BATCH;
+    long bytes = contents.localBytes();
+    for (Outbox.Draft draft : contents.drafts()) {
+      long id = siteId + messagesSent++;
+      produced.add(new Message.Produced(id, draft.node, draft.level, draft.peer));
+      byte[] batch = draft.batch.finish();
+      if (draft.node == originNode) {
+        forOrigin = batch;
+      } else if (batch.length <= Math.min(relayBytesLeft, limits.sealedBatchBytes())
+          && sink.seals().seal(draft.node, Message.SealedBatch.context(query, id), batch)
+              instanceof byte[] sealed) {
+        relayed.add(new Message.SealedBatch(draft.node, id, sealed));
+        relayBytesLeft -= sealed.length;
+      } else {
+        usedLinks.add(draft.node);
+        bytes += sink.send(draft.node, work(id, draft.node, progress, batch));
+      }
+    }
+
+    long[] done = consumed.toLongArray();
+    consumed.clear();
+    if (progress.leftoverLevel >= 0) {
+      long id = siteId + messagesSent++;
+      produced.add(new Message.Produced(id, node, progress.leftoverLevel, progress.busiestPeer));
+      consumed.add(id);
+    }
+    int sequence = reports++;
+    usedLinks.add(originNode);
+    sink.send(
+        originNode,
+        new Message.Report(
+            query,
+            attempt,
+            siteId,
+            sequence,
+            progress.criticalPath,
+            done,
+            produced,
+            waits.levelsFor(sequence),
+            progress.peers,
+            contents.failures(),
+            contents.messages(),
+            bytes,
+            forOrigin,
+            relayed,
+            contents.rows()));
+  }
+
+  private Message.Work work(long id, int to, Progress progress, byte[] batch) {
+    byte[] needed = informed.contains(to) ? Terms.KNOWN : terms;
+    return new Message.Work(
+        query, attempt, id, needed, progress.criticalPath, progress.millisLeft, batch);
+  }
+}

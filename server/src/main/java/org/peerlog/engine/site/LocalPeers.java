@@ -1,0 +1,121 @@
+package org.peerlog.engine.site;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Disclosures;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.evaluation.OwnReads;
+import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.evaluation.QueryContext;
+import org.peerlog.engine.exchange.Outbox;
+import org.peerlog.engine.table.GoalTable;
+import org.peerlog.engine.wire.FaultException;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.plan.compiler.Planner;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
+
+/**
+ * The peers that one attempt has reached on this node.
+ *
+ * <p>Invariant: a peer's version is pinned when the first call reaches it, and is reported to the
+ * origin no later than anything that rests on it.
+ */
+final class LocalPeers {
+  private final SiteContext context;
+  private final Directory directory;
+  private final Terms terms;
+  private final QueryContext query;
+  private final Outbox outbox;
+  private final Int2ObjectMap<PeerTables> peers = new Int2ObjectLinkedOpenHashMap<>(4);
+  private final List<PeerContext> unreported = new ArrayList<>();
+  private final Consumer<PeerContext> onUnreportedWork = unreported::add;
+
+  LocalPeers(
+      SiteContext context, Directory directory, Terms terms, QueryContext query, Outbox outbox) {
+    this.context = context;
+    this.directory = directory;
+    this.terms = terms;
+    this.query = query;
+    this.outbox = outbox;
+  }
+
+  /**
+   * Null if the version that the query asks for is gone, which is reported at this level.
+   *
+   * @throws FaultException if this node's copy is not serving
+   */
+  @Nullable PeerTables open(int peerId, int level) {
+    if (peers.get(peerId) instanceof PeerTables known) {
+      return known;
+    }
+    if (!(directory.peer(peerId) instanceof Peer peer)) {
+      throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peerId);
+    }
+    return switch (context.snapshots().open(peer, terms.pinOf(peer))) {
+      case Reading.Ready(Snapshot snapshot) -> add(peer, snapshot);
+      case Reading.VersionGone(String detail) -> {
+        outbox.fail(
+            level, new Missing(peer.name().toString(), Missing.Reason.VERSION_GONE, detail));
+        yield null;
+      }
+      case Reading.Unavailable _ ->
+          throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peerId);
+    };
+  }
+
+  private PeerTables add(Peer peer, Snapshot snapshot) {
+    Planner usual = context.planners().apply(snapshot.program());
+    Planner planner = terms.asWritten() ? usual.asWritten() : usual;
+    var opened = new PeerTables(new PeerContext(query, peer, snapshot, planner, onUnreportedWork));
+    peers.put(peer.id(), opened);
+    return opened;
+  }
+
+  /** What each peer has done since the last report. */
+  List<Message.PeerWork> takeWork() {
+    List<Message.PeerWork> work = new ArrayList<>(unreported.size());
+    for (PeerContext peer : unreported) {
+      work.add(peer.takeWork());
+    }
+    unreported.clear();
+    return work;
+  }
+
+  /** Tells each peer's owner what this attempt took. */
+  void disclose(long queryId) {
+    for (PeerTables each : peers.values()) {
+      for (GoalTable table : each.tables()) {
+        String relation = table.plan().goal().relation();
+        disclose(
+            queryId,
+            each.peer().peer(),
+            relation,
+            table.bindingsFromOthers(),
+            table.tuplesToOthers());
+      }
+    }
+    if (query.ownReads() instanceof OwnReads own) {
+      for (OwnReads.Read read : own.totals()) {
+        disclose(queryId, query.origin(), read.relation(), read.bindings(), read.tuples());
+      }
+    }
+  }
+
+  private void disclose(long queryId, Peer peer, String relation, long bindings, long tuples) {
+    if (bindings > 0 || tuples > 0) {
+      context
+          .disclosures()
+          .record(
+              new Disclosures.Disclosure(
+                  queryId, peer, query.origin(), terms.asker(), relation, bindings, tuples));
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package org.peerlog.engine.table;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.plan.Continuation;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.Target;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
+
+/**
+ * The caller's side of one call in one goal's rules: the bindings that it has sent, called seeds,
+ * and the answers that have come for each.
+ *
+ * <p>Invariant: a seed is sent once, and each of its answers is taken once, however often and by
+ * whatever path it arrives.
+ */
+abstract class CallTable implements Inbox {
+  private static final int TABLE_BYTES = 768;
+
+  final CallingGoal caller;
+  final TableContext context;
+  final Supplementary parked;
+  final RowSet answers;
+
+  private final Target target;
+  private final RowSet seeds;
+  private final int width;
+  private final int level;
+  private @Nullable CallGraph graph;
+
+  /**
+   * @param level of the call, which is one below the caller's for a negation or an aggregate
+   */
+  CallTable(CallingGoal caller, Target target, int width, int level) {
+    this.caller = caller;
+    this.context = caller.context();
+    this.target = target;
+    this.width = width;
+    this.level = level;
+    context.memory.reserve(TABLE_BYTES);
+    parked = new Supplementary(caller);
+    answers = new RowSet(context.memory);
+    seeds = new RowSet(context.memory);
+  }
+
+  /** See {@link org.peerlog.engine.evaluation.Expansion.Handler#suspend}. */
+  abstract void park(Subgoal subgoal, Row arguments, Row frame);
+
+  /** A seed has a new answer, which has this number in {@link #answers}. */
+  abstract void answered(int seed, int answer);
+
+  @Override
+  public final int width() {
+    return width;
+  }
+
+  @Override
+  public final void answer(long tag, Row answer) {
+    if (CallGraph.isVertex(tag)) {
+      graph().answer(tag, answer);
+    } else {
+      answerSeed(seedOf(tag), answer);
+    }
+  }
+
+  @Override
+  public final void edge(long parent, long child) {
+    if (CallGraph.isVertex(parent)) {
+      graph().edge(parent, child);
+    } else {
+      graph().seed(seedOf(parent), child);
+    }
+  }
+
+  /** The result is as for {@link RowSet#add}. */
+  final int addSeed(Row arguments) {
+    return seeds.add(0, arguments);
+  }
+
+  /** A seed's tag is even. The odd ones are vertices, which other sites make up. */
+  final void send(CallHeader header, int seed, Row arguments) {
+    context.router.call(caller.evaluator(), target.callee(), header, 2L * seed, arguments);
+  }
+
+  final int seedOf(long tag) {
+    if (tag < 0 || tag / 2 >= seeds.size()) {
+      throw new MalformedException("an answer to a binding that was never sent");
+    }
+    return (int) (tag / 2);
+  }
+
+  /** Registers an inbox, and returns the header of a call whose answers go there. */
+  final CallHeader headerFor(
+      Goal goal,
+      Inbox inbox,
+      LongList negated,
+      boolean traced,
+      @Nullable Continuation continuation) {
+    var address =
+        new ReturnAddress(
+            context.node,
+            caller.evaluator().peer().id(),
+            context.router.register(caller.plan(), inbox),
+            negated,
+            traced,
+            /* awaits= */ negated.size() > caller.level(),
+            continuation);
+    return context.headers.of(CallHeader.Kind.CALL, goal, address);
+  }
+
+  /** Of an answer's proofs, only the first is kept. */
+  private void answerSeed(int seed, Row answer) {
+    boolean hasProof = target.callee().goal().evidence() != Evidence.NONE;
+    int added = answers.add(seed, hasProof ? answer.columns(0, width - 1) : answer, answer);
+    if (RowSet.isNew(added)) {
+      answered(seed, added);
+    }
+  }
+
+  private CallGraph graph() {
+    if (graph == null) {
+      graph = new CallGraph(context, level, width > 0, this::answerSeed);
+    }
+    return graph;
+  }
+}

@@ -1,0 +1,138 @@
+package org.peerlog.engine.table;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.evaluation.Evaluator;
+import org.peerlog.engine.evaluation.Expansion;
+import org.peerlog.engine.evaluation.Paused;
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Step;
+import org.peerlog.value.Row;
+
+/**
+ * One goal at one peer and one level, for one query. This class keeps no answers: it serves a goal
+ * whose rules end in tail calls, where each subgoal answers its caller directly. Other goals have
+ * an {@link AnswerTable}.
+ */
+public class GoalTable implements Subgoal.Owner {
+  private static final int TABLE_BYTES = 256;
+
+  /** How much of a subgoal's answer was given by the time that {@link #evaluate} returned. */
+  enum Outcome {
+    /** It has no answers. */
+    EMPTY,
+    /** All its answers were given. */
+    COMPLETE,
+    /** More answers may come. */
+    OPEN;
+
+    static Outcome of(Expansion expansion) {
+      return !expansion.isFinal() ? OPEN : expansion.isEmpty() ? EMPTY : COMPLETE;
+    }
+  }
+
+  final TableContext context;
+  final Evaluator evaluator;
+  final int level;
+
+  /** Unique at this site, and above 0. */
+  final int number;
+
+  // For the disclosure log.
+  long bindingsFromOthers;
+  long tuplesToOthers;
+
+  private final LongList negated;
+  private @Nullable CallTable @Nullable [] callTables;
+  private int parkedSubgoals;
+
+  /**
+   * @param negated the negations above the first call to come. Any call's would do.
+   */
+  public GoalTable(TableContext context, Evaluator evaluator, LongList negated) {
+    context.memory.reserve(TABLE_BYTES);
+    this.context = context;
+    this.evaluator = evaluator;
+    this.negated = negated;
+    this.level = negated.size();
+    this.number = ++context.goalTables;
+  }
+
+  public final Plan plan() {
+    return evaluator.plan();
+  }
+
+  public final int level() {
+    return level;
+  }
+
+  public final long bindingsFromOthers() {
+    return bindingsFromOthers;
+  }
+
+  public final long tuplesToOthers() {
+    return tuplesToOthers;
+  }
+
+  /** Evaluates a query's body, whose answers are the query's rows. */
+  public final void evaluateQuery() {
+    var body =
+        new Subgoal(this) {
+          @Override
+          public void answer(Row row) {
+            context.router.row(row);
+          }
+        };
+    apply(evaluator.expand(Row.EMPTY, evaluator.hash(Row.EMPTY)), body);
+  }
+
+  /**
+   * Sees to it that the caller gets all the answers for a binding, now or later.
+   *
+   * @param hash see {@link Evaluator#hash}
+   */
+  Outcome evaluate(Row binding, long hash, Subgoal caller) {
+    Expansion expansion = evaluator.expand(binding, hash);
+    apply(expansion, caller);
+    return Outcome.of(expansion);
+  }
+
+  @Override
+  public final void apply(Expansion expansion, Subgoal subgoal) {
+    context.agenda.spend(expansion.fuel());
+    expansion.replay(subgoal);
+    if (!expansion.errors().isEmpty() || !expansion.paused().isEmpty()) {
+      for (String error : expansion.errors()) {
+        context.router.fail(
+            level, evaluator.peer().missing(Missing.Reason.EVALUATION_ERROR, error));
+      }
+      // The innermost loop comes first, and is resumed first, so that few are paused at once.
+      for (Paused rest : expansion.paused().reversed()) {
+        context.agenda.addFirst(level, () -> apply(evaluator.resume(rest), subgoal));
+      }
+    }
+  }
+
+  @Override
+  public final void park(Subgoal subgoal, Branch branch, Row arguments, Row frame) {
+    if (callTables == null) {
+      context.memory.reserve((long) Long.BYTES * plan().callSites());
+      callTables = new CallTable[plan().callSites()];
+    }
+    CallTable table = callTables[branch.callSite()];
+    if (table == null) {
+      var caller = new CallingGoal(context, evaluator, negated);
+      table =
+          branch.step() instanceof Step.Await await
+              ? new AwaitTable(caller, branch, await)
+              : new JoinTable(caller, branch, (Step.Call) branch.step());
+      callTables[branch.callSite()] = table;
+    }
+    if (subgoal.number == 0) {
+      subgoal.number = ++parkedSubgoals;
+    }
+    table.park(subgoal, arguments, frame);
+  }
+}

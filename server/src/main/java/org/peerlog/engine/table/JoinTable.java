@@ -1,0 +1,183 @@
+package org.peerlog.engine.table;
+
+import org.peerlog.engine.collection.Chains;
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.evaluation.ResumePoint;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.Callee;
+import org.peerlog.plan.Continuation;
+import org.peerlog.plan.Match;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.Projection;
+import org.peerlog.plan.Step;
+import org.peerlog.value.Row;
+
+/**
+ * A positive call: a symmetric hash join of parked frames with answers. Whichever of a pair comes
+ * later finds the other.
+ */
+final class JoinTable extends CallTable {
+  private final ResumePoint onward;
+  private final int probes;
+  private final CallHeader header;
+  private final Chains answersByKey;
+
+  /** Pairs are joined by seed, and where the call has probes, by those too. */
+  private final RowSet probeKeys;
+
+  JoinTable(CallingGoal caller, Branch branch, Step.Call step) {
+    super(caller, step.target(), step.match().width(), caller.level());
+    onward = new ResumePoint(branch.live(), step.match(), branch.next());
+    probes = step.probes();
+    answersByKey = new Chains(context.memory);
+    probeKeys = new RowSet(context.memory);
+
+    Plan plan = caller.plan();
+    boolean startsQuery = plan.isQueryBody() && plan.roots()[0].callSite() == branch.callSite();
+    Inbox inbox = this;
+    if (step.refinement() != null) {
+      inbox = new PushedFilter(step.refinement());
+    } else if (startsQuery && !step.target().traced()) {
+      inbox =
+          Projection.toEmit(step.match(), branch.next()) instanceof Projection projection
+              ? new QueryRows(step.match().width(), projection)
+              : this;
+    }
+    Continuation continuation = startsQuery ? Continuation.in(plan) : null;
+    header =
+        headerFor(
+            step.target().callee().goal(),
+            inbox,
+            caller.negated(),
+            step.target().traced(),
+            continuation);
+    if (continuation != null) {
+      context.router.register(plan, continuationInbox(branch.next()[0]));
+    }
+  }
+
+  @Override
+  void park(Subgoal subgoal, Row arguments, Row frame) {
+    int added = addSeed(arguments);
+    int seed = RowSet.numberOf(added);
+    int key = keyOf(seed, frame);
+    if (parked.add(key, subgoal, frame.after(probes))) {
+      joinAnswers(parked.newest(key), answersByKey.newest(key));
+    }
+    if (RowSet.isNew(added)) {
+      send(header, seed, arguments);
+    }
+  }
+
+  @Override
+  void answered(int seed, int answer) {
+    Row row = answers.row(answer);
+    int key = keyOf(seed, row);
+    answersByKey.add(key);
+    parked.resumeLater(parked.newest(key), Chains.END, onward, row);
+  }
+
+  /** Both frames and answers start with the probes. */
+  private int keyOf(int seed, Row row) {
+    return probes == 0 ? seed : RowSet.numberOf(probeKeys.add(seed, row.columns(0, probes)));
+  }
+
+  /** Joins one frame with this answer and all older ones. */
+  private void joinAnswers(int frame, int newestAnswer) {
+    if (newestAnswer == Chains.END) {
+      return;
+    }
+    context.agenda.add(
+        caller.level(),
+        () -> {
+          int answer = newestAnswer;
+          do {
+            parked.resume(frame, onward, answers.row(answer));
+            answer = answersByKey.older(answer);
+          } while (answer != Chains.END && context.agenda.hasFuel());
+          joinAnswers(frame, answer);
+        });
+  }
+
+  /** Takes the answers that have been through the query's second step on their way here. */
+  private Inbox continuationInbox(Branch second) {
+    Match both =
+        second.step() instanceof Step.Call call
+            ? onward.match().then(call.match())
+            : onward.match();
+    if (Projection.toEmit(both, second.next()) instanceof Projection projection) {
+      return new QueryRows(both.width(), projection);
+    }
+    var rest = new ResumePoint(onward.live(), both, second.next());
+    var seen = new RowSet(context.memory);
+    return new Inbox() {
+      @Override
+      public int width() {
+        return both.width();
+      }
+
+      @Override
+      public void answer(long tag, Row answer) {
+        int added = seen.add(0, answer);
+        if (RowSet.isNew(added)) { // The first call of a query has one frame.
+          parked.resumeLater(0, Chains.END, rest, seen.row(added));
+        }
+      }
+    };
+  }
+
+  /**
+   * Takes answers that become the query's rows with no more work. They need no table, since the
+   * origin drops repeated rows anyway.
+   */
+  private final class QueryRows implements Inbox {
+    private final int width;
+    private final Projection projection;
+
+    QueryRows(int width, Projection projection) {
+      this.width = width;
+      this.projection = projection;
+    }
+
+    @Override
+    public int width() {
+      return width;
+    }
+
+    @Override
+    public void answer(long tag, Row answer) {
+      context.router.row(projection.apply(answer));
+    }
+  }
+
+  /**
+   * Stands between the callee and this table. Each answer becomes a binding for the call's {@link
+   * Step.Call#refinement}, under the tag that it came with.
+   */
+  private final class PushedFilter implements Inbox {
+    private final Callee filter;
+    private final CallHeader filterHeader;
+    private final Row ownName = Row.of(caller.evaluator().peer().name());
+
+    PushedFilter(Plan refinement) {
+      filter = new Callee.Inline(refinement);
+      filterHeader = headerFor(refinement.goal(), JoinTable.this, caller.negated(), true, null);
+    }
+
+    @Override
+    public int width() {
+      return filter.goal().adornment().given();
+    }
+
+    @Override
+    public void answer(long tag, Row answer) {
+      context.router.call(caller.evaluator(), filter, filterHeader, tag, ownName.concat(answer));
+    }
+
+    @Override
+    public void edge(long parent, long child) {
+      JoinTable.this.edge(parent, child);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package org.peerlog.engine.table;
+
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.evaluation.Evaluator;
+import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.plan.Callee;
+import org.peerlog.plan.Plan;
+import org.peerlog.value.Row;
+
+/** Carries all that leaves a table, whether to another table on this node or to another node. */
+public interface Router {
+  /** Returns the inbox's number, for a {@link ReturnAddress}. Numbers are consecutive. */
+  long register(Plan caller, Inbox inbox);
+
+  /**
+   * @param arguments the name of the peer to ask, and then the binding
+   */
+  void call(Evaluator caller, Callee callee, CallHeader header, long tag, Row arguments);
+
+  /** Sends an answer of that call on its way, by the peer that its continuation names if any. */
+  void answer(PeerContext from, CallHeader call, long tag, Row answer);
+
+  /** Sends an answer straight to one of the inboxes at a return address. */
+  void deliver(PeerContext from, ReturnAddress address, long inbox, long tag, Row answer);
+
+  void edge(PeerContext from, ReturnAddress address, long parent, long child);
+
+  void complete(PeerContext from, ReturnAddress address, long tag);
+
+  /** A row of the query's own answer. */
+  void row(Row row);
+
+  /** Something at this level can never be complete. */
+  void fail(int level, Missing missing);
+}

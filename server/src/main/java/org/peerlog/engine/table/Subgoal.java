@@ -1,0 +1,37 @@
+package org.peerlog.engine.table;
+
+import org.peerlog.engine.evaluation.Expansion;
+import org.peerlog.plan.Branch;
+import org.peerlog.plan.Target;
+import org.peerlog.value.Row;
+
+/** One goal with one binding, being evaluated. Each subclass sends its answers somewhere else. */
+abstract class Subgoal implements Expansion.Handler {
+  /** The table of the subgoal's goal. */
+  interface Owner {
+    /** Carries out an expansion of the subgoal's rules. */
+    void apply(Expansion expansion, Subgoal subgoal);
+
+    /** See {@link Expansion.Handler#suspend}. */
+    void park(Subgoal subgoal, Branch branch, Row arguments, Row frame);
+  }
+
+  final Owner owner;
+
+  /** Unique within its table, once one of its rules has been parked; until then 0. */
+  int number;
+
+  Subgoal(Owner owner) {
+    this.owner = owner;
+  }
+
+  @Override
+  public void forward(Target target, Row arguments) {
+    throw new IllegalStateException("a tail call from a subgoal that has no return address");
+  }
+
+  @Override
+  public final void suspend(Branch branch, Row arguments, Row frame) {
+    owner.park(this, branch, arguments, frame);
+  }
+}

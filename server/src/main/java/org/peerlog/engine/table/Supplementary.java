@@ -1,0 +1,74 @@
+package org.peerlog.engine.table;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.engine.collection.Chains;
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.evaluation.ResumePoint;
+import org.peerlog.value.Row;
+
+/**
+ * A supplementary relation: the rules that are parked at one call, grouped by the key that answers
+ * will find them by. Each is kept as a frame, which is the values of the variables that later steps
+ * read. Equal frames of one subgoal are kept once.
+ */
+final class Supplementary {
+  private static final int SUBGOAL_BYTES = 48;
+
+  private final CallingGoal caller;
+  private final RowSet frames;
+  private final List<Subgoal> subgoals = new ArrayList<>();
+  private final Chains byKey;
+
+  Supplementary(CallingGoal caller) {
+    this.caller = caller;
+    frames = new RowSet(caller.context().memory);
+    byKey = new Chains(caller.context().memory);
+  }
+
+  /** Returns whether the frame is new, and so now the newest under its key. */
+  boolean add(int key, Subgoal subgoal, Row frame) {
+    if (!RowSet.isNew(frames.add((long) subgoal.number << Integer.SIZE | key, frame))) {
+      return false;
+    }
+    caller.context().memory.reserve(SUBGOAL_BYTES);
+    subgoals.add(subgoal);
+    byKey.add(key);
+    return true;
+  }
+
+  int newest(int key) {
+    return byKey.newest(key);
+  }
+
+  int older(int frame) {
+    return byKey.older(frame);
+  }
+
+  /** Runs the rest of one parked rule with one answer. */
+  void resume(int frame, ResumePoint point, Row answer) {
+    Subgoal subgoal = subgoals.get(frame);
+    caller.context().agenda.spend(1);
+    subgoal.owner.apply(caller.evaluator().resume(point, frames.row(frame), answer), subgoal);
+  }
+
+  /**
+   * Puts it on the agenda to resume the frames from {@code newest} back to just before {@code end}.
+   */
+  void resumeLater(int newest, int end, ResumePoint point, Row answer) {
+    if (newest == end) {
+      return;
+    }
+    Agenda agenda = caller.context().agenda;
+    agenda.add(
+        caller.level(),
+        () -> {
+          int frame = newest;
+          do {
+            resume(frame, point, answer);
+            frame = older(frame);
+          } while (frame != end && agenda.hasFuel());
+          resumeLater(frame, end, point, answer);
+        });
+  }
+}

@@ -1,0 +1,51 @@
+package org.peerlog.engine.table;
+
+import java.util.BitSet;
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.exchange.Waits;
+import org.peerlog.engine.wire.CallHeaders;
+import org.peerlog.memory.MemoryAccount;
+
+/** What all the tables of one site share. */
+public final class TableContext {
+  final int node;
+  final MemoryAccount memory;
+  final Agenda agenda;
+  final Router router;
+  final CallHeaders headers;
+  final Waits waits;
+
+  /** Every binding that any {@link Subquery} here was given. Most have only one or two. */
+  final RowSet bindings;
+
+  /** Those of the {@link #bindings} that were traced, and found to have no answers. */
+  final BitSet barren = new BitSet(0);
+
+  int goalTables;
+
+  public TableContext(int node, MemoryAccount memory, Agenda agenda, Router router, Waits waits) {
+    this.node = node;
+    this.memory = memory;
+    this.agenda = agenda;
+    this.router = router;
+    this.headers = new CallHeaders(memory);
+    this.waits = waits;
+    this.bindings = new RowSet(memory);
+  }
+
+  public MemoryAccount memory() {
+    return memory;
+  }
+
+  public Agenda agenda() {
+    return agenda;
+  }
+
+  public Router router() {
+    return router;
+  }
+
+  public CallHeaders headers() {
+    return headers;
+  }
+}

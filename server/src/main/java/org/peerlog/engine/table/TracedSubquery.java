@@ -1,0 +1,39 @@
+package org.peerlog.engine.table;
+
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.value.Row;
+
+/**
+ * A chain of tail calls whose first caller has many bindings. Forwarding each would walk a shared
+ * part of the graph once for each. Instead, a binding is evaluated once, under a new tag of its own
+ * that is called a vertex, and the caller is told which tags lead to that vertex. The caller's
+ * {@link CallGraph} works out from those edges which answers belong to which of its bindings.
+ */
+public final class TracedSubquery extends Subquery {
+  public TracedSubquery(GoalTable table, CallHeader header, boolean discloses) {
+    super(table, header, discloses, 2);
+  }
+
+  @Override
+  public void add(long tag, Row binding) {
+    int kept = keep(ANY_TAG, binding);
+    int number = RowSet.numberOf(kept);
+    if (!context.barren.get(number)) {
+      enqueue(tag, kept, context.bindings.row(number));
+    }
+  }
+
+  /** A repeat runs after the first request for its binding, and so knows if that was barren. */
+  @Override
+  void run(Request request) {
+    int number = RowSet.numberOf(request.kept);
+    long vertex = CallGraph.vertexTag(context.node, number);
+    if (RowSet.isNew(request.kept) && evaluate(request, vertex) == GoalTable.Outcome.EMPTY) {
+      context.barren.set(number);
+    }
+    if (!context.barren.get(number)) {
+      context.router.edge(peer, header.address(), request.tag, vertex);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.peerlog.engine.wire;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.plan.Goal;
+import org.peerlog.value.Row;
+
+/**
+ * All that the bindings of one call have in common. A site has one object for each distinct header,
+ * made by its {@link CallHeaders}, so headers are compared by identity.
+ */
+public final class CallHeader {
+  public enum Kind {
+    /** The caller's own call: the return address is one of its tables. */
+    CALL,
+    /** A tail call, which passes on somebody else's return address. */
+    FORWARD,
+    /**
+     * The rows are not bindings but answers, on their way to the return address. The callee is
+     * offered the chance to run that address's continuation, whose goal this header has.
+     */
+    OFFER
+  }
+
+  private final int number;
+  private final Kind kind;
+  private final Goal goal;
+  private final ReturnAddress address;
+  private final int addressNumber;
+  private final int rowWidth;
+  final Row encodedAddress;
+  final Row encodedGoal;
+
+  // The headers that were last derived from this one.
+  @Nullable CallHeader forward;
+  @Nullable CallHeader offer;
+  @Nullable CallHeader withoutContinuation;
+
+  CallHeader(
+      int number,
+      Kind kind,
+      Goal goal,
+      ReturnAddress address,
+      int addressNumber,
+      Row encodedAddress,
+      Row encodedGoal) {
+    this.number = number;
+    this.kind = kind;
+    this.goal = goal;
+    this.address = address;
+    this.addressNumber = addressNumber;
+    this.encodedAddress = encodedAddress;
+    this.encodedGoal = encodedGoal;
+    this.rowWidth =
+        kind == Kind.OFFER && address.continuation() != null
+            ? address.continuation().width()
+            : goal.adornment().given();
+  }
+
+  /** Unique at this site. */
+  public int number() {
+    return number;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public Goal goal() {
+    return goal;
+  }
+
+  public ReturnAddress address() {
+    return address;
+  }
+
+  /** The same for all of this site's headers with an equal address. */
+  public int addressNumber() {
+    return addressNumber;
+  }
+
+  int rowWidth() {
+    return rowWidth;
+  }
+}

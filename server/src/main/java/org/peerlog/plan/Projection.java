@@ -1,0 +1,81 @@
+package org.peerlog.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/** Makes one encoded row from some columns of another and some constants, without decoding. */
+public final class Projection {
+  private static final int CONSTANT = -1;
+
+  /** For each column of the result, a column of the source or {@link #CONSTANT}. */
+  private final int[] columns;
+
+  private final Row[] constants;
+
+  /** Whether the result is neighbouring columns of the source, in their order. */
+  private final boolean isRange;
+
+  /**
+   * @param operands constants, and slots that stand for the source's columns
+   */
+  Projection(List<Operand> operands) {
+    columns = new int[operands.size()];
+    constants = new Row[columns.length];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = operands.get(i) instanceof Operand.Slot(int column) ? column : CONSTANT;
+      constants[i] = columns[i] == CONSTANT ? Row.of(operands.get(i).in(Value.NONE)) : Row.EMPTY;
+    }
+    isRange =
+        IntStream.range(0, columns.length)
+            .allMatch(i -> columns[0] >= 0 && columns[i] == columns[0] + i);
+  }
+
+  /**
+   * From a call's answer to its rule's. Null unless the rule takes every answer of the call, and
+   * does nothing more than give some of its columns.
+   */
+  public static @Nullable Projection toEmit(Match match, Branch[] next) {
+    if (match.comparedColumns().findAny().isPresent()
+        || next.length != 1
+        || !(next[0].step() instanceof Step.Emit emit)) {
+      return null;
+    }
+    List<Operand> operands = new ArrayList<>();
+    for (Operand operand : emit.answer()) {
+      if (!(operand instanceof Operand.Slot(int slot))) {
+        operands.add(operand);
+      } else if (slot >= match.firstNew()) {
+        operands.add(new Operand.Slot(slot - match.firstNew()));
+      } else {
+        return null;
+      }
+    }
+    return new Projection(operands);
+  }
+
+  /** Whether a result is a view of its source, and so takes no memory. */
+  public boolean makesViews() {
+    return isRange;
+  }
+
+  public Row apply(Row source) {
+    if (isRange) {
+      return columns.length == 0 ? Row.EMPTY : source.columns(columns[0], columns.length);
+    }
+    var out = new ByteWriter(source.length());
+    for (int i = 0; i < columns.length; i++) {
+      Row value = columns[i] == CONSTANT ? constants[i] : source.columns(columns[i], 1);
+      if (out.size() + value.length() > Row.MAX_BYTES) {
+        throw MemoryLimitException.tooLarge();
+      }
+      out.putRaw(value);
+    }
+    return out.asRow();
+  }
+}

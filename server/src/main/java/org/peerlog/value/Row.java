@@ -1,0 +1,199 @@
+package org.peerlog.value;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some values one after another, in the form that {@link ByteWriter#putValue} gives them. Equal
+ * values have equal bytes, so rows are compared, hashed and copied without being decoded.
+ *
+ * <p>A row is a view of part of an array that it does not own. A method that is passed a row may
+ * use it only until it returns, unless it says otherwise; {@link #copy} makes one that lasts.
+ */
+public final class Row {
+  /** The row with no columns. */
+  public static final Row EMPTY = new Row(new byte[0], 0, 0);
+
+  /** The largest row that a query may make. Two of them, joined, still fit in a frame. */
+  public static final int MAX_BYTES = 10 << 20;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final byte[] bytes;
+  private final int from;
+  private final int to;
+
+  public Row(byte[] bytes, int from, int to) {
+    this.bytes = bytes;
+    this.from = from;
+    this.to = to;
+  }
+
+  public static Row of(Value... values) {
+    var out = new ByteWriter(32);
+    for (Value value : values) {
+      out.putValue(value);
+    }
+    return out.asRow();
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int from() {
+    return from;
+  }
+
+  public int to() {
+    return to;
+  }
+
+  /** The number of bytes. */
+  public int length() {
+    return to - from;
+  }
+
+  public Row copy() {
+    return new Row(Arrays.copyOfRange(bytes, from, to), 0, to - from);
+  }
+
+  public ByteReader reader() {
+    return new ByteReader(bytes, from, to);
+  }
+
+  public Value[] values() {
+    List<Value> values = new ArrayList<>();
+    for (ByteReader in = reader(); in.remaining() > 0; ) {
+      values.add(in.getValue());
+    }
+    return values.toArray(Value.NONE);
+  }
+
+  /** For a row that is known to have this width. */
+  public Value[] values(int width) {
+    var values = new Value[width];
+    ByteReader in = reader();
+    for (int i = 0; i < width; i++) {
+      values[i] = in.getValue();
+    }
+    return values;
+  }
+
+  /** A view of all but the first {@code count} columns. */
+  public Row after(int count) {
+    return new Row(bytes, skip(from, count), to);
+  }
+
+  /** A new row with this one's columns and then the other's. */
+  public Row concat(Row other) {
+    var both = new byte[length() + other.length()];
+    System.arraycopy(bytes, from, both, 0, length());
+    System.arraycopy(other.bytes, other.from, both, length(), other.length());
+    return new Row(both, 0, both.length);
+  }
+
+  /** A view of {@code count} neighbouring columns. */
+  public Row columns(int first, int count) {
+    int start = skip(from, first);
+    return new Row(bytes, start, skip(start, count));
+  }
+
+  /**
+   * Checks a row that another node sent.
+   *
+   * @throws MalformedException unless it is exactly this many well-formed values
+   */
+  public void checkWidth(int width) {
+    int at = from;
+    for (int i = 0; i < width; i++) {
+      at = isShortText(at) ? at + bytes[at] : afterCheckedValue(at);
+    }
+    if (at != to) {
+      throw new MalformedException("a row of the wrong width");
+    }
+  }
+
+  /** Whether this row's bytes stand at that place, where there must be room for them. */
+  public boolean isAt(byte[] array, int at) {
+    return Arrays.equals(bytes, from, to, array, at, at + length());
+  }
+
+  /** Whoever does not know the seed can't choose rows that hash alike. */
+  public long hash(long seed) {
+    long multiplier = seed * 0x9E3779B97F4A7C15L | 1;
+    long hash = seed + length();
+    long last = 0;
+    if (length() >= Long.BYTES) {
+      for (int at = from; at < to - Long.BYTES; at += Long.BYTES) {
+        hash = fold(hash ^ (long) WORDS.get(bytes, at), multiplier);
+      }
+      last = (long) WORDS.get(bytes, to - Long.BYTES);
+    } else {
+      for (int at = from; at < to; at++) {
+        last = last << Byte.SIZE | Byte.toUnsignedInt(bytes[at]);
+      }
+    }
+    return fold(fold(hash ^ last, multiplier), 0xD6E8FEB86659FD93L);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Row that && length() == that.length() && isAt(that.bytes, that.from);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) hash(SecretSeed.VALUE);
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(values());
+  }
+
+  private static long fold(long one, long other) {
+    return one * other ^ Math.unsignedMultiplyHigh(one, other);
+  }
+
+  /** The place after so many values. Nearly all values are short texts, which need no reader. */
+  private int skip(int start, int values) {
+    int at = start;
+    for (int i = 0; i < values; i++) {
+      if (isShortText(at)) {
+        at += bytes[at];
+      } else {
+        var in = new ByteReader(bytes, at, to);
+        in.skipValue();
+        at = in.position();
+      }
+    }
+    return at;
+  }
+
+  /** Such a text starts with one byte, which is the length of the whole value. */
+  private boolean isShortText(int at) {
+    return at < to && bytes[at] > 0 && bytes[at] <= to - at;
+  }
+
+  /** A value that is not in its one proper form could pass for another that is equal to it. */
+  private int afterCheckedValue(int at) {
+    var in = new ByteReader(bytes, at, to);
+    if (at < to && bytes[at] == ByteWriter.NOT_TEXT) {
+      in.getValue();
+      return in.position();
+    }
+    int length = in.getInt() - 1;
+    if (bytes[in.position() - 1] == 0) {
+      throw new MalformedException("a length with needless digits");
+    }
+    in.skip(length);
+    return in.position();
+  }
+}
