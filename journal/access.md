@@ -15,6 +15,8 @@ Tokens are only ever added, and "revoked" only ever set, so merging is a union a
 when it starts and after each change, until the other confirms. One rule closes the hole of the old disk: a copy that has started serves
 nothing but its state until it has merged its partner's set. That costs no availability, as it must meet its partner before serving anyway.
 
+The two copies were equals in this. [Now only the primary may change the set](owners-key.md).
+
 The price is that the set never shrinks, and is sent whole: about 80 bytes a token. That suits thousands of tokens, not millions; a member with
 more should use JWTs. Secrets are 256 random bits, so SHA-256 is enough, and a slow password hash would only tax every request.
 

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,12 +24,12 @@ import org.peerlog.client.Changes;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
-import org.peerlog.config.TextFiles;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.membership.MemberFolder;
+import org.peerlog.membership.OwnerFolder;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
-import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Placement;
 
 /** The steps of docs/membership.md, while the founders are being audited. */
 @Tag("long")
@@ -103,9 +104,13 @@ class MembershipIT {
         cluster.node(2).kill();
         var member = new MemberFolder(heir.folder());
         var claims = Claims.of("n2", List.of("p0", "p1", "p2", "p4", "p5"));
-        Path request = member.request(claims, new Endpoint("127.0.0.1", port, port + 1), false);
-        admin.admit(
-            List.of(TextFiles.parse(request, JoinRequest::read)), true, Duration.ofDays(99));
+        member.request(claims, new Endpoint("127.0.0.1", port, port + 1), false);
+        List<LocalNode> nodes = List.of(cluster.node(0), cluster.node(1), heir);
+        List<Placement> placements =
+            Stream.of(1, 2, 4, 5)
+                .map(i -> sign(cluster, "p" + i, nodes.get(i % 3), nodes.get((i + 1) % 3)))
+                .toList();
+        admin.admit(List.of(member.lastRequest()), placements, true, Duration.ofDays(99));
         member.install(
             List.of(admin.certificateFile(), admin.directoryFile(), admin.issuedFile("n2")));
         heir.start();
@@ -113,7 +118,7 @@ class MembershipIT {
         assertHoldsItsFacts(atHeir.apply("p2"));
         auditors.awaitAnswers("with the new machine");
 
-        admin.place("p0", "n0", "n2");
+        admin.place(sign(cluster, "p0", cluster.node(0), heir), false);
         member.install(List.of(admin.directoryFile()));
         await("the moved copy serves", () -> isServing(atHeir.apply("p0")));
         assertHoldsItsFacts(atHeir.apply("p0"));
@@ -122,6 +127,16 @@ class MembershipIT {
     } finally {
       heir.kill();
     }
+  }
+
+  private static Placement sign(
+      LocalCluster cluster, String peer, LocalNode primary, LocalNode replica) {
+    return new OwnerFolder(cluster.folder().resolve("owners").resolve(peer))
+        .place(
+            peer,
+            new MemberFolder(primary.folder()).lastRequest(),
+            new MemberFolder(replica.folder()).lastRequest(),
+            true);
   }
 
   private static void assertHoldsItsFacts(PeerClient copy) throws IOException {
@@ -135,14 +150,31 @@ class MembershipIT {
     int port = Ports.free(4);
     request(first, "bolt-a", port);
     request(second, "bolt-b", port + 2);
-    Launcher.run("authority", "admit", admin, requestOf(first), requestOf(second)).expect(0);
-    Launcher.run("authority", "place", admin, "bolt", "--primary=bolt-a", "--replica=bolt-b")
+    Path owner = first.folder().resolveSibling("bolt-owner");
+    Launcher.run(
+            "owner",
+            "place",
+            owner,
+            "bolt",
+            "--primary",
+            requestOf(first),
+            "--replica",
+            requestOf(second))
+        .expect(0);
+    Launcher.run(
+            "authority",
+            "admit",
+            admin,
+            requestOf(first),
+            requestOf(second),
+            owner.resolve("placement.txt"))
         .expect(0);
     install(admin, first, "bolt-a");
     install(admin, second, "bolt-b");
-    String token = Launcher.run("member", "token", first.folder(), "bolt").expect(0).out().strip();
     first.start();
     second.start();
+    await("the newcomer's copies meet", () -> first.log().contains("in step with the other copy"));
+    String token = Launcher.run("owner", "token", owner).expect(0).out().strip();
     var bolt = new PeerClient(http, List.of(URI.create("http://127.0.0.1:" + port)), "bolt", token);
     await("the newcomer serves", () -> isServing(bolt));
     return bolt;

@@ -29,8 +29,10 @@ final class Copies {
   private final List<URI> nodes;
   private final String prefix;
   private final String token;
+  private final String readOnlyToken;
+  private final boolean asAuditor;
 
-  Copies(HttpClient http, List<URI> nodes, String prefix, String token) {
+  Copies(HttpClient http, List<URI> nodes, String prefix, String token, boolean asAuditor) {
     if (nodes.isEmpty()) {
       throw new IllegalArgumentException("give the address of at least one node");
     }
@@ -47,6 +49,8 @@ final class Copies {
     this.nodes = List.copyOf(nodes);
     this.prefix = prefix;
     this.token = token;
+    this.readOnlyToken = Tokens.readOnly(token);
+    this.asAuditor = asAuditor;
   }
 
   List<URI> nodes() {
@@ -54,10 +58,14 @@ final class Copies {
   }
 
   Copies only(URI node) {
-    return new Copies(http, List.of(node), prefix, token);
+    return new Copies(http, List.of(node), prefix, token, asAuditor);
   }
 
-  /** Tries each copy in turn, so it is only for calls that change nothing. */
+  Copies asAuditor() {
+    return new Copies(http, nodes, prefix, token, true);
+  }
+
+  /** Tries each copy in turn, with the read-only form of the token. */
   byte[] read(Call call) throws IOException {
     return fromFirstAble(call, url -> bodyOf(send(url, call)));
   }
@@ -98,7 +106,7 @@ final class Copies {
     throw new IOException(problems.toString());
   }
 
-  /** Sends once, and once more only if a replica names the primary. */
+  /** Sends once, with the whole token, and once more only if a replica names the primary. */
   byte[] write(Call call) throws IOException {
     HttpResponse<byte[]> response = watch(nodes.getFirst().resolve(prefix + call.path()), call);
     if (response.statusCode() == 307) {
@@ -113,7 +121,8 @@ final class Copies {
 
   Future<HttpResponse<InputStream>> open(URI node, Call call) {
     return http.sendAsync(
-        request(node.resolve(prefix + call.path()), call), BodyHandlers.ofInputStream());
+        request(node.resolve(prefix + call.path()), call, readOnlyToken),
+        BodyHandlers.ofInputStream());
   }
 
   boolean responds(URI node) {
@@ -130,7 +139,7 @@ final class Copies {
    * the reply is awaited, the node is asked each second whether it is still there.
    */
   private HttpResponse<byte[]> watch(URI url, Call call) throws IOException {
-    var reply = http.sendAsync(request(url, call), BodyHandlers.ofByteArray());
+    var reply = http.sendAsync(request(url, call, token), BodyHandlers.ofByteArray());
     try {
       for (long heardAt = System.nanoTime(); ; ) {
         try {
@@ -173,7 +182,7 @@ final class Copies {
   private <T> HttpResponse<T> send(URI url, Call call, HttpResponse.BodyHandler<T> body)
       throws IOException {
     try {
-      return http.send(request(url, call), body);
+      return http.send(request(url, call, readOnlyToken), body);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted");
@@ -182,10 +191,14 @@ final class Copies {
     }
   }
 
-  private HttpRequest request(URI url, Call call) {
-    return HttpRequest.newBuilder(url)
+  private HttpRequest request(URI url, Call call, String bearer) {
+    HttpRequest.Builder request = HttpRequest.newBuilder(url);
+    if (asAuditor) {
+      request.header(PeerClient.ROLE_HEADER, "auditor");
+    }
+    return request
         .method(call.method(), call.body())
-        .header("Authorization", "Bearer " + token)
+        .header("Authorization", "Bearer " + bearer)
         .header("Content-Type", call.contentType())
         .timeout(call.timeout())
         .build();

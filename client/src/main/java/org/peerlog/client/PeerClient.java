@@ -28,6 +28,9 @@ import java.util.function.Supplier;
  * only the caller can know whether to send them again (see {@link Changes#ifVersion}).
  */
 public final class PeerClient {
+  /** With the value {@code auditor}, it has the node treat any token as an auditor's. */
+  public static final String ROLE_HEADER = "Peerlog-Role";
+
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
@@ -51,11 +54,13 @@ public final class PeerClient {
   private final Copies copies;
 
   /**
-   * @param nodes the addresses of the peer's copies, in the order to try them
+   * @param nodes the addresses of the peer's copies, in the order to try them. Put the primary
+   *     first: writes go to the first, and show its host the whole token (see {@link Tokens}).
    */
   public PeerClient(HttpClient http, List<URI> nodes, String peer, String token) {
     this.peer = peer;
-    this.copies = new Copies(http, nodes, "/v1/peers/" + URLEncoder.encode(peer, UTF_8), token);
+    this.copies =
+        new Copies(http, nodes, "/v1/peers/" + URLEncoder.encode(peer, UTF_8), token, false);
   }
 
   private PeerClient(String peer, Copies copies) {
@@ -65,6 +70,11 @@ public final class PeerClient {
 
   public String peer() {
     return peer;
+  }
+
+  /** A client that sees only what an auditor may, even with an owner's token. */
+  public PeerClient asAuditor() {
+    return new PeerClient(peer, copies.asAuditor());
   }
 
   /** A client for each copy alone, for what the two do not share, such as their disclosure logs. */
@@ -173,12 +183,27 @@ public final class PeerClient {
     return parse(copies.write(new Call("POST", "/tokens", JSON, body, CALL_TIMEOUT)));
   }
 
-  /** Harmless to repeat, so it tries each copy: two that can't reach each other both hear of it. */
+  /**
+   * Harmless to repeat. If the primary can't confirm it for both copies, the other copy is told
+   * directly, and this still throws: the token may yet work at one of them.
+   */
   @CanIgnoreReturnValue
   public JsonNode revokeToken(String id) throws IOException {
     String path = "/tokens/" + URLEncoder.encode(id, UTF_8);
-    return parse(
-        copies.read(new Call("DELETE", path, TEXT, BodyPublishers.noBody(), CALL_TIMEOUT)));
+    var call = new Call("DELETE", path, TEXT, BodyPublishers.noBody(), CALL_TIMEOUT);
+    try {
+      return parse(copies.write(call));
+    } catch (IOException e) {
+      if (copies.nodes().size() == 1
+          || (e instanceof RefusedException refused && refused.status() != 503)) {
+        throw e;
+      }
+      try {
+        return parse(copies.only(copies.nodes().getLast()).read(call));
+      } catch (IOException second) {
+        throw new IOException(e.getMessage() + "; at the other copy, " + second.getMessage(), e);
+      }
+    }
   }
 
   /** A zip file of the peer's rules, facts and past versions. Close it when done. */

@@ -196,6 +196,21 @@ class PeerClientTest {
     }
   }
 
+  @Test
+  void theWholeTokenGoesOnlyWithAChangeAndOnlyToTheFirstNode() throws IOException {
+    String token = Tokens.PREFIX + "whole";
+    var client =
+        new PeerClient(Http.standard(), List.of(node(503, "{}"), healthy()), "acme", token);
+    assertThat(client.ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+    client.status();
+    assertThat(requests).hasSize(4).allMatch(request -> request.contains(Tokens.readOnly(token)));
+    assertThat(Tokens.readOnly(token)).doesNotContain("whole");
+
+    requests.clear();
+    client.revokeToken("43c0");
+    assertThat(requests).map(request -> request.contains(token)).containsExactly(true, false);
+  }
+
   private static PeerClient client(URI... nodes) {
     return new PeerClient(Http.standard(), List.of(nodes), "acme", "secret");
   }

@@ -29,6 +29,7 @@ import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Tokens;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +77,7 @@ public final class IdentityProvider {
   }
 
   public static boolean looksLikeJwt(String secret) {
-    return !secret.startsWith(Token.PREFIX) && secret.indexOf('.') > 0;
+    return !secret.startsWith(Tokens.PREFIX) && secret.indexOf('.') > 0;
   }
 
   /** The holder of a JWT that was verified just now and is still live, or null. Never blocks. */

@@ -2,32 +2,36 @@ package org.peerlog.access;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One peer's tokens at one copy. Any thread may read; one thread at a time may merge.
  *
- * <p>Invariant: it only grows, and a token that is revoked stays so (a two-phase set). So the two
- * copies agree once each has merged the other's, in any order, and an old disk can't undo a
- * revocation that the partner knows of.
+ * <p>Invariant: a token that is revoked stays so. At the primary the set only grows (a two-phase
+ * set), so an old disk can't undo a revocation that the replica knows of. The replica has the
+ * primary's list, with any revocations of its own.
  */
 public final class Keyring {
   private final TokenFile saved;
   private volatile Map<String, Token> byHash = Map.of();
   private boolean unsaved;
+  private @Nullable SignedTokens primarysList;
 
   /**
-   * @param granted the operator's tokens, which outlive the data folder
+   * @param granted the tokens that `cluster init` made, which outlive the data folder
    * @param saved where all are kept from now on
    */
   Keyring(TokenFile granted, TokenFile saved) throws IOException {
     this.saved = saved;
     byHash = with(granted.read());
     byHash = with(saved.read());
+    primarysList = saved.readSigned();
   }
 
   /**
@@ -59,7 +63,32 @@ public final class Keyring {
 
   /** Durable when it returns. */
   void merge(Collection<Token> others) throws IOException {
-    Map<String, Token> merged = with(others);
+    become(with(others));
+  }
+
+  /** At the replica: the list that {@link #follow} last saved. */
+  @Nullable SignedTokens primarysList() {
+    return primarysList;
+  }
+
+  /**
+   * At the replica: takes the primary's list in place of its own, since a token that the primary
+   * does not know could never be listed or revoked there. Durable when it returns.
+   */
+  void follow(SignedTokens list) throws IOException {
+    var next = new HashMap<String, Token>();
+    list.tokens().forEach(token -> next.put(token.sha256(), token));
+    byHash.values().stream().filter(Token::revoked).forEach(t -> next.put(t.sha256(), t));
+    become(next);
+    if (primarysList == null
+        || !primarysList.tokens().equals(list.tokens())
+        || !Arrays.equals(primarysList.signer(), list.signer())) {
+      saved.writeSigned(list);
+      primarysList = list;
+    }
+  }
+
+  private void become(Map<String, Token> merged) throws IOException {
     if (!merged.equals(byHash)) {
       // In effect first: a full disk must not keep a revoked token alive.
       byHash = merged;

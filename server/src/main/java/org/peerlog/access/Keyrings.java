@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.KeyPair;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.transport.Links;
+import org.peerlog.trust.Placement;
 import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,9 +33,12 @@ import org.slf4j.LoggerFactory;
 /**
  * The tokens of every peer on this node, kept in step with each peer's other copy.
  *
- * <p>A copy offers its whole keyring to its partner when it starts and after each change, again and
+ * <p>A copy offers its whole list to its partner when it starts and after each change, again and
  * again until the partner replies with its own. Tokens do not go through the peer's log, since
  * writes stop while a copy is down, and a revocation must not.
+ *
+ * <p>Invariant: only the primary changes the list. It signs what it sends, and takes back from the
+ * replica only a list that it signed itself, or that a former primary signed whom the owner names.
  */
 public final class Keyrings implements Links.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keyrings.class);
@@ -43,6 +49,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private final int node;
   private final Supplier<Directory> directory;
   private final Links links;
+  private final Signers signers;
   private final Map<Integer, Exchange> byPeer = new ConcurrentHashMap<>();
 
   /** The peers that the last directory put here. Guarded by this. */
@@ -56,6 +63,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("tokens").daemon().factory());
 
+  /** This node's public key, as that thread last saw it. */
+  private byte[] signingKey = new byte[0];
+
   private static final class Exchange {
     final int peer;
     final Keyring keyring;
@@ -67,6 +77,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     /** The node that has all of this keyring. A peer's other copy may move to one that has not. */
     int confirmedBy = NOBODY;
 
+    /** Whether this copy was the primary when it last spoke. */
+    boolean wasPrimary;
+
+    /** The primary's last list, which is sent again and again while the replica is down. */
+    @Nullable SignedTokens signed;
+
     volatile boolean heardFromPartner;
 
     Exchange(int peer, Keyring keyring) {
@@ -75,11 +91,18 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
   }
 
-  public Keyrings(int node, Supplier<Directory> directory, Links links, Path nodeFolder, Path data)
+  public Keyrings(
+      int node,
+      Supplier<Directory> directory,
+      Signers signers,
+      Links links,
+      Path nodeFolder,
+      Path data)
       throws IOException {
     this.node = node;
     this.directory = directory;
     this.links = links;
+    this.signers = signers;
     this.nodeFolder = nodeFolder;
     this.data = data;
     follow(directory.get());
@@ -124,7 +147,19 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return exchange(peer).heardFromPartner;
   }
 
-  /** Completes once it is on this disk, with whether it is on the partner's too. */
+  /**
+   * Checks an {@link OwnerProof}, which takes a millisecond or so.
+   *
+   * @throws UnauthenticatedException unless the peer's owner has just signed it
+   */
+  public Caller identifyOwner(Peer peer, String proof, long nowMillis) {
+    return OwnerProof.verify(proof, signers.placements().apply(peer), nowMillis);
+  }
+
+  /**
+   * Completes once it is on this disk, with whether it is on the partner's too. At the replica that
+   * is never so.
+   */
   public CompletableFuture<Boolean> add(Peer peer, Token token) {
     Exchange exchange = exchange(peer);
     var atBothCopies = new CompletableFuture<Boolean>();
@@ -132,14 +167,16 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         () -> {
           try {
             exchange.keyring.merge(List.of(token));
+            if (peer.primary() != node) {
+              atBothCopies.complete(false);
+              return;
+            }
             exchange.waiting.add(
                 atBothCopies.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
           } catch (IOException e) {
             atBothCopies.completeExceptionally(e);
           }
-          exchange.offer++;
-          exchange.confirmedBy = NOBODY;
-          send(exchange, false, exchange.offer);
+          offerAfresh(exchange);
         });
     return atBothCopies;
   }
@@ -178,7 +215,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       LOG.warn("node {} sent tokens for peer {}, and is not its other copy", from, message.peer());
       return;
     }
-    later(() -> merge(exchange, from, message));
+    later(() -> take(exchange, peer, message));
   }
 
   @Override
@@ -191,28 +228,73 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     later(this::offerUnconfirmed);
   }
 
-  private void merge(Exchange exchange, int partner, KeyringMessage message) {
+  private void take(Exchange exchange, Peer peer, KeyringMessage message) {
+    SignedTokens list = message.list();
     try {
-      exchange.keyring.merge(message.tokens());
+      if (peer.primary() == node) {
+        takeBack(exchange, peer, list);
+      } else if (list != null && !message.isReply() && !exchange.heardFromPartner) {
+        // The primary must see this disk's list before its own replaces it. Its reply will follow.
+        send(exchange, false, exchange.offer);
+        return;
+      } else if (list != null) {
+        exchange.keyring.follow(list);
+        exchange.heardFromPartner = true;
+      }
     } catch (IOException e) {
-      LOG.error("can't save the tokens of peer {}: {}", exchange.peer, e.toString());
+      LOG.error("can't save the tokens of {}: {}", peer.name(), e.toString());
       return;
     }
-    exchange.heardFromPartner = true;
     if (!message.isReply()) {
       send(exchange, true, message.offer());
-    } else if (message.offer() == exchange.offer) {
-      exchange.confirmedBy = partner;
+    } else if (message.offer() == exchange.offer && exchange.heardFromPartner) {
+      exchange.confirmedBy = peer.partnerOf(node);
       exchange.waiting.forEach(change -> change.complete(true));
       exchange.waiting.clear();
     }
   }
 
+  /** The primary may be on an old or empty disk. */
+  private void takeBack(Exchange exchange, Peer peer, @Nullable SignedTokens list)
+      throws IOException {
+    List<Token> before = exchange.keyring.tokens();
+    boolean isFirst = !exchange.heardFromPartner;
+    if (list != null && !Set.copyOf(before).containsAll(list.tokens())) {
+      Placement placement = signers.placements().apply(peer);
+      String former = isFirst ? placement.formerPrimary() : Placement.NOBODY;
+      if (list.isSignedByOneOf(List.of(placement.primary().key(), former), placement.peer())) {
+        exchange.keyring.merge(list.tokens());
+      } else {
+        LOG.warn("{}: ignoring the replica's tokens, which no trusted primary signed", peer.name());
+      }
+    }
+    exchange.heardFromPartner = true;
+    if (isFirst || !before.equals(exchange.keyring.tokens())) {
+      offerAfresh(exchange);
+    }
+  }
+
+  private void offerAfresh(Exchange exchange) {
+    exchange.offer++;
+    exchange.confirmedBy = NOBODY;
+    send(exchange, false, exchange.offer);
+  }
+
   private void offerUnconfirmed() {
+    byte[] key = signers.node().get().getPublic().getEncoded();
+    boolean hasNewKey = !Arrays.equals(key, signingKey);
+    signingKey = key;
     for (Exchange exchange : byPeer.values()) {
       Peer peer = directory.get().peer(exchange.peer);
-      if (peer != null && exchange.confirmedBy != peer.partnerOf(node)) {
-        exchange.waiting.removeIf(CompletableFuture::isDone);
+      if (peer == null) {
+        continue;
+      }
+      exchange.waiting.removeIf(CompletableFuture::isDone);
+      boolean isPrimary = peer.primary() == node;
+      if (hasNewKey || isPrimary != exchange.wasPrimary) {
+        exchange.wasPrimary = isPrimary;
+        offerAfresh(exchange); // The replica's list must bear the present primary's signature.
+      } else if (exchange.confirmedBy != peer.partnerOf(node)) {
         send(exchange, false, exchange.offer);
       }
     }
@@ -221,10 +303,28 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private void send(Exchange exchange, boolean isReply, long offer) {
     Peer peer = directory.get().peer(exchange.peer);
     if (peer != null && peer.livesOn(node)) {
-      var message = new KeyringMessage(exchange.peer, isReply, offer, exchange.keyring.tokens());
+      var message = new KeyringMessage(exchange.peer, isReply, offer, listOf(exchange, peer));
       links.send(peer.partnerOf(node), message.encode());
       links.flush();
     }
+  }
+
+  private @Nullable SignedTokens listOf(Exchange exchange, Peer peer) {
+    if (peer.primary() != node) {
+      return exchange.keyring.primarysList();
+    }
+    if (!exchange.heardFromPartner) {
+      return null;
+    }
+    List<Token> tokens = exchange.keyring.tokens();
+    KeyPair keys = signers.node().get();
+    SignedTokens last = exchange.signed;
+    if (last == null
+        || !last.tokens().equals(tokens)
+        || !Arrays.equals(last.signer(), keys.getPublic().getEncoded())) {
+      exchange.signed = SignedTokens.sign(peer.name().toString(), tokens, keys);
+    }
+    return exchange.signed;
   }
 
   private void later(Runnable task) {

@@ -1,13 +1,11 @@
 package org.peerlog.access;
 
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.client.Tokens;
 
 /**
  * What a node keeps of a bearer token: never the secret, only its hash. A secret is 256 random
@@ -19,14 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record Token(String sha256, String name, Role role, long expiresAtMillis, boolean revoked) {
   public static final long NEVER = Long.MAX_VALUE;
 
-  /** Lets secret scanners find a token that leaked, and tells it from a JWT. */
-  static final String PREFIX = "plg_";
-
   private static final SecureRandom RANDOM = new SecureRandom();
-
-  /** Finding the algorithm costs twice as much as hashing a secret. */
-  private static final ThreadLocal<MessageDigest> DIGEST =
-      ThreadLocal.withInitial(Token::newDigest);
 
   private static final int SECRET_BYTES = 32;
   private static final int ID_DIGITS = 12;
@@ -48,7 +39,7 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
   public static Minted mint(String name, Role role, @Nullable Instant expires) {
     byte[] bits = new byte[SECRET_BYTES];
     RANDOM.nextBytes(bits);
-    String secret = PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
+    String secret = Tokens.PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
     long expiresAtMillis = expires == null ? NEVER : expires.toEpochMilli();
     return new Minted(new Token(hash(secret), name, role, expiresAtMillis, false), secret);
   }
@@ -67,14 +58,6 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
   }
 
   static String hash(String secret) {
-    return HexFormat.of().formatHex(DIGEST.get().digest(secret.getBytes(StandardCharsets.UTF_8)));
-  }
-
-  private static MessageDigest newDigest() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
-    }
+    return HexFormat.of().formatHex(Tokens.hash(secret));
   }
 }

@@ -12,6 +12,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
 
 /** One peer's hashed tokens, in a file that only its owner can read and that is replaced whole. */
 public final class TokenFile {
@@ -51,11 +55,35 @@ public final class TokenFile {
   }
 
   public void write(Collection<Token> tokens) throws IOException {
-    Path folder = Files.createDirectories(path.resolveSibling(""));
+    replace(path, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(tokens));
+  }
+
+  /** The primary's list, which a replica keeps beside its own. Null if there is none. */
+  @Nullable SignedTokens readSigned() throws IOException {
+    Path file = signedPath();
+    try {
+      return Files.exists(file)
+          ? SignedTokens.decode(new ByteReader(Files.readAllBytes(file)))
+          : null;
+    } catch (MalformedException e) {
+      throw new IOException(file + " is damaged; delete it, and the primary will send it again", e);
+    }
+  }
+
+  void writeSigned(SignedTokens list) throws IOException {
+    replace(signedPath(), list.encode(new ByteWriter(256)).toArray());
+  }
+
+  private Path signedPath() {
+    return path.resolveSibling(path.getFileName() + ".signed");
+  }
+
+  private static void replace(Path file, byte[] bytes) throws IOException {
+    Path folder = Files.createDirectories(file.resolveSibling(""));
     Path draft = Files.createTempFile(folder, "draft", null); // Readable only by its owner.
-    Files.write(draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(tokens));
+    Files.write(draft, bytes);
     sync(draft);
-    Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(folder);
   }
 

@@ -18,6 +18,7 @@ import org.peerlog.cli.data.RulesCommand;
 import org.peerlog.cli.input.Durations;
 import org.peerlog.cli.membership.AuthorityCommand;
 import org.peerlog.cli.membership.MemberCommand;
+import org.peerlog.cli.membership.OwnerCommand;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
@@ -61,6 +62,7 @@ public final class Main {
           NodeCommand.class,
           TrainCommand.class,
           MemberCommand.class,
+          OwnerCommand.class,
           AuthorityCommand.class,
           CompletionCommand.class);
 

@@ -59,6 +59,11 @@ public final class NodeFolder implements Supplier<Directory> {
     } catch (TrustException e) {
       throw new ConfigException(root.resolve(CERTIFICATE) + ": " + e.getMessage(), e);
     }
+    try {
+      holdToOwners(signed);
+    } catch (TrustException e) {
+      throw new ConfigException(root.resolve(DIRECTORY) + ": " + e.getMessage(), e);
+    }
     if (!isHttps() && !Endpoint.isLoopback(listenHost())) {
       throw new ConfigException(
           ("%s: listen = %s would expose plain HTTP, since this node is listed at %s. Remove the"
@@ -155,13 +160,15 @@ public final class NodeFolder implements Supplier<Directory> {
   /**
    * Saves and adopts a directory, if it is newer than ours.
    *
-   * @throws TrustException if the authority did not sign it
+   * @throws TrustException if the authority did not sign it, or if it places one of this node's
+   *     peers against its owner's will
    */
   public synchronized boolean offer(String text) {
     SignedDirectory offered = SignedDirectory.verify(text, authority);
     if (offered.serial() <= signed.serial()) {
       return false;
     }
+    holdToOwners(offered);
     try {
       TextFiles.replace(root.resolve(DIRECTORY), text);
     } catch (ConfigException e) {
@@ -172,6 +179,11 @@ public final class NodeFolder implements Supplier<Directory> {
     LOG.info("Now using directory {}", offered.serial());
     directoryListeners.forEach(listener -> listener.accept(offered.directory()));
     return true;
+  }
+
+  /** A node that could not remember an owner would believe the next one, so that is an error. */
+  private void holdToOwners(SignedDirectory directory) {
+    KnownOwners.check(root, directory.register(), address.id()).save();
   }
 
   /** Picks up a directory or certificate that was put in the folder. A bad one is only logged. */

@@ -1,5 +1,6 @@
 package org.peerlog.http;
 
+import static io.vertx.core.http.HttpMethod.DELETE;
 import static java.util.Objects.requireNonNull;
 
 import io.vertx.core.Future;
@@ -9,6 +10,10 @@ import java.io.IOException;
 import org.peerlog.access.Caller;
 import org.peerlog.access.IdentityProvider;
 import org.peerlog.access.Keyring;
+import org.peerlog.access.OwnerProof;
+import org.peerlog.access.Role;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.Tokens;
 import org.peerlog.copy.Copy;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
@@ -44,11 +49,17 @@ final class Gate {
               .formatted(peer.name()));
     }
     return identify(exchange, peer, keyring, secret)
-        .map(caller -> authorise(new Call(exchange, caller, copy), route));
+        .map(
+            caller ->
+                authorise(new Call(exchange, asRequested(exchange, caller), copy), route, secret));
   }
 
   private Future<Caller> identify(Exchange exchange, Peer peer, Keyring keyring, String secret) {
     long now = access.clock().millis();
+    if (OwnerProof.looksLikeOne(secret)) {
+      exchange.request().pause();
+      return exchange.inBackground(() -> access.keyrings().identifyOwner(peer, secret, now));
+    }
     IdentityProvider provider =
         IdentityProvider.looksLikeJwt(secret)
             ? access.identityProviders().get(peer.name().toString())
@@ -70,7 +81,16 @@ final class Gate {
     }
   }
 
-  private Call authorise(Call call, ApiRoute route) {
+  /** An owner may ask to be taken for an auditor, to run a query that someone else wrote. */
+  private static Caller asRequested(Exchange exchange, Caller caller) {
+    String role = exchange.request().getHeader(PeerClient.ROLE_HEADER);
+    if (role != null && !role.equals(Role.AUDITOR.code())) {
+      throw Refusal.invalid("the header " + PeerClient.ROLE_HEADER + " can only say auditor");
+    }
+    return role == null ? caller : new Caller(caller.name(), Role.AUDITOR);
+  }
+
+  private Call authorise(Call call, ApiRoute route, String secret) {
     call.exchange().authenticated();
     if (!call.caller().role().includes(route.role())) {
       throw Refusal.forbidden("only the peer's owner may do this; use an owner's token");
@@ -81,6 +101,11 @@ final class Gate {
       throw address == null
           ? call.notServing()
           : Refusal.redirect(address.url() + call.exchange().request().path());
+    }
+    // The replica's host sees read-only tokens, so they must change nothing at the primary.
+    boolean changes = route.needs() == ApiRoute.Needs.PRIMARY || route.method().equals(DELETE);
+    if (changes && primary == services.node().id() && Tokens.isReadOnly(secret)) {
+      throw Refusal.forbidden("that is the read-only form of a token; send the whole token");
     }
     return call;
   }

@@ -61,7 +61,7 @@ final class Routes {
     var rules = new RulesRoutes(bodies);
     Keyrings keyrings = services.access().keyrings();
     var status = new StatusRoutes(services.node().id(), services.directory(), keyrings);
-    var tokens = new TokenRoutes(keyrings, services.access().clock(), bodies);
+    var tokens = new TokenRoutes(services.node().id(), keyrings, services.access().clock(), bodies);
     var disclosures = new DisclosureRoute(services.access().disclosures());
     this.table =
         List.of(
@@ -80,7 +80,7 @@ final class Routes {
             new ApiRoute(GET, "/backup", OWNER, CURRENT_TOKENS, new BackupRoute()::backUp),
             new ApiRoute(GET, "/disclosures", OWNER, CURRENT_TOKENS, disclosures::page),
             new ApiRoute(GET, "/tokens", OWNER, CURRENT_TOKENS, tokens::listTokens),
-            new ApiRoute(POST, "/tokens", OWNER, CURRENT_TOKENS, tokens::createToken),
+            new ApiRoute(POST, "/tokens", OWNER, PRIMARY, tokens::createToken),
             new ApiRoute(DELETE, "/tokens/:id", OWNER, CURRENT_TOKENS, tokens::revokeToken));
   }
 

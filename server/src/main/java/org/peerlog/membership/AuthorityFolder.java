@@ -14,12 +14,14 @@ import java.util.function.UnaryOperator;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
+import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.trust.Authority;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
+import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 import org.peerlog.trust.SignedDirectory;
 
@@ -77,9 +79,11 @@ public final class AuthorityFolder {
    * Issues a certificate for each request, and lists its node. That joins a node, moves it, renews
    * its certificate or lets it hold more peers.
    *
+   * @param placements needed for each peer whose node gets another key or address
    * @param replace whether a listed node may be given another key
    */
-  public void admit(List<JoinRequest> requests, boolean replace, Duration lifetime) {
+  public void admit(
+      List<JoinRequest> requests, List<Placement> placements, boolean replace, Duration lifetime) {
     change(
         before -> {
           Register register = before;
@@ -91,8 +95,14 @@ public final class AuthorityFolder {
               checkReplacement(register, name, replace, replaced);
             }
             register = register.withNode(name, request.endpoint(), key);
+          }
+          for (Placement placement : placements) {
+            register = withPlacement(register, placement, false, requests);
+          }
+          for (JoinRequest request : requests) {
             checkFit(register, request);
           }
+          checkConsent(register);
           for (JoinRequest request : requests) {
             TextFiles.replace(issuedFile(request.claims().node()), issue(request, lifetime));
           }
@@ -100,28 +110,13 @@ public final class AuthorityFolder {
         });
   }
 
-  /** Adds a peer, or moves one of its copies. */
-  public void place(String peer, String primary, String replica) {
-    Claims.checkName("peer", peer);
-    if (primary.equals(replica)) {
-      throw new ConfigException("the two copies of " + peer + " must be on different nodes");
-    }
-    change(
-        register -> {
-          int first = willingNode(register, primary, peer);
-          int second = willingNode(register, replica, peer);
-          if (register
-              .peer(peer)
-              .filter(p -> !p.livesOn(first) && !p.livesOn(second))
-              .isPresent()) {
-            throw new ConfigException(
-                "moving both copies of "
-                    + peer
-                    + " at once would lose its facts; move one, wait until it is serving, and then"
-                    + " move the other");
-          }
-          return register.withPeer(peer, first, second);
-        });
+  /**
+   * Adds a peer, or moves one of its copies.
+   *
+   * @param newOwner whether a listed peer may be given another owner's key
+   */
+  public void place(Placement placement, boolean newOwner) {
+    change(register -> withPlacement(register, placement, newOwner, List.of()));
   }
 
   /** Removes a peer, and those of its nodes that hold no other. */
@@ -239,15 +234,80 @@ public final class AuthorityFolder {
     }
   }
 
+  /**
+   * @param admitted the requests whose certificates are being issued in the same step
+   */
+  private Register withPlacement(
+      Register register, Placement placement, boolean newOwner, List<JoinRequest> admitted) {
+    String peer = placement.peer();
+    int first = willingNode(register, placement.primary(), peer, admitted);
+    int second = willingNode(register, placement.replica(), peer, admitted);
+    if (first == second) {
+      throw new ConfigException("the two copies of " + peer + " must be on different nodes");
+    }
+    Peer listed = register.peer(peer).orElse(null);
+    if (listed != null) {
+      checkSuccession(register.placement(peer), placement, newOwner);
+      if (!listed.livesOn(first) && !listed.livesOn(second)) {
+        throw new ConfigException(
+            "moving both copies of "
+                + peer
+                + " at once would lose its facts; move one, wait until it is serving, and then"
+                + " move the other");
+      }
+    }
+    return register.withPeer(placement, first, second);
+  }
+
+  /** The peer's nodes check the same, and would refuse the whole directory. */
+  private static void checkSuccession(Placement before, Placement next, boolean newOwner) {
+    if (before.ownerKey().equals(next.ownerKey())) {
+      if (next.signedAtMillis() < before.signedAtMillis()) {
+        throw new ConfigException(
+            "the owner of " + next.peer() + " has signed a later placement than this one");
+      }
+    } else if (!newOwner) {
+      throw new ConfigException(
+          ("%s is listed with another owner's key. If that key was lost or stolen, have both its"
+                  + " nodes forget it, and then say `place --new-owner`.")
+              .formatted(next.peer()));
+    }
+  }
+
+  private static void checkConsent(Register register) {
+    for (Register.Node node : register.nodes()) {
+      for (String peer : register.peersOn(node.address().id())) {
+        Placement signed = register.placement(peer);
+        if (!List.of(signed.primary(), signed.replica()).contains(node.host())) {
+          throw new ConfigException(
+              ("node %s holds %s, whose owner has not signed for its new key or address; give the"
+                      + " placement from `peerlog owner place` as well")
+                  .formatted(node.address().name(), peer));
+        }
+      }
+    }
+  }
+
   /** Other nodes would refuse one whose certificate does not name all its peers. */
-  private int willingNode(Register register, String name, String peer) {
-    Register.Node node = register.node(name).orElseThrow(() -> unknown("node", name));
-    if (!Claims.of(issued(name)).peers().contains(peer)) {
+  private int willingNode(
+      Register register, Placement.Host host, String peer, List<JoinRequest> admitted) {
+    NodeAddress node =
+        register
+            .node(host)
+            .orElseThrow(() -> unknown("node", "at " + host.url() + " with the key " + host.key()))
+            .address();
+    Claims claims =
+        admitted.stream()
+            .map(JoinRequest::claims)
+            .filter(asked -> asked.node().equals(node.name()))
+            .findAny()
+            .orElseGet(() -> Claims.of(issued(node.name())));
+    if (!claims.peers().contains(peer)) {
       throw new ConfigException(
           "the certificate of node %s does not name %s; admit a request from it that does"
-              .formatted(name, peer));
+              .formatted(node.name(), peer));
     }
-    return node.address().id();
+    return node.id();
   }
 
   private static ConfigException unknown(String kind, String name) {

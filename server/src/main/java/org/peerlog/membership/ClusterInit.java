@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
+import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.TrustException;
@@ -81,31 +83,51 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
     if (peers.stream().distinct().count() < peers.size()) {
       throw new ConfigException("a peer is named twice; each needs a name of its own");
     }
-    for (String name : List.of("cluster.json", "ca.pem", "authority", "nodes")) {
+    for (String name : List.of("cluster.json", "ca.pem", "authority", "nodes", "owners")) {
       if (Files.exists(folder.resolve(name))) {
         throw new ConfigException(
             folder.resolve(name) + " exists already; choose another folder, or delete this one");
       }
     }
     try {
-      Register placed = placePeers();
       List<Endpoint> endpoints = endpoints();
       write(
-          placed,
           IntStream.range(0, hosts.size())
-              .mapToObj(node -> member(node, endpoints.get(node), placed.peersOn(node)))
+              .mapToObj(node -> member(node, endpoints.get(node), peersOn(node)))
               .toList());
     } catch (TrustException e) {
       throw new ConfigException(String.valueOf(e.getMessage()), e);
     }
   }
 
-  private Register placePeers() {
-    Register register = Register.EMPTY;
-    for (int i = 0; i < peers.size(); i++) {
-      register = register.withPeer(peers.get(i), i % hosts.size(), (i + 1) % hosts.size());
-    }
-    return register;
+  private int primaryOf(int peer) {
+    return peer % hosts.size();
+  }
+
+  private int replicaOf(int peer) {
+    return (peer + 1) % hosts.size();
+  }
+
+  private List<String> peersOn(int node) {
+    return IntStream.range(0, peers.size())
+        .filter(peer -> primaryOf(peer) == node || replicaOf(peer) == node)
+        .mapToObj(peers::get)
+        .toList();
+  }
+
+  /** Makes the folder of a peer's owner. */
+  private Placement place(int peer, List<Member> members) {
+    KeyPair keys = Keys.generate();
+    var placement =
+        Placement.sign(
+            keys,
+            peers.get(peer),
+            Instant.now(),
+            Placement.Host.of(members.get(primaryOf(peer)).request()),
+            Placement.Host.of(members.get(replicaOf(peer)).request()),
+            Placement.NOBODY);
+    new OwnerFolder(folder.resolve("owners").resolve(placement.peer())).create(keys, placement);
+    return placement;
   }
 
   private List<Endpoint> endpoints() {
@@ -125,11 +147,16 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
         new JoinRequest(Claims.of(name(node), peers), endpoint, keys.getPublic()), keys);
   }
 
-  private void write(Register placed, List<Member> members) {
-    Register register = placed;
+  private void write(List<Member> members) {
+    Register register = Register.EMPTY;
     for (JoinRequest request : members.stream().map(Member::request).toList()) {
       String key = Keys.fingerprint(request.key());
       register = register.withNode(request.claims().node(), request.endpoint(), key);
+    }
+    List<Placement> placements =
+        IntStream.range(0, peers.size()).parallel().mapToObj(i -> place(i, members)).toList();
+    for (int i = 0; i < peers.size(); i++) {
+      register = register.withPeer(placements.get(i), primaryOf(i), replicaOf(i));
     }
     var admin = AuthorityFolder.create(folder.resolve("authority"), register);
     SignedDirectory directory = admin.directory();

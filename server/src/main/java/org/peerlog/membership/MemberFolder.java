@@ -1,6 +1,5 @@
 package org.peerlog.membership;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -10,11 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.peerlog.access.Role;
-import org.peerlog.access.Token;
-import org.peerlog.access.TokenFile;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.Configuration;
+import org.peerlog.config.KnownOwners;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.trust.Claims;
@@ -93,7 +90,8 @@ public record MemberFolder(Path root) {
     Path key = root.resolve(takesNextKey ? NEXT_KEY : NodeFolder.KEY);
     var credentials =
         new Credentials(TextFiles.parse(key, Pem::keys).getPrivate(), certificate, authority);
-    directory.identify(credentials.certificate(), Instant.now());
+    int node = directory.identify(credentials.certificate(), Instant.now()).id();
+    var _ = KnownOwners.check(root, directory.register(), node);
 
     // The key before its certificate, whose change is what a running node watches for.
     TextFiles.rename(key, root.resolve(NodeFolder.KEY));
@@ -103,21 +101,12 @@ public record MemberFolder(Path root) {
     return new Installed(authority, certificate, directory);
   }
 
-  /** Returns the secret, of which only a hash is kept. The node reads it when it next starts. */
-  public String mintOwnerToken(String peer) {
-    NodeFolder node = NodeFolder.open(root);
-    if (!node.signedDirectory().register().peersOn(node.id()).contains(peer)) {
-      throw new ConfigException(
-          "directory %d puts no copy of %s on this node; install one that does"
-              .formatted(node.get().serial(), peer));
-    }
-    Token.Minted minted = Token.mint("owner", Role.OWNER, null);
-    try {
-      TokenFile.of(root, peer).add(minted.token());
-    } catch (IOException e) {
-      throw new ConfigException("cannot write tokens in " + root + ": " + e.getMessage(), e);
-    }
-    return minted.secret();
+  /** What the node last asked to be, or else is now: what an owner signs for. */
+  public JoinRequest lastRequest() {
+    return present(REQUEST, JoinRequest::read)
+        .or(this::standing)
+        .orElseThrow(
+            () -> new ConfigException(root + " has no request; see `peerlog member request`"));
   }
 
   private Optional<JoinRequest> asListed(X509Certificate certificate) {

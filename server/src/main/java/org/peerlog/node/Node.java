@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.access.IdentityProvider;
 import org.peerlog.access.Keyrings;
+import org.peerlog.access.Signers;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
@@ -120,7 +121,12 @@ public final class Node implements AutoCloseable {
                 mesh.links(Lane.REPLICATION),
                 metrics,
                 commitDelay));
-    Keyrings keyrings = own(new Keyrings(id, folder, mesh.links(Lane.ACCESS), folder.root(), data));
+    var signers =
+        new Signers(
+            () -> folder.credentials().keys(),
+            peer -> folder.signedDirectory().register().placement(peer.name().toString()));
+    Keyrings keyrings =
+        own(new Keyrings(id, folder, signers, mesh.links(Lane.ACCESS), folder.root(), data));
     Workers workers =
         own(
             new Workers(

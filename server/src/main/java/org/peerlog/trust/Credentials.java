@@ -3,6 +3,7 @@ package org.peerlog.trust;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.security.GeneralSecurityException;
+import java.security.KeyPair;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPrivateKey;
@@ -22,6 +23,10 @@ public record Credentials(PrivateKey key, X509Certificate certificate, X509Certi
     if (!Keys.match(key, certificate.getPublicKey())) {
       throw new TrustException("the certificate was issued for another key than this node's");
     }
+  }
+
+  public KeyPair keys() {
+    return new KeyPair(certificate.getPublicKey(), key);
   }
 
   /** A key for codes that this node alone makes and checks, derived from its private key. */

@@ -1,6 +1,7 @@
 package org.peerlog.trust;
 
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.MessageDigest;
@@ -8,6 +9,7 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.X509EncodedKeySpec;
 import java.util.HexFormat;
 
 /** ECDSA on P-256: quick to make and to use, and accepted by every browser. */
@@ -28,9 +30,22 @@ public final class Keys {
 
   /** The SHA-256 of the key's X.509 encoding, in hexadecimal. */
   public static String fingerprint(PublicKey key) {
+    return sha256(key.getEncoded());
+  }
+
+  /** From its X.509 encoding. */
+  public static PublicKey decode(byte[] encoded) {
     try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(key.getEncoded()));
+      return KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(encoded));
+    } catch (GeneralSecurityException e) {
+      throw new TrustException("a public key is damaged, or is not an elliptic-curve key", e);
+    }
+  }
+
+  /** In hexadecimal. */
+  public static String sha256(byte[] bytes) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK lacks SHA-256", e);
     }
@@ -42,7 +57,7 @@ public final class Keys {
     return verify(publicKey, sample, sign(privateKey, sample));
   }
 
-  static byte[] sign(PrivateKey key, byte[] message) {
+  public static byte[] sign(PrivateKey key, byte[] message) {
     try {
       var signer = Signature.getInstance(SIGNATURE);
       signer.initSign(key);
@@ -53,7 +68,7 @@ public final class Keys {
     }
   }
 
-  static boolean verify(PublicKey key, byte[] message, byte[] signature) {
+  public static boolean verify(PublicKey key, byte[] message, byte[] signature) {
     try {
       var verifier = Signature.getInstance(SIGNATURE);
       verifier.initVerify(key);

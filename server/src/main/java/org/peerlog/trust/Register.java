@@ -1,9 +1,12 @@
 package org.peerlog.trust;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.peerlog.directory.Directory;
@@ -12,25 +15,36 @@ import org.peerlog.directory.Peer;
 import org.peerlog.value.Text;
 
 /**
- * What the authority signs: the directory, each node's key, and the next unused numbers. Immutable.
+ * What the authority signs: the directory, each node's key, each peer's {@link Placement}, and the
+ * next unused numbers. Immutable.
  *
  * <p>Invariant: a number is never given out twice, so a late frame from a removed node or peer
  * cannot be taken for a newcomer's.
  */
 public record Register(
-    long serial, int nextNode, int nextPeer, List<Node> nodes, List<Peer> peers) {
-  public static final Register EMPTY = new Register(0, 0, 0, List.of(), List.of());
+    long serial,
+    int nextNode,
+    int nextPeer,
+    List<Node> nodes,
+    List<Peer> peers,
+    Map<String, Placement> placements) {
+  public static final Register EMPTY = new Register(0, 0, 0, List.of(), List.of(), Map.of());
 
-  private static final String HEADING = "peerlog-directory 1";
+  private static final String HEADING = "peerlog-directory 2";
 
   /**
    * @param key the fingerprint of the one key that may speak as this node
    */
-  public record Node(NodeAddress address, String key) {}
+  public record Node(NodeAddress address, String key) {
+    public Placement.Host host() {
+      return new Placement.Host(address.url(), key);
+    }
+  }
 
   public Register {
     nodes = List.copyOf(nodes);
     peers = List.copyOf(peers);
+    placements = Map.copyOf(placements);
   }
 
   public Optional<Node> node(String name) {
@@ -40,6 +54,15 @@ public record Register(
   public Optional<Peer> peer(String name) {
     var text = new Text(name.getBytes(UTF_8));
     return peers.stream().filter(peer -> peer.name().equals(text)).findAny();
+  }
+
+  public Optional<Node> node(Placement.Host host) {
+    return nodes.stream().filter(node -> node.host().equals(host)).findAny();
+  }
+
+  /** Of a peer that is listed. Its signature has not been checked. */
+  public Placement placement(String peer) {
+    return requireNonNull(placements.get(peer), peer);
   }
 
   public List<String> peersOn(int node) {
@@ -54,32 +77,37 @@ public record Register(
         id == nextNode
             ? Stream.concat(nodes.stream(), Stream.of(node)).toList()
             : nodes.stream().map(old -> old.address().id() == id ? node : old).toList();
-    return new Register(serial, Math.max(nextNode, id + 1), nextPeer, changed, peers);
+    return new Register(serial, Math.max(nextNode, id + 1), nextPeer, changed, peers, placements);
   }
 
   /** Adds the peer, or changes the nodes of the one with that name. */
-  public Register withPeer(String name, int primary, int replica) {
+  public Register withPeer(Placement placement, int primary, int replica) {
+    String name = placement.peer();
     int id = peer(name).map(Peer::id).orElse(nextPeer);
     var peer = new Peer(id, new Text(name.getBytes(UTF_8)), primary, replica);
     List<Peer> changed =
         id == nextPeer
             ? Stream.concat(peers.stream(), Stream.of(peer)).toList()
             : peers.stream().map(old -> old.id() == id ? peer : old).toList();
-    return new Register(serial, nextNode, Math.max(nextPeer, id + 1), nodes, changed);
+    var signed = new HashMap<>(placements);
+    signed.put(name, placement);
+    return new Register(serial, nextNode, Math.max(nextPeer, id + 1), nodes, changed, signed);
   }
 
   public Register without(Node node) {
     List<Node> rest = nodes.stream().filter(other -> !other.equals(node)).toList();
-    return new Register(serial, nextNode, nextPeer, rest, peers);
+    return new Register(serial, nextNode, nextPeer, rest, peers, placements);
   }
 
   public Register without(Peer peer) {
     List<Peer> rest = peers.stream().filter(other -> !other.equals(peer)).toList();
-    return new Register(serial, nextNode, nextPeer, nodes, rest);
+    var signed = new HashMap<>(placements);
+    signed.remove(peer.name().toString());
+    return new Register(serial, nextNode, nextPeer, nodes, rest, signed);
   }
 
   Register withNextSerial() {
-    return new Register(serial + 1, nextNode, nextPeer, nodes, peers);
+    return new Register(serial + 1, nextNode, nextPeer, nodes, peers, placements);
   }
 
   Directory directory() {
@@ -97,32 +125,63 @@ public record Register(
     }
     for (Peer peer : peers) {
       text.append("peer " + peer.id() + " " + peer.name());
-      text.append(" " + peer.primary() + " " + peer.replica() + "\n");
+      text.append(" " + peer.primary() + " " + peer.replica());
+      Placement signed = placement(peer.name().toString());
+      text.append(" " + signed.ownerKey() + " " + signed.signedAtMillis());
+      text.append(" " + signed.formerPrimary() + " " + signed.signature() + "\n");
     }
     return text.toString();
   }
 
-  /** Only for text whose signature has been checked. */
+  /**
+   * Only for text whose signature has been checked. Even the authority may not list a number or a
+   * name twice, or it could hide a node of its own behind one that an owner has signed for.
+   */
   static Register parse(String text) {
     if (!text.startsWith(HEADING + "\n")) {
       throw new TrustException(
-          "the directory is not in the format \"" + HEADING + "\"; upgrade Peerlog on this node");
+          "the directory is not in the format \"" + HEADING + "\", which this Peerlog reads");
     }
     List<String[]> lines = text.lines().map(line -> line.split(" ", -1)).toList();
-    var nodes = new ArrayList<Node>();
-    var peers = new ArrayList<Peer>();
+    var nodes = new LinkedHashMap<Integer, Node>();
+    var peers = new LinkedHashMap<Integer, Peer>();
+    var placements = new HashMap<String, Placement>();
     for (String[] words : lines.subList(3, lines.size())) {
       int id = Integer.parseInt(words[1]);
+      String name = words[2];
+      Claims.checkName("node or peer", name);
       if (words[0].equals("node")) {
-        var at = new NodeAddress(id, words[2], words[3], Integer.parseInt(words[4]), words[5]);
-        nodes.add(new Node(at, words[6]));
+        var at = new NodeAddress(id, name, words[3], Integer.parseInt(words[4]), words[5]);
+        putOnce(nodes, id, new Node(at, words[6]));
       } else {
-        var name = new Text(words[2].getBytes(UTF_8));
-        peers.add(new Peer(id, name, Integer.parseInt(words[3]), Integer.parseInt(words[4])));
+        Node primary = nodes.get(Integer.parseInt(words[3]));
+        Node replica = nodes.get(Integer.parseInt(words[4]));
+        if (primary == null || replica == null) {
+          throw new TrustException("the directory puts " + name + " on a node that it lacks");
+        }
+        var peerName = new Text(name.getBytes(UTF_8));
+        putOnce(peers, id, new Peer(id, peerName, primary.address.id(), replica.address.id()));
+        long signedAt = Long.parseLong(words[6]);
+        putOnce(
+            placements,
+            name,
+            new Placement(
+                name, words[5], signedAt, primary.host(), replica.host(), words[7], words[8]));
       }
     }
-    long serial = Long.parseLong(lines.get(1)[1]);
     String[] next = lines.get(2);
-    return new Register(serial, Integer.parseInt(next[1]), Integer.parseInt(next[2]), nodes, peers);
+    return new Register(
+        Long.parseLong(lines.get(1)[1]),
+        Integer.parseInt(next[1]),
+        Integer.parseInt(next[2]),
+        List.copyOf(nodes.values()),
+        List.copyOf(peers.values()),
+        placements);
+  }
+
+  private static <K, V> void putOnce(Map<K, V> map, K key, V value) {
+    if (map.put(key, value) != null) {
+      throw new TrustException("the directory lists " + key + " twice");
+    }
   }
 }

@@ -11,10 +11,16 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.directory.Peer;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Placement;
 
 class KeyringsTest {
   private static final long NOW = 1_000_000;
@@ -58,14 +64,14 @@ class KeyringsTest {
   @Test
   void aRevocationMadeWhileApartHoldsAtOnceAndReachesThePartnerLater() {
     copies.cut(true);
-    var atBoth = copies.at(1).revoke(ACME, dana.token());
-    TwoCopies.eventually(() -> isRevokedAt(1));
+    var atBoth = copies.at(0).revoke(ACME, dana.token());
+    TwoCopies.eventually(() -> isRevokedAt(0));
     assertThat(atBoth.getNow(false)).isFalse();
-    assertThat(isRevokedAt(0)).isFalse();
+    assertThat(isRevokedAt(1)).isFalse();
 
     copies.cut(false);
-    TwoCopies.eventually(() -> isRevokedAt(0));
-    assertThatThrownBy(() -> keyring(0).identify(dana.secret(), NOW))
+    TwoCopies.eventually(() -> isRevokedAt(1));
+    assertThatThrownBy(() -> keyring(1).identify(dana.secret(), NOW))
         .hasMessageContaining("revoked");
   }
 
@@ -102,10 +108,123 @@ class KeyringsTest {
   @Test
   void onlyThePartnerMayOfferTokens() throws IOException {
     Token intruder = Token.mint("intruder", Role.OWNER, null).token();
-    copies.at(0).received(7, new KeyringMessage(ACME.id(), false, 0, List.of(intruder)).encode());
-    copies.at(0).received(1, new byte[] {1, 0, 0, 9});
-    copies.restart(0, "data");
+    copies.cut(true);
+    copies.at(1).received(7, offer(SignedTokens.sign("acme", List.of(intruder), copies.keysOf(7))));
+    copies.at(1).received(0, new byte[] {2, 0, 0, 9});
+    copies.restart(1, "data");
+    assertThat(keyring(1).tokens()).contains(dana.token()).doesNotContain(intruder);
+  }
+
+  @Test
+  void theReplicasHostCanNeitherMakeNorRevokeATokenAtThePrimary() throws IOException {
+    Token intruder = Token.mint("intruder", Role.OWNER, null).token();
+    List<Token> forged = List.of(intruder, dana.token().revoke());
+    SignedTokens genuine = SignedTokens.sign("acme", List.of(dana.token()), copies.keysOf(0));
+    copies.cut(true);
+    for (SignedTokens list :
+        List.of(
+            SignedTokens.sign("acme", forged, copies.keysOf(1)),
+            SignedTokens.sign("smelt", forged, copies.keysOf(0)),
+            new SignedTokens(forged, genuine.signer(), genuine.signature()))) {
+      for (int times = 0; times < 2; times++) { // To a primary that has just started, and later.
+        copies.at(0).received(1, offer(list));
+      }
+      copies.restart(0, "data");
+      assertThat(keyring(0).tokens()).contains(dana.token()).doesNotContain(intruder);
+    }
+  }
+
+  @Test
+  void aTokenPlantedOnTheReplicasDiskGoesNoFurther() throws IOException {
+    Token intruder = Token.mint("intruder", Role.OWNER, null).token();
+    TokenFile.of(folder.resolve("n1"), "acme").add(intruder);
+    copies.restart(1, "data");
+    copies.restart(0, "empty");
+    copies.awaitCurrent(0);
+    copies.awaitCurrent(1);
     assertThat(keyring(0).tokens()).contains(dana.token()).doesNotContain(intruder);
+    assertThat(keyring(1).tokens()).doesNotContain(intruder);
+  }
+
+  @Test
+  void aRevocationAtTheReplicaHoldsThereAlone() {
+    assertThat(copies.at(1).revoke(ACME, dana.token()).join()).isFalse();
+    assertThat(copies.at(0).add(ACME, Token.mint("eli", Role.AUDITOR, null).token()).join())
+        .isTrue();
+    assertThat(isRevokedAt(1)).isTrue();
+    assertThat(isRevokedAt(0)).isFalse();
+  }
+
+  @Test
+  void aPrimaryOnAnOldDiskLearnsOfItsOwnRevocations() throws IOException {
+    TokenFile.of(folder.resolve("n0/old"), "acme").add(dana.token());
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    copies.restart(1, "data");
+    copies.restart(0, "old");
+    copies.awaitCurrent(0);
+    assertThat(isRevokedAt(0)).isTrue();
+  }
+
+  @Test
+  void aReplicasRealDiskBringsItsTokensToAPrimaryThatBeganAfresh() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copies.cut(true);
+    copies.restart(0, "empty");
+    copies.restart(1, "empty");
+    copies.cut(false);
+    copies.awaitCurrent(0);
+    copies.awaitCurrent(1);
+
+    copies.cut(true);
+    copies.restart(1, "data");
+    copies
+        .at(1)
+        .received(0, offer(SignedTokens.sign("acme", keyring(0).tokens(), copies.keysOf(0))));
+    copies.cut(false);
+    copies.awaitCurrent(1);
+    assertThat(keyring(0).tokens()).contains(dana.token());
+  }
+
+  @ParameterizedTest(name = "the owner names the former primary: {0}")
+  @ValueSource(booleans = {true, false})
+  void aNewPrimaryTakesOverTokensOnlyIfTheOwnerSaysSo(boolean named) throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copies.place(2, 1, named ? Keys.fingerprint(copies.keysOf(0).getPublic()) : Placement.NOBODY);
+    copies.restart(2, "data");
+    TwoCopies.eventually(() -> copies.at(2).isCurrent(ACME));
+    assertThat(keyring(2).tokens().contains(dana.token())).isEqualTo(named);
+    TwoCopies.eventually(() -> keyring(1).tokens().equals(keyring(2).tokens()));
+  }
+
+  @Test
+  void aReplicaThatBecomesThePrimarySignsTheListAnew() throws IOException {
+    copies.place(1, 0, Placement.NOBODY);
+    TwoCopies.eventually(() -> Files.exists(folder.resolve("n0/data/tokens/acme.json.signed")));
+    copies.restart(1, "empty");
+    copies.awaitCurrent(1);
+    assertThat(keyring(1).tokens()).contains(dana.token());
+  }
+
+  @Test
+  void anOwnersProofHoldsForOneKeyOnePrimaryAndAFewMinutes() {
+    Instant now = Instant.ofEpochMilli(NOW);
+    String proof = copies.ownersProof(now);
+    assertThat(copies.at(0).identifyOwner(ACME, proof, NOW).role()).isEqualTo(Role.OWNER);
+
+    String forged = OwnerProof.sign(copies.keysOf(1).getPrivate(), copies.placementOf(ACME), now);
+    Peer moved = new Peer(ACME.id(), ACME.name(), 1, 0);
+    for (ThrowingCallable attempt :
+        List.<ThrowingCallable>of(
+            () -> copies.at(0).identifyOwner(ACME, forged, NOW),
+            () -> copies.at(0).identifyOwner(ACME, "plo_1000_A", NOW),
+            () -> copies.at(0).identifyOwner(ACME, proof, NOW + 301_000),
+            () -> copies.at(1).identifyOwner(moved, proof, NOW))) {
+      assertThatThrownBy(attempt).isInstanceOf(UnauthenticatedException.class);
+    }
+  }
+
+  private static byte[] offer(SignedTokens list) {
+    return new KeyringMessage(ACME.id(), false, 0, list).encode();
   }
 
   @Test

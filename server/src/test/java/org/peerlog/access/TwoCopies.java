@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.KeyPair;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,8 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.transport.PerfectLinks;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Placement;
 import org.peerlog.value.Value;
 
 /** The keyrings of one peer's two copies, joined by a wire that a test can cut. */
@@ -37,6 +40,9 @@ public final class TwoCopies implements AutoCloseable {
   private final Map<Integer, Keyrings> running = new ConcurrentHashMap<>();
   private volatile Directory directory = DIRECTORY;
   private volatile boolean cut;
+  private final Map<Integer, KeyPair> keys = new ConcurrentHashMap<>();
+  private final KeyPair ownersKey = Keys.generate();
+  private volatile String formerPrimary = Placement.NOBODY;
 
   public TwoCopies(Path folder) throws IOException {
     this.folder = folder;
@@ -66,17 +72,51 @@ public final class TwoCopies implements AutoCloseable {
     }
     Path home = folder.resolve("n" + node);
     running.put(
-        node, new Keyrings(node, () -> directory, new Wire(node), home, home.resolve(data)));
+        node,
+        new Keyrings(
+            node, () -> directory, signers(node), new Wire(node), home, home.resolve(data)));
     at(node).start();
   }
 
   /** Puts acme's replica on another node. Every running node hears of it. */
   public void moveReplicaTo(int node) throws IOException {
-    var moved = new Peer(ACME.id(), ACME.name(), ACME.primary(), node);
+    place(ACME.primary(), node, Placement.NOBODY);
+  }
+
+  void place(int primary, int replica, String former) throws IOException {
+    formerPrimary = former;
+    var moved = new Peer(ACME.id(), ACME.name(), primary, replica);
     directory = new Directory(directory.serial() + 1, directory.nodes(), List.of(moved, SMELT));
     for (Keyrings keyrings : running.values()) {
       keyrings.follow(directory);
     }
+  }
+
+  KeyPair keysOf(int node) {
+    return keys.computeIfAbsent(node, _ -> Keys.generate());
+  }
+
+  /** What {@code peerlog owner token} would send to acme's primary. */
+  String ownersProof(Instant now) {
+    return OwnerProof.sign(ownersKey.getPrivate(), placementOf(ACME), now);
+  }
+
+  Placement placementOf(Peer peer) {
+    return Placement.sign(
+        ownersKey,
+        peer.name().toString(),
+        Instant.EPOCH,
+        host(peer.primary()),
+        host(peer.replica()),
+        formerPrimary);
+  }
+
+  private Placement.Host host(int node) {
+    return new Placement.Host("http://n" + node, Keys.fingerprint(keysOf(node).getPublic()));
+  }
+
+  private Signers signers(int node) {
+    return new Signers(() -> keysOf(node), this::placementOf);
   }
 
   public void awaitCurrent(int node) {

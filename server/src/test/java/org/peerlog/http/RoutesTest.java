@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -20,6 +21,7 @@ import org.peerlog.access.Issuer;
 import org.peerlog.access.Role;
 import org.peerlog.access.Token;
 import org.peerlog.access.TwoCopies;
+import org.peerlog.client.Tokens;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.UnavailableException;
@@ -79,6 +81,27 @@ class RoutesTest {
     assertThat(api.call("GET /status", jwt, "").json().at("/caller/name").asText())
         .isEqualTo("jwt:dana");
     assertThat(api.call("GET //v1/peers/smelt/status", jwt, "").status()).isEqualTo(401);
+  }
+
+  @Test
+  void aReadOnlyTokenChangesNothingAtThePrimary() throws Exception {
+    String token = Tokens.readOnly(api.tokens.owner);
+    assertThat(api.call("GET /tokens", token, "").status()).isEqualTo(200);
+    Set<String> readingPosts = Set.of("/query", "/why", "/explain", "/rules/check");
+    for (ApiRoute route : api.server.routes()) {
+      if (!route.method().name().equals("GET") && !readingPosts.contains(route.path())) {
+        String request = route.method() + " " + route.path().replace(":", "");
+        assertThat(api.call(request, token, "{}").status()).as(request).isEqualTo(403);
+      }
+    }
+    assertThat(api.copy.writes).isEmpty();
+  }
+
+  @Test
+  void theReplicaSendsARequestForATokenToThePrimary() throws Exception {
+    String body = "{\"name\": \"eli\"}";
+    assertThat(api.call("POST //v1/peers/smelt/tokens", api.tokens.ownerOfSmelt, body).status())
+        .isEqualTo(307);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,8 @@ import org.peerlog.config.TextFiles;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 
 /** The administrator's and the member's steps, and the mistakes that they refuse. */
@@ -30,7 +33,7 @@ class JoiningTest {
   void acmeJoins() {
     admin = AuthorityFolder.create(folder.resolve("admin"));
     admit(false, request("a1", "a1", "acme"), request("a2", "a2", "acme"));
-    admin.place("acme", "a1", "a2");
+    place("acme", "a1", "a2");
     member("a1")
         .install(List.of(admin.issuedFile("a1"), admin.directoryFile(), admin.certificateFile()));
   }
@@ -51,7 +54,7 @@ class JoiningTest {
     admin.removePeer("acme");
     assertThat(admin.directory().register().nodes()).isEmpty();
     admit(false, request("a1", "a1", "acme"), request("a2", "a2", "acme"));
-    admin.place("acme", "a1", "a2");
+    place("acme", "a1", "a2");
     Register register = admin.directory().register();
     assertThat(register.nodes()).extracting(node -> node.address().id()).containsExactly(2, 3);
     assertThat(register.peer("acme").orElseThrow().id()).isOne();
@@ -64,14 +67,17 @@ class JoiningTest {
     JoinRequest secondUsurper = request("x2", "a2", "acme");
     JoinRequest forgetful = request("a2", "a2", "bolt");
     JoinRequest sameKey = request("b1", "b3", "acme");
+    var _ = request("b1", "b1", "acme");
 
     assertRefused(() -> admit(false, usurper), "--replace");
     assertRefused(() -> admit(true, usurper, secondUsurper), "both nodes of acme");
     assertRefused(() -> admit(false, forgetful), "holds acme, which its request leaves out");
     assertRefused(() -> admit(false, sameKey), "the key or a port of node b1");
-    assertRefused(() -> admin.place("acme", "b1", "b2"), "moving both copies");
-    assertRefused(() -> admin.place("bolt", "b2", "b1"), "node b1 does not name bolt");
-    assertRefused(() -> admin.place("bolt", "b2", "b2"), "different nodes");
+    Placement bothMoved = sign("acme", "b1", "b2");
+    assertRefused(() -> admin.place(bothMoved, false), "moving both copies");
+    Placement unwilling = sign("bolt", "b2", "b1");
+    assertRefused(() -> admin.place(unwilling, false), "node b1 does not name bolt");
+    assertRefused(() -> place("bolt", "b2", "b2"), "different nodes");
     assertRefused(() -> admin.removeNode("a1"), "still holds acme");
     assertRefused(() -> admin.removePeer("bolt"), "no peer bolt");
   }
@@ -92,7 +98,6 @@ class JoiningTest {
     assertRefused(() -> install(foreign.certificateFile()), "another authority");
     assertRefused(() -> install(admin.issuedFile("a2")), "another key");
     assertRefused(() -> member("b1").install(List.of(admin.issuedFile("b1"))), "three files");
-    assertRefused(() -> member("a1").mintOwnerToken("bolt"), "no copy of bolt");
   }
 
   @Test
@@ -105,6 +110,46 @@ class JoiningTest {
             .getBytes(StandardCharsets.ISO_8859_1);
     String text = lines.getFirst() + Base64.getEncoder().encodeToString(altered) + lines.getLast();
     assertThatThrownBy(() -> JoinRequest.read(text)).hasMessageContaining("changed after signing");
+  }
+
+  @Test
+  void theAuthorityMovesNoCopyWithoutItsOwner() throws IOException {
+    Placement first = new OwnerFolder(folder.resolve("acme")).placement();
+    JoinRequest heir = request("x2", "a2", "acme");
+    assertRefused(() -> admit(true, heir), "whose owner has not signed");
+
+    admin.admit(List.of(heir), List.of(sign("acme", "a1", "x2")), true, Duration.ofDays(1));
+    admit(false, request("b1", "b1", "acme"));
+    Placement earlier = sign("acme", "a1", "b1");
+    place("acme", "x2", "a1");
+    assertRefused(() -> admin.place(earlier, false), "has signed a later placement");
+    Placement impostor =
+        new OwnerFolder(folder.resolve("impostor"))
+            .place("acme", member("a1").lastRequest(), member("b1").lastRequest(), true);
+    assertRefused(() -> admin.place(impostor, false), "another owner's key");
+    assertThatThrownBy(() -> Placement.read(first.text().replace("a2.", "evil.")))
+        .hasMessageContaining("has not signed");
+  }
+
+  @Test
+  void aFormerPrimaryIsNamedUnlessItBecomesTheReplicaOrTheOwnerDropsIt() {
+    JoinRequest b1 = request("b1", "b1", "acme");
+    String a1 = Keys.fingerprint(member("a1").lastRequest().key());
+    assertThat(sign("acme", "b1", "a2").formerPrimary()).isEqualTo(a1);
+    assertThat(sign("acme", "b1", "a2").formerPrimary()).isEqualTo(a1);
+    assertThat(sign("acme", "a2", "b1").formerPrimary()).isEqualTo(Placement.NOBODY);
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    assertThat(owner.place("acme", member("a1").lastRequest(), b1, false).formerPrimary())
+        .isEqualTo(Placement.NOBODY);
+  }
+
+  private Placement sign(String peer, String primary, String replica) {
+    return new OwnerFolder(folder.resolve(peer))
+        .place(peer, member(primary).lastRequest(), member(replica).lastRequest(), true);
+  }
+
+  private void place(String peer, String primary, String replica) {
+    admin.place(sign(peer, primary, replica), false);
   }
 
   private void install(Path file) {
@@ -122,7 +167,7 @@ class JoiningTest {
   }
 
   private void admit(boolean replace, JoinRequest... requests) {
-    admin.admit(List.of(requests), replace, AuthorityFolder.CERTIFICATE_LIFETIME);
+    admin.admit(List.of(requests), List.of(), replace, AuthorityFolder.CERTIFICATE_LIFETIME);
   }
 
   private void assertRefused(Runnable step, String words) throws IOException {

@@ -42,12 +42,19 @@ public final class TokenCommand {
           Duration lifetime,
       @Mixin Target target)
       throws IOException {
-    JsonNode token = target.connect().createToken(name, role.code(), lifetime);
+    show(target.connect().createToken(name, role.code(), lifetime));
+  }
+
+  /** Prints a new token's secret, and notes the rest. */
+  public static void show(JsonNode token) {
     Screen.say(token.path("token").asText());
     Screen.note(
         "That is the %s token of %s until %s. Its id, for revoking it, is %s."
             .formatted(
-                role.code(), name, token.path("expires").asText(), token.path("id").asText()));
+                token.path("role").asText(),
+                token.path("name").asText(),
+                token.path("expires").asText(),
+                token.path("id").asText()));
   }
 
   @Command(

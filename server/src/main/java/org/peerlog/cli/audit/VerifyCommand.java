@@ -18,7 +18,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "verify",
-    description = "Ask an audit record's query again at its versions, and compare.",
+    description =
+        "Ask an audit record's query again at its versions, and compare. It sees only what an"
+            + " auditor may, whatever the token.",
     abbreviateSynopsis = true,
     sortOptions = false,
     exitCodeListHeading = "%nExit codes:%n",
@@ -40,7 +42,10 @@ public final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     AuditRecord record = AuditRecord.read(file);
-    PeerClient peer = target.connectTo(record.peer());
+    // Anyone may have written the query, and it can pass whatever it reads to another peer.
+    PeerClient peer = target.connectTo(record.peer()).asAuditor();
+    Screen.note("Asking at " + Screen.harmless(peer.peer()) + ", with an auditor's rights:");
+    Screen.note(record.query().indent(2));
     Query query = Query.of(record.query()).asOf(record.versions()).within(deadline);
     Answer answer =
         new Source("query", record.query()).send(_ -> peer.ask(query, Verdicts::reportWaiting));

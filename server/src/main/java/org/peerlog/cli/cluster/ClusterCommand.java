@@ -68,6 +68,10 @@ public final class ClusterCommand {
     Screen.say(
         "Made %s: %s on %d nodes. Start it with `peerlog cluster up %s`."
             .formatted(folder, Screen.count(peers.size(), "peer"), hosts.size(), folder));
+    Screen.say(
+        "This layout is for trials. Its folder holds every key and token, and its nodes are shared:"
+            + " whoever runs one can read every peer on it, and write to those whose primary it"
+            + " is. For real members, see docs/membership.md.");
   }
 
   @Command(

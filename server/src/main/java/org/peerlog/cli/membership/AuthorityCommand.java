@@ -3,6 +3,7 @@ package org.peerlog.cli.membership;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
@@ -13,6 +14,7 @@ import org.peerlog.directory.NodeAddress;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
+import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,8 +44,10 @@ public final class AuthorityCommand {
       @Parameters(
               index = "1..*",
               arity = "1..*",
-              paramLabel = "REQUEST",
-              description = "A file from `peerlog member request`.")
+              paramLabel = "FILE",
+              description =
+                  "A request from `peerlog member request`, or a placement from `peerlog owner"
+                      + " place`. A new key or address for a node needs one for each of its peers.")
           List<Path> files,
       @Option(names = "--replace", description = "Let a listed node have a new key.")
           boolean replace,
@@ -59,9 +63,17 @@ public final class AuthorityCommand {
     }
     var admin = AuthorityFolder.open(folder);
     long before = admin.directory().serial();
-    List<JoinRequest> requests =
-        files.stream().map(file -> TextFiles.parse(file, JoinRequest::read)).toList();
-    admin.admit(requests, replace, Duration.ofDays(days));
+    var requests = new ArrayList<JoinRequest>();
+    var placements = new ArrayList<Placement>();
+    for (Path file : files) {
+      if (Placement.looksLikeOne(TextFiles.read(file))) {
+        placements.add(TextFiles.parse(file, Placement::read));
+      } else {
+        requests.add(TextFiles.parse(file, JoinRequest::read));
+      }
+    }
+    admin.admit(requests, placements, replace, Duration.ofDays(days));
+    placements.forEach(AuthorityCommand::placed);
     for (JoinRequest request : requests) {
       String node = request.claims().node();
       Screen.say(
@@ -79,22 +91,15 @@ public final class AuthorityCommand {
   @Command(description = "Add a peer, or move one of its copies.", sortOptions = false)
   void place(
       @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
-      @Parameters(paramLabel = "PEER", description = "The peer's name.") String peer,
-      @Option(
-              names = "--primary",
-              required = true,
-              paramLabel = "NODE",
-              description = "Its primary.")
-          String primary,
-      @Option(
-              names = "--replica",
-              required = true,
-              paramLabel = "NODE",
-              description = "Its replica.")
-          String replica) {
+      @Parameters(paramLabel = "PLACEMENT", description = "A file from `peerlog owner place`.")
+          Path file,
+      @Option(names = "--new-owner", description = "Let a listed peer have a new owner's key.")
+          boolean newOwner) {
     var admin = AuthorityFolder.open(folder);
     long before = admin.directory().serial();
-    admin.place(peer, primary, replica);
+    Placement placement = TextFiles.parse(file, Placement::read);
+    admin.place(placement, newOwner);
+    placed(placement);
     published(admin, before);
   }
 
@@ -141,6 +146,16 @@ public final class AuthorityCommand {
             .toList();
     return List.of(
         node.name(), node.url(), node.linkPort(), expiry.toLocalDate(), String.join(", ", peers));
+  }
+
+  private static void placed(Placement placement) {
+    Screen.say(
+        "Peer %s has its primary at %s and its replica at %s.%n  owner's key  %s"
+            .formatted(
+                placement.peer(),
+                placement.primary().url(),
+                placement.replica().url(),
+                Keys.fingerprint(placement.owner())));
   }
 
   private static void published(AuthorityFolder admin, long before) {

@@ -85,16 +85,6 @@ public final class MemberCommand {
             + Keys.fingerprint(installed.authority().getPublicKey()));
   }
 
-  @Command(
-      description =
-          "Print a new owner token for a peer on this node: its first, or one to replace a lost"
-              + " one. It works once the node has been started or restarted.")
-  void token(
-      @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
-      @Parameters(paramLabel = "PEER", description = "The peer's name.") String peer) {
-    Screen.say(new MemberFolder(folder).mintOwnerToken(peer));
-  }
-
   private static <T> T or(@Nullable T given, Optional<T> before, String option) {
     return given != null
         ? given

@@ -25,11 +25,13 @@ import org.slf4j.LoggerFactory;
 public final class TokenRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(TokenRoutes.class);
 
+  private final int thisNode;
   private final Keyrings keyrings;
   private final InstantSource clock;
   private final Bodies bodies;
 
-  public TokenRoutes(Keyrings keyrings, InstantSource clock, Bodies bodies) {
+  public TokenRoutes(int thisNode, Keyrings keyrings, InstantSource clock, Bodies bodies) {
+    this.thisNode = thisNode;
     this.keyrings = keyrings;
     this.clock = clock;
     this.bodies = bodies;
@@ -79,8 +81,11 @@ public final class TokenRoutes {
         call,
         keyrings.revoke(call.peer(), token),
         describe(token).put("revoked", true),
-        "the token is revoked at this copy, but the other is out of reach and will learn of it when"
-            + " they meet; if it is running, revoke the token there too");
+        call.peer().primary() == thisNode
+            ? "the token is revoked at the primary, but the replica is out of reach and will learn"
+                + " of it when they meet; if it is running, revoke the token there too"
+            : "the token is revoked at the replica only. The primary does not take the replica's"
+                + " word for it, so revoke the token there too");
   }
 
   private static Future<?> replyOnceAtBothCopies(

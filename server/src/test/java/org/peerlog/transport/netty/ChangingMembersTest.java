@@ -13,12 +13,14 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.membership.MemberFolder;
+import org.peerlog.membership.OwnerFolder;
 import org.peerlog.transport.netty.TestMesh.Lost;
 import org.peerlog.transport.netty.TestMesh.Restored;
 import org.peerlog.transport.netty.TestMesh.Running;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Placement;
 
 /** Nodes join, move, renew and leave while the others keep running. */
 class ChangingMembersTest {
@@ -98,9 +100,24 @@ class ChangingMembersTest {
     var member = new MemberFolder(home);
     JoinRequest request =
         TextFiles.parse(member.request(claims, endpoint, newKey), JoinRequest::read);
-    admin.admit(List.of(request), /* replace= */ true, Duration.ofDays(1));
+    // The owners agree: n1 is the replica of p0 and the primary of p1.
+    List<Placement> placements =
+        claims.peers().isEmpty()
+                || admin.directory().register().node(Placement.Host.of(request)).isPresent()
+            ? List.of()
+            : List.of(sign("p0", requestOf(0), request), sign("p1", request, requestOf(2)));
+    admin.admit(List.of(request), placements, /* replace= */ true, Duration.ofDays(1));
     member.install(
         List.of(admin.certificateFile(), admin.directoryFile(), admin.issuedFile(claims.node())));
+  }
+
+  private Placement sign(String peer, JoinRequest primary, JoinRequest replica) {
+    return new OwnerFolder(folder.resolve("owners").resolve(peer))
+        .place(peer, primary, replica, true);
+  }
+
+  private JoinRequest requestOf(int node) {
+    return new MemberFolder(cluster.home(node)).lastRequest();
   }
 
   private void awaitDirectory(long serial) {

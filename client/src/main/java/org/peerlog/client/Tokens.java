@@ -1,0 +1,53 @@
+package org.peerlog.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+
+/**
+ * The two forms of a token. Whoever runs a node sees the tokens that are sent there, and the
+ * replica's host is not trusted to write. So a client sends the whole token only with a change,
+ * which goes to the primary, and otherwise a read-only form from which the whole can't be found.
+ */
+public final class Tokens {
+  /** Lets secret scanners find a token that leaked, and tells it from a JWT. */
+  public static final String PREFIX = "plg_";
+
+  private static final String READ_ONLY_PREFIX = "plr_";
+
+  /** Finding the algorithm costs twice as much as hashing a secret. */
+  private static final ThreadLocal<MessageDigest> DIGEST =
+      ThreadLocal.withInitial(Tokens::newDigest);
+
+  private Tokens() {}
+
+  /** Any other kind of bearer token, or one that is read-only already, is returned as it is. */
+  public static String readOnly(String token) {
+    return token.startsWith(PREFIX)
+        ? READ_ONLY_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(sha256(token))
+        : token;
+  }
+
+  public static boolean isReadOnly(String token) {
+    return token.startsWith(READ_ONLY_PREFIX);
+  }
+
+  /** What a node keeps. It is the same for both forms, and gives away neither. */
+  public static byte[] hash(String token) {
+    return sha256(readOnly(token));
+  }
+
+  private static byte[] sha256(String text) {
+    return DIGEST.get().digest(text.getBytes(UTF_8));
+  }
+
+  private static MessageDigest newDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+}

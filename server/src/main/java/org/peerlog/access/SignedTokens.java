@@ -1,0 +1,73 @@
+package org.peerlog.access;
+
+import java.security.KeyPair;
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.TrustException;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+
+/**
+ * All of one peer's tokens, signed by its primary's node. The replica keeps the latest such list,
+ * and can give it back to a primary that has lost its disk, but can't change it.
+ *
+ * @param signer the node's public key
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
+record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
+  static SignedTokens sign(String peer, List<Token> tokens, KeyPair node) {
+    byte[] signature = Keys.sign(node.getPrivate(), statement(peer, tokens));
+    return new SignedTokens(tokens, node.getPublic().getEncoded(), signature);
+  }
+
+  /**
+   * @param keys fingerprints
+   */
+  boolean isSignedByOneOf(List<String> keys, String peer) {
+    try {
+      return keys.contains(Keys.sha256(signer))
+          && Keys.verify(Keys.decode(signer), statement(peer, tokens), signature);
+    } catch (TrustException _) {
+      return false;
+    }
+  }
+
+  ByteWriter encode(ByteWriter out) {
+    return put(out, tokens).putBytes(signer).putBytes(signature);
+  }
+
+  /**
+   * @throws MalformedException if the bytes are anything else
+   */
+  static SignedTokens decode(ByteReader in) {
+    var tokens = new ArrayList<Token>();
+    for (int left = in.getCount(); left > 0; left--) {
+      String sha256 = in.getString();
+      String name = in.getString();
+      Role role = in.getInt(1) == 1 ? Role.OWNER : Role.AUDITOR;
+      boolean revoked = in.getInt(1) == 1;
+      try {
+        tokens.add(new Token(sha256, name, role, in.getLong(), revoked));
+      } catch (IllegalArgumentException e) {
+        throw new MalformedException(e.toString());
+      }
+    }
+    return new SignedTokens(List.copyOf(tokens), in.getBytes(), in.getBytes());
+  }
+
+  private static byte[] statement(String peer, List<Token> tokens) {
+    return put(new ByteWriter(256).putString("peerlog-tokens").putString(peer), tokens).toArray();
+  }
+
+  private static ByteWriter put(ByteWriter out, List<Token> tokens) {
+    out.putVarint(tokens.size());
+    for (Token token : tokens) {
+      out.putString(token.sha256()).putString(token.name());
+      out.putByte(token.role() == Role.OWNER ? 1 : 0).putByte(token.revoked() ? 1 : 0);
+      out.putLong(token.expiresAtMillis());
+    }
+    return out;
+  }
+}

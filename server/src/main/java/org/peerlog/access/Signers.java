@@ -1,0 +1,15 @@
+package org.peerlog.access;
+
+import java.security.KeyPair;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.peerlog.directory.Peer;
+import org.peerlog.trust.Placement;
+
+/**
+ * The keys that tokens rest on, as they are now.
+ *
+ * @param node this node's own
+ * @param placements what each peer's owner has signed
+ */
+public record Signers(Supplier<KeyPair> node, Function<Peer, Placement> placements) {}

@@ -1,0 +1,108 @@
+package org.peerlog.cli.membership;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.access.TokenCommand;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.client.Http;
+import org.peerlog.client.PeerClient;
+import org.peerlog.config.TextFiles;
+import org.peerlog.membership.MemberFolder;
+import org.peerlog.membership.OwnerFolder;
+import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Placement;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "owner",
+    description = "For a peer's owner: say which nodes may hold it, and get a first token.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class OwnerCommand {
+  private static final String FOLDER = "The owner's folder, which holds the peer's key.";
+  private static final String NODE = " Give the node's request.pem, or its folder.";
+
+  @Command(
+      description =
+          "Sign a placement of the peer on two nodes, for the administrator. This makes the"
+              + " folder and its key if they are new.",
+      sortOptions = false)
+  void place(
+      @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+      @Parameters(paramLabel = "PEER", description = "The peer's name.") String peer,
+      @Option(
+              names = "--primary",
+              required = true,
+              paramLabel = "NODE",
+              description = "The node that will take writes and make tokens." + NODE)
+          Path primary,
+      @Option(
+              names = "--replica",
+              required = true,
+              paramLabel = "NODE",
+              description = "The node that will hold the other copy, and can read it all." + NODE)
+          Path replica,
+      @Option(
+              names = "--drop-tokens",
+              description =
+                  "Keep a new primary from taking over tokens that the former one signed. Use it"
+                      + " if that node's key was stolen.")
+          boolean dropTokens) {
+    var owner = new OwnerFolder(folder);
+    Placement placement = owner.place(peer, request(primary), request(replica), !dropTokens);
+    Screen.say("Primary  " + placement.primary().url() + "  " + placement.primary().key());
+    Screen.say("Replica  " + placement.replica().url() + "  " + placement.replica().key());
+    Screen.say("Send " + owner.placementFile() + " to the administrator. It holds no secret.");
+    Screen.say("Back " + folder + " up, and keep it off the nodes.");
+    Screen.say("The owner's key, for others to compare: " + Keys.fingerprint(placement.owner()));
+  }
+
+  @Command(
+      description =
+          "Get an owner's token from the running primary: a first one, or one to replace a lost"
+              + " one.",
+      sortOptions = false)
+  void token(
+      @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
+      @Option(
+              names = "--name",
+              defaultValue = "owner",
+              paramLabel = "NAME",
+              description = "Who will hold it (default: ${DEFAULT-VALUE}).")
+          String name,
+      @Option(
+              names = "--expires",
+              paramLabel = "TIME",
+              defaultValue = "90d",
+              description = "How long it lasts (default: ${DEFAULT-VALUE}).")
+          Duration lifetime,
+      @Option(
+              names = "--ca",
+              paramLabel = "FILE",
+              defaultValue = "${env:PEERLOG_CA}",
+              description = "The consortium's ca.pem. Or set PEERLOG_CA.")
+          @Nullable Path authority)
+      throws IOException {
+    var owner = new OwnerFolder(folder);
+    Placement placement = owner.placement();
+    List<URI> primary = List.of(URI.create(placement.primary().url()));
+    try (HttpClient http = authority == null ? Http.standard() : Http.trusting(authority)) {
+      var peer = new PeerClient(http, primary, placement.peer(), owner.proof());
+      TokenCommand.show(peer.createToken(name, "owner", lifetime));
+    }
+  }
+
+  private static JoinRequest request(Path node) {
+    return Files.isDirectory(node)
+        ? new MemberFolder(node).lastRequest()
+        : TextFiles.parse(node, JoinRequest::read);
+  }
+}

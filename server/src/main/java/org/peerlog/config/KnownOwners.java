@@ -1,0 +1,105 @@
+package org.peerlog.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import org.peerlog.directory.Peer;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Placement;
+import org.peerlog.trust.Register;
+import org.peerlog.trust.TrustException;
+
+/**
+ * The owner of each peer that a node has held, and that owner's latest placement. As with SSH's
+ * known hosts, the first key seen for a name is believed, since the node has no data of that peer
+ * yet. Only the node's operator can make it forget one, by deleting its line from the file.
+ *
+ * <p>Invariant: the node uses no directory that puts one of its peers where the owner has not.
+ */
+public final class KnownOwners {
+  public static final String FILE = "owners.txt";
+
+  /**
+   * @param digest of the whole placement, so that a node checks each signature only once
+   */
+  private record Known(String peer, int id, String owner, long signedAtMillis, String digest) {
+    String line() {
+      return peer + " " + id + " " + owner + " " + signedAtMillis + " " + digest + "\n";
+    }
+  }
+
+  private final Path file;
+  private final Map<String, Known> byPeer = new TreeMap<>();
+  private boolean isUnsaved;
+
+  private KnownOwners(Path file) {
+    this.file = file;
+  }
+
+  /**
+   * Holds a directory to what a node's folder knows, and returns what is known with it.
+   *
+   * @throws TrustException if it places a peer on that node without the owner's consent
+   */
+  public static KnownOwners check(Path nodeFolder, Register register, int node) {
+    var known = new KnownOwners(nodeFolder.resolve(FILE));
+    known.read();
+    for (Peer peer : register.peers()) {
+      if (peer.livesOn(node)) {
+        known.learn(peer.id(), register.placement(peer.name().toString()));
+      }
+    }
+    return known;
+  }
+
+  void save() {
+    if (isUnsaved) {
+      TextFiles.replace(file, byPeer.values().stream().map(Known::line).collect(joining()));
+    }
+  }
+
+  private void read() {
+    String text = Files.exists(file) ? TextFiles.read(file) : "";
+    for (String line : text.lines().filter(line -> !line.isBlank()).toList()) {
+      if (!line.matches("\\S+ \\d{1,9} \\S+ -?\\d{1,18} \\S+")) {
+        throw new ConfigException(file + " has a damaged line: " + line);
+      }
+      String[] words = line.split(" ", -1);
+      byPeer.put(
+          words[0],
+          new Known(
+              words[0], Integer.parseInt(words[1]), words[2], Long.parseLong(words[3]), words[4]));
+    }
+  }
+
+  private void learn(int id, Placement placement) {
+    String peer = placement.peer();
+    String digest = Keys.sha256(placement.text().getBytes(UTF_8));
+    Known before = byPeer.get(peer);
+    if (before != null && before.id == id && before.digest.equals(digest)) {
+      return;
+    }
+    placement.checkSignature();
+    String owner = Keys.fingerprint(placement.owner());
+    if (before != null && !before.owner.equals(owner)) {
+      throw new TrustException(
+          ("the directory gives %s another owner's key, %s. Only if that is really the owner's"
+                  + " new key, delete the peer's line from %s")
+              .formatted(peer, owner, file));
+    }
+    if (before != null && placement.signedAtMillis() < before.signedAtMillis) {
+      throw new TrustException(
+          "the directory goes back to a placement of " + peer + " that its owner has replaced");
+    }
+    // A running copy is found by its number, so a new name would hand its data to a new owner.
+    if (byPeer.values().stream().anyMatch(other -> other.id == id && !other.peer.equals(peer))) {
+      throw new TrustException("the directory gives " + peer + " the number of another peer");
+    }
+    byPeer.put(peer, new Known(peer, id, owner, placement.signedAtMillis(), digest));
+    isUnsaved = true;
+  }
+}
