@@ -281,6 +281,13 @@
         </plugins>
       </build>
     </profile>
+    <!-- The benchmark's second rival. It is large and under the GPL, so it is built only on request. -->
+    <profile>
+      <id>neo4j</id>
+      <modules>
+        <module>bench/neo4j</module>
+      </modules>
+    </profile>
     <profile>
       <id>full</id>
       <properties>

@@ -26,7 +26,7 @@ class KeelworksIT {
     var world = new Keelworks(11, new Scale(12, 6_000));
     try (var cluster = KeelworksCluster.start(scratch, world, 2)) {
       var audits = new Audits(world, Audits.Subjects.ZIPF, 0);
-      Schedule schedule = Schedule.steady(audits, 15, Duration.ofSeconds(3), 0);
+      Schedule schedule = Schedule.steady(audits::next, 15, Duration.ofSeconds(3), 0);
       Result result =
           cluster.driver().run(schedule, new Driver.Conditions(100, KeelworksCluster.DEADLINE));
       // A slow machine may refuse some.

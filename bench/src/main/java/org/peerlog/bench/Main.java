@@ -2,12 +2,15 @@ package org.peerlog.bench;
 
 import java.io.IOException;
 import org.peerlog.bench.command.Burst;
+import org.peerlog.bench.command.Compare;
 import org.peerlog.bench.command.Guards;
 import org.peerlog.bench.command.Merge;
 import org.peerlog.bench.command.Overload;
 import org.peerlog.bench.command.Peak;
+import org.peerlog.bench.command.Restart;
 import org.peerlog.bench.command.Run;
 import org.peerlog.bench.command.Sizes;
+import org.peerlog.bench.command.SmallOrigin;
 import org.peerlog.bench.command.TestbedCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,8 +19,7 @@ import picocli.CommandLine.ScopeType;
 /** The benchmark's command line; {@code tools/bench} builds and runs it. */
 @Command(
     name = "bench",
-    description =
-        "Measures Peerlog or PostgreSQL on the Keelworks workload, checking every answer.",
+    description = "Measures Peerlog or a rival on the Keelworks workload, checking every answer.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
@@ -27,6 +29,9 @@ import picocli.CommandLine.ScopeType;
       Burst.class,
       Overload.class,
       Guards.class,
+      Restart.class,
+      SmallOrigin.class,
+      Compare.class,
       TestbedCommand.Init.class,
       TestbedCommand.Up.class,
       TestbedCommand.Load.class,

@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Writes;
@@ -32,12 +34,46 @@ public final class Checker {
    *     out, counts as none
    */
   public Expected expect(Ask ask, int[] taken) {
-    return new Search(new Consortium(world, writes, taken)).answer(ask);
+    return new Search(
+            new Consortium(world, writes, each -> writes.inForce(each, taken[each.peer()])))
+        .answer(ask);
   }
 
   /** The answer before any write. */
   public Expected expect(Ask ask) {
     return expect(ask, new int[world.scale().peers()]);
+  }
+
+  /**
+   * Whether these rows could be an audit's answer from a system without snapshots, while each peer
+   * went from {@code before} to {@code after} writes. The answer must have one row for every part
+   * that was reachable throughout, may have one for a part that was reachable at times, and has no
+   * others. Each status must be one that the part had in that time.
+   */
+  public boolean admits(long subject, long[] rowHashes, int[] before, int[] after) {
+    var least =
+        new Consortium(world, writes, each -> states(each, before, after).allMatch(is -> is));
+    var most =
+        new Consortium(world, writes, each -> states(each, before, after).anyMatch(is -> is));
+    LongSet required = Reach.from(LongSet.of(subject), least.upstream(), least).parts();
+    LongSet possible = Reach.from(LongSet.of(subject), most.upstream(), most).parts();
+    var given = new LongOpenHashSet(rowHashes);
+    var search = new Search(most);
+    int explained = 0;
+    for (long part : possible.toLongArray()) {
+      if (given.contains(search.auditRow(part, least).takeRowHash())
+          || given.contains(search.auditRow(part, most).takeRowHash())) {
+        explained++;
+      } else if (required.contains(part)) {
+        return false;
+      }
+    }
+    return explained == rowHashes.length;
+  }
+
+  private Stream<Boolean> states(Writes.Amendment amendment, int[] before, int[] after) {
+    return IntStream.rangeClosed(before[amendment.peer()], after[amendment.peer()])
+        .mapToObj(taken -> writes.inForce(amendment, taken));
   }
 
   private final class Search {
@@ -71,11 +107,14 @@ public final class Checker {
           .parts()
           .forEach(
               part -> {
-                partAndMaker(part).text(consortium.certified(part) ? CERTIFIED : UNCERTIFIED);
-                digest.endRow();
+                auditRow(part, consortium).endRow();
                 witnesses.set(Parts.maker(part));
               });
       return reach;
+    }
+
+    Digest.Builder auditRow(long part, Consortium state) {
+      return partAndMaker(part).text(state.certified(part) ? CERTIFIED : UNCERTIFIED);
     }
 
     private Reach whereUsed(long subject) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Paperwork;
 import org.peerlog.keelworks.Practice;
@@ -11,18 +12,18 @@ import org.peerlog.keelworks.Writes;
 import org.peerlog.keelworks.graph.Parts;
 import org.peerlog.keelworks.graph.SupplyGraph;
 
-/** What the members' rules say about one part, after each has taken so many writes. */
+/** What the members' rules say about one part, with some of the amendments in force. */
 final class Consortium {
   private final Keelworks world;
   private final SupplyGraph graph;
   private final Writes writes;
-  private final int[] taken;
+  private final Predicate<Writes.Amendment> inForce;
 
-  Consortium(Keelworks world, Writes writes, int[] taken) {
+  Consortium(Keelworks world, Writes writes, Predicate<Writes.Amendment> inForce) {
     this.world = world;
     this.graph = world.graph();
     this.writes = writes;
-    this.taken = taken;
+    this.inForce = inForce;
   }
 
   /** One step of a search. */
@@ -108,6 +109,6 @@ final class Consortium {
   }
 
   private boolean inForce(Writes.Amendment amendment) {
-    return writes.inForce(amendment, taken[amendment.peer()]);
+    return inForce.test(amendment);
   }
 }

@@ -65,6 +65,14 @@ public record Digest(long rows, long high, long low) {
       rowLow = 0;
     }
 
+    /** Ends a row without adding it, and returns a hash of that row alone. */
+    public long takeRowHash() {
+      long hash = mix(rowHigh);
+      rowHigh = 0;
+      rowLow = 0;
+      return hash;
+    }
+
     public void addAll(Digest other) {
       rows += other.rows;
       high += other.high;

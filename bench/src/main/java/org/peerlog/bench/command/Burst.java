@@ -3,7 +3,6 @@ package org.peerlog.bench.command;
 import java.io.IOException;
 import org.peerlog.bench.drive.Schedule;
 import org.peerlog.bench.report.Figures;
-import org.peerlog.keelworks.Audits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -18,7 +17,7 @@ public final class Burst extends ShardedScenario {
 
   @Override
   void measure(Session session, Figures figures) throws IOException, InterruptedException {
-    Schedule schedule = Schedule.burst(session.audits(Audits.Subjects.ZIPF), audits);
+    Schedule schedule = Schedule.burst(session.asks(Workload.REPEATED), audits);
     if (!cold) {
       session.connectFor(schedule.only(part()));
     }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.bench.report.Figures;
 import org.peerlog.bench.report.Result;
-import org.peerlog.keelworks.Audits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,7 +24,7 @@ public final class Overload extends Scenario {
   void measure(Session session, Figures figures) throws IOException, InterruptedException {
     var runs = new ArrayList<Figures>();
     for (double factor : times) {
-      var schedule = session.steady(Audits.Subjects.ZIPF, factor * peak, seconds(seconds));
+      var schedule = session.steady(Workload.REPEATED, factor * peak, seconds(seconds));
       Result result = session.run(schedule, session.conditions());
       var run = new Figures().put("rate", factor * peak).run(result);
       runs.add(run.put("goodput_of_peak", result.goodput() / peak));

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import org.peerlog.bench.drive.Shell;
 import org.peerlog.bench.report.Figures;
 import org.peerlog.bench.report.Result;
-import org.peerlog.keelworks.Audits;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Doubles or halves the rate until it has one that holds and one that doesn't, then bisects. */
@@ -24,6 +24,8 @@ public final class Peak extends Scenario {
   @Option(names = "--precision", description = "Stops within this fraction. Default: 0.1.")
   double precision = 0.1;
 
+  @Mixin Workload.Options workload = new Workload.Options();
+
   @Override
   void measure(Session session, Figures figures) throws IOException, InterruptedException {
     var trials = new ArrayList<Figures>();
@@ -31,7 +33,7 @@ public final class Peak extends Scenario {
     double missed = Double.POSITIVE_INFINITY;
     double rate = from;
     while (rate >= LEAST_RATE && missed > held * (1 + precision)) {
-      var schedule = session.steady(Audits.Subjects.ZIPF, rate, seconds(seconds));
+      var schedule = session.steady(workload.chosen(), rate, seconds(seconds));
       Result result = session.run(schedule, session.conditions());
       trials.add(new Figures().put("rate", rate).run(result));
       System.err.printf("%.0f a second: p99 %.0f ms%n", rate, result.waitMillis(0.99));

@@ -3,7 +3,6 @@ package org.peerlog.bench.command;
 import java.io.IOException;
 import org.peerlog.bench.report.Figures;
 import org.peerlog.bench.report.Result;
-import org.peerlog.keelworks.Audits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,9 +16,7 @@ public final class Run extends ShardedScenario {
   @Option(names = "--seconds", description = "Default: 30.")
   double seconds = 30;
 
-  @Option(names = "--fresh", description = "Asks no subject twice, least popular first.")
-  boolean fresh;
-
+  @Mixin Workload.Options workload = new Workload.Options();
   @Mixin TimelineOptions timeline = new TimelineOptions();
 
   @Override
@@ -27,8 +24,7 @@ public final class Run extends ShardedScenario {
     if (rate < 0) {
       throw new IllegalArgumentException("--rate can't be negative");
     }
-    var subjects = fresh ? Audits.Subjects.FRESH : Audits.Subjects.ZIPF;
-    var schedule = session.steady(subjects, rate, seconds(seconds));
+    var schedule = session.steady(workload.chosen(), rate, seconds(seconds));
     Result result = run(session, schedule);
     long distinct =
         schedule.questions().stream().map(due -> due.ask().subject()).distinct().count();

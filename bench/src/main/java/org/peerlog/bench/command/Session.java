@@ -1,10 +1,15 @@
 package org.peerlog.bench.command;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.bench.check.Expected;
+import org.peerlog.bench.drive.Deployment;
 import org.peerlog.bench.drive.Driver;
 import org.peerlog.bench.drive.Schedule;
 import org.peerlog.bench.drive.Setup;
@@ -24,6 +29,10 @@ final class Session {
   private final Driver driver;
   private final Driver.Conditions conditions;
   private final long stream;
+  private final Audits fresh;
+  private final LongSet subjects = new LongOpenHashSet();
+  private @Nullable SmallAudits small;
+  private long repeats;
   private int schedules;
   private long wrong;
 
@@ -32,6 +41,7 @@ final class Session {
     this.target = target;
     this.conditions = conditions;
     this.stream = stream;
+    fresh = new Audits(testbed.world(), Audits.Subjects.FRESH, stream);
     driver = new Driver(testbed.world(), target, testbed.deployment()::processes);
   }
 
@@ -45,6 +55,14 @@ final class Session {
 
   Driver.Conditions conditions() {
     return conditions;
+  }
+
+  Deployment deployment() {
+    return testbed.deployment();
+  }
+
+  String nodeOf(int peer) {
+    return target.nodeOf(peer);
   }
 
   long wrong() {
@@ -61,19 +79,58 @@ final class Session {
 
   void warmUp(double rate, Duration length) throws IOException, InterruptedException {
     if (length.isPositive()) {
-      var audits = new Audits(world(), Audits.Subjects.WARM_UP, stream);
-      Result result = run(Schedule.steady(audits, rate, length, stream), conditions);
+      Result result = run(Schedule.steady(warmUpAsks(), rate, length, stream), conditions);
       System.err.println("warm-up: " + new Figures().waits(result.samples()).asMap());
     }
   }
 
-  /** Audits that this session has not drawn before. */
-  Audits audits(Audits.Subjects subjects) {
-    return new Audits(world(), subjects, nextStream());
+  Supplier<Ask> warmUpAsks() {
+    return new Audits(world(), Audits.Subjects.WARM_UP, stream)::next;
   }
 
-  Schedule steady(Audits.Subjects subjects, double rate, Duration length) {
-    return Schedule.steady(audits(subjects), rate, length, nextStream());
+  /** Audits that this session has not drawn before. */
+  Supplier<Ask> asks(Workload workload) {
+    Supplier<Ask> asks =
+        switch (workload) {
+          case REPEATED -> new Audits(world(), Audits.Subjects.ZIPF, nextStream())::next;
+          case FRESH -> fresh::next;
+          case SMALL -> {
+            small = small == null ? new SmallAudits(world(), driver.checker()) : small;
+            yield small.askedBy(
+                new Audits(world(), Audits.Subjects.ZIPF, nextStream()), nextStream());
+          }
+        };
+    return () -> {
+      Ask ask = asks.get();
+      repeats += subjects.add(ask.subject()) ? 0 : 1;
+      return ask;
+    };
+  }
+
+  /** How many of the audits drawn so far had the subject of an earlier one. */
+  long repeats() {
+    return repeats;
+  }
+
+  /** Sessions with the same stream draw the same audits from here, whatever they drew before. */
+  void beginTurn(int number) {
+    schedules = 50 * number;
+  }
+
+  Schedule steady(Workload workload, double rate, Duration length) {
+    return steady(asks(workload), rate, length);
+  }
+
+  Schedule steady(Supplier<Ask> asks, double rate, Duration length) {
+    return Schedule.steady(asks, rate, length, nextStream());
+  }
+
+  /** See {@link Driver#saturate}. */
+  Result saturate(Supplier<Ask> asks, int clients, Duration length, Driver.Conditions under)
+      throws IOException, InterruptedException {
+    Result result = driver.saturate(asks, clients, length, under);
+    wrong += result.count(Outcome.WRONG);
+    return result;
   }
 
   Result run(Schedule schedule, Driver.Conditions under) throws IOException, InterruptedException {

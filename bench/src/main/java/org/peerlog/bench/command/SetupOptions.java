@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 final class SetupOptions {
   private static final int PORTS_PER_NODE = 4;
 
-  @Option(names = "--system", description = "peerlog (the default) or postgres.")
+  @Option(names = "--system", description = "peerlog (the default), postgres or neo4j.")
   Setup.Kind system = Setup.Kind.PEERLOG;
 
   @Option(names = "--seed", description = "Chooses the graph. Default: 1.")
@@ -42,12 +42,22 @@ final class SetupOptions {
   @Nullable String cpus;
 
   Setup toSetup() {
+    return toSetup(system, 0);
+  }
+
+  /**
+   * @param portOffset added to a given port, so that several systems can run at once
+   */
+  Setup toSetup(Setup.Kind kind, int portOffset) {
     if (cpus != null) {
       Shell.cores(cpus);
     }
-    int count = system == Setup.Kind.POSTGRES ? 1 : hosts.isEmpty() ? nodes : hosts.size();
-    int first = port != null ? port : hosts.isEmpty() ? freePorts(count * PORTS_PER_NODE) : 7400;
-    return new Setup(system, seed, peers, (long) facts, unrelated, count, hosts, first, cpus);
+    int count = kind != Setup.Kind.PEERLOG ? 1 : hosts.isEmpty() ? nodes : hosts.size();
+    int first =
+        port != null
+            ? port + portOffset
+            : hosts.isEmpty() ? freePorts(count * PORTS_PER_NODE) : 7400;
+    return new Setup(kind, seed, peers, (long) facts, unrelated, count, hosts, first, cpus);
   }
 
   private static int freePorts(int count) {

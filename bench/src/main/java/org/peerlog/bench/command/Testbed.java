@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.bench.drive.Deployment;
 import org.peerlog.bench.drive.Setup;
 import org.peerlog.bench.drive.Shell;
+import org.peerlog.bench.neo4j.Neo4jDeployment;
 import org.peerlog.bench.network.EmulatedNetwork;
 import org.peerlog.bench.network.Impairment;
 import org.peerlog.bench.peerlog.PeerlogDeployment;
@@ -21,7 +22,11 @@ import org.peerlog.keelworks.Keelworks;
 /** A folder with a system in it, and the world that it holds. */
 record Testbed(Path folder, Setup setup, Keelworks world, Deployment deployment) {
   static Testbed open(Path folder) throws IOException {
-    Testbed testbed = of(folder, Setup.read(folder));
+    return open(folder, usualLauncher());
+  }
+
+  static Testbed open(Path folder, Path launcher) throws IOException {
+    Testbed testbed = of(folder, Setup.read(folder), launcher);
     if (testbed.network().isRunning()) {
       testbed.network().enter();
     }
@@ -29,21 +34,29 @@ record Testbed(Path folder, Setup setup, Keelworks world, Deployment deployment)
   }
 
   static Testbed create(Path folder, Setup setup) throws IOException {
+    return create(folder, setup, usualLauncher());
+  }
+
+  static Testbed create(Path folder, Setup setup, Path launcher) throws IOException {
     if (Setup.existsIn(folder)) {
       throw new IOException(folder + " already holds a system; name a new folder");
     }
-    Testbed testbed = of(folder, setup);
+    Testbed testbed = of(folder, setup, launcher);
     testbed.deployment.init();
     setup.save(folder);
     return testbed;
   }
 
-  private static Testbed of(Path folder, Setup setup) {
+  static Path usualLauncher() {
+    return Path.of(System.getenv().getOrDefault("PEERLOG", "./peerlog"));
+  }
+
+  private static Testbed of(Path folder, Setup setup, Path launcher) {
     Keelworks world = setup.world();
-    Path launcher = Path.of(System.getenv().getOrDefault("PEERLOG", "./peerlog"));
     Deployment deployment =
         switch (setup.system()) {
           case PEERLOG -> new PeerlogDeployment(launcher, folder, setup, world);
+          case NEO4J -> new Neo4jDeployment(folder, setup, world);
           case POSTGRES -> new PostgresDeployment(folder, setup, world);
         };
     return new Testbed(folder, setup, world, deployment);

@@ -3,10 +3,13 @@ package org.peerlog.bench.drive;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import org.peerlog.bench.report.Result;
 import org.peerlog.bench.report.Sample;
 import org.peerlog.bench.report.Usage;
 import org.peerlog.bench.report.Work;
+import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Writes;
 
@@ -40,6 +44,11 @@ public final class Driver {
 
   private record Exchange(Schedule.Due due, long sentNanos, long endNanos, Reply reply) {}
 
+  private interface Load {
+    List<Future<Exchange>> send(ExecutorService auditors, long startNanos)
+        throws InterruptedException;
+  }
+
   private final Keelworks world;
   private final Writes writes;
   private final Checker checker;
@@ -60,34 +69,67 @@ public final class Driver {
 
   public Result run(Schedule whole, Conditions conditions)
       throws IOException, InterruptedException {
-    List<Schedule.Due> questions = whole.only(conditions.shard).questions();
-    var exchanges = new Exchange[questions.size()];
+    return measure(
+        whole.length(),
+        conditions,
+        (auditors, start) -> {
+          List<Future<Exchange>> sent = new ArrayList<>();
+          for (Schedule.Due due : whole.only(conditions.shard).questions()) {
+            sleepUntil(start + due.nanos());
+            sent.add(auditors.submit(() -> ask(due, conditions.deadline)));
+          }
+          return sent;
+        });
+  }
+
+  /**
+   * Keeps a fixed number of questions open, each sent when another ends. That finds a system's
+   * capacity in one run, but its waits say little, since a slow system is asked less.
+   */
+  public Result saturate(Supplier<Ask> asks, int clients, Duration length, Conditions conditions)
+      throws IOException, InterruptedException {
+    return measure(
+        length,
+        conditions,
+        (auditors, start) -> {
+          List<Future<Exchange>> sent = new ArrayList<>();
+          var idle = new Semaphore(clients);
+          for (idle.acquire(); System.nanoTime() - start < length.toNanos(); idle.acquire()) {
+            var due = new Schedule.Due(System.nanoTime() - start, asks.get());
+            sent.add(
+                auditors.submit(
+                    () -> {
+                      try {
+                        return ask(due, conditions.deadline);
+                      } finally {
+                        idle.release();
+                      }
+                    }));
+          }
+          return sent;
+        });
+  }
+
+  private Result measure(Duration length, Conditions conditions, Load load)
+      throws IOException, InterruptedException {
     var writers = new Writers(target, writes);
     var meter = new Meter(processes);
     awaitStart(conditions.startAt);
     meter.start();
     long start = System.nanoTime();
     writers.start(world.scale().peers(), conditions.shard, conditions.writesPerSecond, start);
+    List<Future<Exchange>> exchanges;
     try (var auditors = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (int i = 0; i < exchanges.length; i++) {
-        int slot = i;
-        sleepUntil(start + questions.get(i).nanos());
-        auditors.execute(() -> exchanges[slot] = ask(questions.get(slot), conditions.deadline));
-      }
-      sleepUntil(start + whole.length().toNanos());
+      exchanges = load.send(auditors, start);
+      sleepUntil(start + length.toNanos());
     }
     double elapsed = (System.nanoTime() - start) / 1e9;
     Usage usage = meter.stop();
     Result.Writing writing = writers.stop();
     List<Sample> samples =
-        Arrays.stream(exchanges).parallel().map(each -> judge(each, start, writers)).toList();
+        exchanges.parallelStream().map(each -> judge(each.resultNow(), start, writers)).toList();
     return new Result(
-        whole.length().toNanos() / 1e9,
-        elapsed,
-        conditions.deadline.toMillis(),
-        samples,
-        writing,
-        usage);
+        length.toNanos() / 1e9, elapsed, conditions.deadline.toMillis(), samples, writing, usage);
   }
 
   private Exchange ask(Schedule.Due due, Duration deadline) {
@@ -112,6 +154,22 @@ public final class Driver {
     return switch (exchange.reply) {
       case Reply.Miss(Outcome outcome, String why) ->
           new Sample(timing, node, outcome, why, 0, 0, 0, Work.NONE);
+      case Reply.ReadCommitted(long[] rows, int[] before, int[] after) -> {
+        Ask ask = exchange.due.ask();
+        boolean isRight =
+            writers.stalePeer(before, exchange.sentNanos) < 0
+                && checker.admits(ask.subject(), rows, before, after);
+        String why = isRight ? "" : "rows that no writes of that time explain: " + ask.text(world);
+        yield new Sample(
+            timing,
+            node,
+            isRight ? Outcome.COMPLETE : Outcome.WRONG,
+            why,
+            rows.length,
+            0,
+            0,
+            Work.NONE);
+      }
       case Reply.Complete answer -> {
         Expected expected = checker.expect(exchange.due.ask(), answer.taken());
         String fault =

@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.peerlog.keelworks.Ask;
-import org.peerlog.keelworks.Audits;
 
 /** When each question is due, fixed before the run so that nothing the system does can slow it. */
 public record Schedule(List<Due> questions, Duration length) {
@@ -30,18 +30,19 @@ public record Schedule(List<Due> questions, Duration length) {
   }
 
   /** Auditors who don't wait for each other: Poisson arrivals. */
-  public static Schedule steady(Audits audits, double perSecond, Duration length, long stream) {
+  public static Schedule steady(
+      Supplier<Ask> audits, double perSecond, Duration length, long stream) {
     var gaps = new Random(stream);
     var questions = new ArrayList<Due>();
     double seconds = gaps.nextExponential() / perSecond;
     for (; seconds * 1e9 < length.toNanos(); seconds += gaps.nextExponential() / perSecond) {
-      questions.add(new Due((long) (seconds * 1e9), audits.next()));
+      questions.add(new Due((long) (seconds * 1e9), audits.get()));
     }
     return new Schedule(questions, length);
   }
 
-  public static Schedule burst(Audits audits, int count) {
-    return atOnce(Stream.generate(audits::next).limit(count).toList());
+  public static Schedule burst(Supplier<Ask> audits, int count) {
+    return atOnce(Stream.generate(audits).limit(count).toList());
   }
 
   public static Schedule atOnce(List<Ask> asks) {

@@ -3,7 +3,6 @@ package org.peerlog.bench.drive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.bench.report.Json;
@@ -32,7 +31,8 @@ public record Setup(
   /** The systems that can be measured. */
   public enum Kind {
     PEERLOG,
-    POSTGRES
+    POSTGRES,
+    NEO4J
   }
 
   public static boolean existsIn(Path folder) {
@@ -55,10 +55,25 @@ public record Setup(
     return new Keelworks(seed, new Scale(peers, facts, unrelated));
   }
 
+  public int cores() {
+    return cpus == null
+        ? Runtime.getRuntime().availableProcessors()
+        : Shell.cores(cpus).cardinality();
+  }
+
+  /** More than the cores, so that a rival's small audits don't wait behind its large ones. */
+  public int rivalConnections() {
+    return Math.min(512, Integer.getInteger("bench.connections", 4) * cores());
+  }
+
+  /** Whether the two differ in nothing but their ports. */
+  public boolean isAlike(Setup other) {
+    return other.equals(
+        new Setup(system, seed, peers, facts, unrelated, nodes, hosts, other.port, cpus));
+  }
+
   /** The command, held to the system's cores if there are any. */
   public List<String> pinned(List<String> command) {
-    var pinned = new ArrayList<>(cpus == null ? List.<String>of() : List.of("taskset", "-c", cpus));
-    pinned.addAll(command);
-    return pinned;
+    return Shell.pinned(cpus, command);
   }
 }

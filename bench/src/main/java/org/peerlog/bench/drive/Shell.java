@@ -4,8 +4,11 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Other programs, and the cores that they run on. */
 public final class Shell {
@@ -31,6 +34,25 @@ public final class Shell {
     } finally {
       Files.delete(output);
     }
+  }
+
+  /** The command, held to those cores if any are given. */
+  public static List<String> pinned(@Nullable String cpus, List<String> command) {
+    var pinned = new ArrayList<>(cpus == null ? List.<String>of() : List.of("taskset", "-c", cpus));
+    pinned.addAll(command);
+    return pinned;
+  }
+
+  /** Asks a process to end, and waits until it has. */
+  public static void terminate(ProcessHandle process) {
+    process.destroy();
+    process.onExit().join();
+  }
+
+  /** Sends a signal, such as STOP, to those of the processes that still exist. */
+  public static void signal(String name, List<Long> pids) throws IOException {
+    String all = pids.stream().map(String::valueOf).collect(Collectors.joining(" "));
+    run(List.of("bash", "-c", "kill -%s %s || true".formatted(name, all)));
   }
 
   /** The cores in a list such as {@code 0-3,8}. */

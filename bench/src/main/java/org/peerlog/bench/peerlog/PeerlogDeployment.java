@@ -98,6 +98,18 @@ public final class PeerlogDeployment implements Deployment {
     Shell.run(cluster("down"));
   }
 
+  /**
+   * Restarts one node, since a JVM sizes its threads and its collector when it starts.
+   *
+   * @param cpus the cores to hold it to, or null for the driver's
+   */
+  public void restart(String node, @Nullable String cpus) throws IOException {
+    for (long pid : processes().getOrDefault(node, List.of())) {
+      ProcessHandle.of(pid).ifPresent(Shell::terminate);
+    }
+    Shell.run(Shell.pinned(cpus, cluster("up")));
+  }
+
   private List<String> cluster(String verb) {
     return new ArrayList<>(List.of(launcher.toString(), "cluster", verb, folder.toString()));
   }

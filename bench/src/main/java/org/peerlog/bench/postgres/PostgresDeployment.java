@@ -33,9 +33,6 @@ public final class PostgresDeployment implements Deployment {
   private static final String USER = "postgres";
   private static final boolean ROOT = "root".equals(System.getProperty("user.name"));
 
-  /** More than the cores, so that small audits don't wait behind large ones. */
-  private static final int CONNECTIONS_PER_CORE = Integer.getInteger("bench.connections", 4);
-
   private static final long BUFFER_BYTES_PER_FACT = 200;
 
   private final Path folder;
@@ -99,11 +96,8 @@ public final class PostgresDeployment implements Deployment {
 
   @Override
   public Target connect() throws IOException {
-    String cpus = setup.cpus();
-    int cores =
-        cpus == null ? Runtime.getRuntime().availableProcessors() : Shell.cores(cpus).cardinality();
     try {
-      return new PostgresTarget(world, database(), Math.min(512, CONNECTIONS_PER_CORE * cores));
+      return new PostgresTarget(world, database(), setup.rivalConnections());
     } catch (SQLException e) {
       throw new IOException(e.getMessage(), e);
     }

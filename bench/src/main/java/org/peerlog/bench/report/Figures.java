@@ -70,7 +70,7 @@ public final class Figures {
     put("write_p99_ms", quantile(Arrays.stream(writes).asDoubleStream(), 0.99));
     put("writes_failed", result.writing().failed());
     put("driver_lag_p99_ms", quantile(values(all, s -> s.timing().lagMicros() / 1e3), 0.99));
-    return usage(result.usage(), hits.size());
+    return usage(result, hits.size());
   }
 
   /** How the questions ended, and their waits with misses counted as endless. */
@@ -142,15 +142,17 @@ public final class Figures {
     return put("timeline", rows);
   }
 
-  private Figures usage(Usage usage, int answers) {
+  private Figures usage(Result result, int answers) {
+    Usage usage = result.usage();
     put("driver_cpu_s", usage.driverCpuSeconds());
     if (usage.cpuSeconds().isEmpty()) {
       return this;
     }
     double[] nodes = usage.cpuSeconds().values().stream().mapToDouble(cpu -> cpu).toArray();
     put("nodes_measured", nodes.length);
-    put("cpu_s", DoubleStream.of(nodes).sum());
-    put("cpu_ms_per_audit", DoubleStream.of(nodes).sum() * 1e3 / answers);
+    put("cpu_s", result.cpuSeconds());
+    put("cpu_ms_per_audit", result.cpuSeconds() * 1e3 / answers);
+    put("cpu_us_per_row", result.cpuMicrosPerRow());
     put(
         "busiest_node",
         usage.cpuSeconds().entrySet().stream()

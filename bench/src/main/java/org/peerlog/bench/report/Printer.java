@@ -16,7 +16,8 @@ public final class Printer {
           """
           name second rate sent complete busy incomplete failed wrong p50_ms p99_ms max_ms goodput \
           goodput_of_peak admitted_on_time rows facts_read_ratio tuples_shipped_ratio messages \
-          cpu_ms_per_audit failed_origin_sent failed_origin_complete cores rss_mib threads files\
+          cpu_ms_per_audit cpu_us_per_row failed_origin_sent failed_origin_complete cores \
+          rss_mib threads files\
           """
               .split(" ", -1));
 

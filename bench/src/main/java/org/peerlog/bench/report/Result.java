@@ -45,6 +45,24 @@ public record Result(
     return Figures.quantile(samples.stream().mapToDouble(Sample::waitMillis), quantile);
   }
 
+  /** Right answers a second that came before the schedule's end, so that the tail is left out. */
+  public double throughput() {
+    return samples.stream()
+            .filter(
+                s -> s.hit() && s.timing().dueMicros() + s.timing().waitMicros() <= seconds * 1e6)
+            .count()
+        / seconds;
+  }
+
+  /** All that the system's processes used, for the writes too. */
+  public double cpuSeconds() {
+    return usage.cpuSeconds().values().stream().mapToDouble(cpu -> cpu).sum();
+  }
+
+  public double cpuMicrosPerRow() {
+    return cpuSeconds() * 1e6 / samples.stream().filter(Sample::hit).mapToLong(Sample::rows).sum();
+  }
+
   /**
    * Right answers a second that came within their deadline. The time taken to drain a backlog
    * counts, or a system that only queues would seem to keep up.

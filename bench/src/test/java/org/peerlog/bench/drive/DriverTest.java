@@ -80,7 +80,7 @@ class DriverTest {
   @Test
   void shardsSavedAndMergedMakeUpTheWholeSchedule() throws Exception {
     var audits = new Audits(WORLD, Audits.Subjects.ZIPF, 1);
-    Schedule schedule = Schedule.steady(audits, 500, Duration.ofMillis(100), 1);
+    Schedule schedule = Schedule.steady(audits::next, 500, Duration.ofMillis(100), 1);
     var driver = new Driver(WORLD, new Fake(ask -> answer(ask, 0, 0)), Map::of);
     Result[] shards = new Result[2];
     for (int i = 0; i < 2; i++) {

@@ -1,0 +1,200 @@
+package org.peerlog.rival.neo4j;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.neo4j.configuration.GraphDatabaseSettings.DEFAULT_DATABASE_NAME;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+import org.neo4j.configuration.GraphDatabaseSettings;
+import org.neo4j.dbms.api.DatabaseManagementService;
+import org.neo4j.dbms.api.DatabaseManagementServiceBuilder;
+import org.neo4j.fleetmanagement.FleetManagementSettings;
+import org.neo4j.graphdb.Direction;
+import org.neo4j.graphdb.GraphDatabaseService;
+import org.neo4j.graphdb.Label;
+import org.neo4j.graphdb.Node;
+import org.neo4j.graphdb.Relationship;
+import org.neo4j.graphdb.RelationshipType;
+import org.neo4j.graphdb.Transaction;
+
+/**
+ * The consortium as a property graph. A {@code Part} has its certificate, approval and waiver as
+ * properties, and {@code USES} its components and their accepted substitutes. A {@code Member} has
+ * the standards that it accepts, and the number of writes that it has taken.
+ */
+final class Graph {
+  /** With DISTINCT straight after it, the pattern is planned as a breadth-first search. */
+  private static final String AUDIT =
+      """
+      MATCH (:Part {id: $subject})-[:USES*1..]->(p)
+      WITH DISTINCT p
+      RETURN p.id AS part, p.maker AS maker,
+        CASE WHEN (p.expires >= 20270101 AND p.standard IN $accepted[p.maker])
+          OR p.approval >= 20270101 OR p.waiver >= 20270101
+        THEN 'certified' ELSE 'uncertified' END AS status
+      """;
+
+  private static final Label PART = Label.label("Part");
+  private static final RelationshipType USES = RelationshipType.withName("USES");
+
+  private final GraphDatabaseService database;
+  private final Map<String, Object> accepted = new HashMap<>();
+  private final List<String> memberIds = new ArrayList<>();
+  private final AtomicIntegerArray started;
+  private final AtomicIntegerArray committed;
+
+  /**
+   * One fact, added or removed.
+   *
+   * @param text the component of a bill, or the standard of a certificate
+   */
+  record Change(boolean isAdded, String relation, String part, String text, int expires) {}
+
+  /** Takes each row as its cells, joined by commas. */
+  interface Rows {
+    void accept(byte[] row) throws IOException;
+  }
+
+  Graph(Path home, long pageCacheBytes) {
+    DatabaseManagementService service =
+        new DatabaseManagementServiceBuilder(home)
+            .setConfig(GraphDatabaseSettings.pagecache_memory, pageCacheBytes)
+            .setConfig(GraphDatabaseSettings.udc_enabled, false)
+            .setConfig(GraphDatabaseSettings.memory_tracking, false)
+            .setConfig(GraphDatabaseSettings.preallocate_logical_logs, false)
+            .setConfig(FleetManagementSettings.fleet_manager_enabled, false)
+            .build();
+    Runtime.getRuntime().addShutdownHook(new Thread(service::shutdown));
+    database = service.database(DEFAULT_DATABASE_NAME);
+    database.executeTransactionally(
+        "CREATE CONSTRAINT IF NOT EXISTS FOR (p:Part) REQUIRE p.id IS UNIQUE");
+    List<Integer> writes = new ArrayList<>();
+    try (Transaction transaction = database.beginTx()) {
+      transaction
+          .execute("MATCH (m:Member) RETURN m ORDER BY m.number")
+          .<Node>columnAs("m")
+          .forEachRemaining(
+              member -> {
+                memberIds.add(member.getElementId());
+                accepted.put((String) member.getProperty("name"), member.getProperty("accepted"));
+                writes.add(writesOf(member));
+              });
+    }
+    started = new AtomicIntegerArray(writes.stream().mapToInt(count -> count).toArray());
+    committed = new AtomicIntegerArray(copy(started));
+    // Reads every record once, so that the page cache is full before anything is measured.
+    database.executeTransactionally("MATCH (p:Part)-[:USES]->(q) RETURN max(q.id)");
+  }
+
+  void audit(String subject, Duration deadline, Rows rows) throws IOException {
+    try (Transaction transaction = database.beginTx(deadline.toMillis(), TimeUnit.MILLISECONDS)) {
+      if (Boolean.getBoolean("bench.walk")) {
+        walk(transaction, subject, rows);
+        return;
+      }
+      transaction
+          .execute(AUDIT, Map.of("subject", subject, "accepted", accepted))
+          .accept(
+              row -> {
+                String cells =
+                    row.getString("part")
+                        + ','
+                        + row.getString("maker")
+                        + ','
+                        + row.getString("status");
+                rows.accept(cells.getBytes(US_ASCII));
+                return true;
+              });
+    }
+  }
+
+  private void walk(Transaction transaction, String subject, Rows rows) throws IOException {
+    var seen = new java.util.HashSet<Node>();
+    var queue = new java.util.ArrayDeque<Node>();
+    queue.add(transaction.findNode(PART, "id", subject));
+    while (queue.poll() instanceof Node next) {
+      try (var edges = next.getRelationships(Direction.OUTGOING, USES)) {
+        for (Relationship edge : edges) {
+          Node p = edge.getEndNode();
+          if (seen.add(p)) {
+            queue.add(p);
+            var all = p.getAllProperties();
+            boolean ok =
+                (((Number) all.getOrDefault("expires", 0)).intValue() >= 20270101
+                        && java.util.Arrays.asList((String[]) accepted.get(all.get("maker")))
+                            .contains(all.get("standard")))
+                    || ((Number) all.getOrDefault("approval", 0)).intValue() >= 20270101
+                    || ((Number) all.getOrDefault("waiver", 0)).intValue() >= 20270101;
+            rows.accept(
+                (all.get("id") + "," + all.get("maker") + (ok ? ",certified" : ",uncertified"))
+                    .getBytes(US_ASCII));
+          }
+        }
+      }
+    }
+  }
+
+  /** Commits durably, but only if the peer has taken exactly that many writes. */
+  boolean write(int peer, int taken, List<Change> changes) {
+    try (Transaction transaction = database.beginTx()) {
+      Node member = transaction.getNodeByElementId(memberIds.get(peer));
+      transaction.acquireWriteLock(member);
+      if (writesOf(member) != taken) {
+        return false;
+      }
+      member.setProperty("writes", taken + 1);
+      changes.forEach(change -> apply(transaction, change));
+      started.set(peer, taken + 1);
+      transaction.commit();
+    }
+    committed.accumulateAndGet(peer, taken + 1, Math::max);
+    return true;
+  }
+
+  int[] writesStarted() {
+    return copy(started);
+  }
+
+  int[] writesCommitted() {
+    return copy(committed);
+  }
+
+  /** A part has one certificate or approval, and a write that removes it adds another. */
+  private static void apply(Transaction transaction, Change change) {
+    Node part = transaction.findNode(PART, "id", change.part);
+    switch (change.relation) {
+      case "certificate" -> part.setProperty("expires", change.expires);
+      case "approval" -> part.setProperty("approval", change.expires);
+      default -> link(part, transaction.findNode(PART, "id", change.text), change.isAdded);
+    }
+  }
+
+  private static void link(Node assembly, Node component, boolean isAdded) {
+    if (isAdded) {
+      assembly.createRelationshipTo(component, USES);
+      return;
+    }
+    try (var links = assembly.getRelationships(Direction.OUTGOING, USES)) {
+      links.stream()
+          .filter(link -> link.getEndNode().equals(component))
+          .findFirst()
+          .ifPresent(Relationship::delete);
+    }
+  }
+
+  private static int writesOf(Node member) {
+    return ((Number) member.getProperty("writes")).intValue();
+  }
+
+  private static int[] copy(AtomicIntegerArray counts) {
+    return IntStream.range(0, counts.length()).map(counts::get).toArray();
+  }
+}
