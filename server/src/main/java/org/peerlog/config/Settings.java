@@ -163,14 +163,14 @@ public final class Settings {
               "0",
               0,
               "Memory for the stores' caches and write buffers. 0: two thirds of the heap's size,"
-                  + " up to 1 GiB. Half of it is on the heap."));
+                  + " up to 1 GiB. An eighth of it is on the heap."));
 
   public static final Setting<Boolean> STORE_FACT_CACHE =
       add(
           flag(
               "store.fact-cache",
               true,
-              "Whether to cache facts, and to pack busy indexes for quick lookups."));
+              "Whether to copy busy indexes into hash index files, and to cache facts."));
 
   public static final Setting<Duration> STORE_RETENTION =
       add(

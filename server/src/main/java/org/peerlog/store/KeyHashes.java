@@ -8,8 +8,14 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
-/** The hashes by which the store knows a leading value, and what a lookup depends on. */
+/**
+ * The hashes by which the store knows a leading value, and what a lookup depends on. The top bits
+ * of the latter are the <i>group</i> of its relation, which few of a peer's relations share.
+ */
 public final class KeyHashes {
+  private static final int GROUP_BITS = 6;
+  public static final int GROUPS = 1 << GROUP_BITS;
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -25,14 +31,22 @@ public final class KeyHashes {
    *
    * @param valueHash what {@link #ofValue} gives for that value
    */
-  public static int ofKey(String relation, int column, int valueHash) {
-    return HashCommon.murmurHash3(ofRelation(relation) + column + 1) ^ valueHash;
+  public static int ofKey(int relationHash, int column, int valueHash) {
+    return relationHash ^ ((HashCommon.mix(column + 1) + valueHash) & (-1 >>> GROUP_BITS));
+  }
+
+  public static int groupOf(int keyHash) {
+    return keyHash >>> (Integer.SIZE - GROUP_BITS);
+  }
+
+  /** What {@link #ofValue} hashes. They tell any two texts apart, and any two other values. */
+  public static byte[] bytes(Value value) {
+    return value instanceof Text text ? text.utf8() : new ByteWriter(16).putValue(value).toArray();
   }
 
   /** Files on disk are laid out by this hash, so it must not depend on the process. */
   public static int ofValue(Value value) {
-    byte[] bytes =
-        value instanceof Text text ? text.utf8() : new ByteWriter(16).putValue(value).toArray();
+    byte[] bytes = bytes(value);
     long hash = HashCommon.mix(bytes.length + 1L);
     if (bytes.length < Long.BYTES) {
       for (byte next : bytes) {

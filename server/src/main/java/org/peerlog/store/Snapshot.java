@@ -36,9 +36,10 @@ public interface Snapshot {
    * its value; or the whole relation, if the key is empty.
    */
   static int keyHash(Index index, Value[] key) {
+    int relation = KeyHashes.ofRelation(index.relation());
     return key.length == 0
-        ? KeyHashes.ofRelation(index.relation())
-        : KeyHashes.ofKey(index.relation(), index.columns().getFirst(), KeyHashes.ofValue(key[0]));
+        ? relation
+        : KeyHashes.ofKey(relation, index.columns().getFirst(), KeyHashes.ofValue(key[0]));
   }
 
   /**

@@ -5,10 +5,9 @@ import java.time.Duration;
 /**
  * How the stores of one node use its memory and disk.
  *
- * @param memoryBytes for all of them together. Half is for cached and packed facts, which is on the
- *     heap and never takes more than a third of it; the rest is for blocks and write buffers, off
- *     the heap
- * @param factCache whether to cache facts, and to pack the indexes that are read often
+ * @param memoryBytes for all of them together. Half is for mapped hash index files, a quarter for
+ *     write buffers, an eighth for RocksDB's blocks, and an eighth is on the heap
+ * @param factCache whether to keep hash index files and to cache facts
  * @param retention how long a version stays readable after the next has replaced it
  * @param logBytes how much log each copy keeps at most, besides its last append
  */

@@ -92,11 +92,11 @@ final class Catalog {
       cells.clear();
       int count = 0;
       while (from != null && cells.size() < BUILD_BYTES) {
-        Scan scan = Scan.of(database, source, prefix, from, version);
-        for (Value cell : scan.cells(source)) {
+        Scan scan = Scan.of(database, source, prefix, from, version, version);
+        for (Value cell : Scan.cells(scan.events(), source)) {
           cells.putValue(cell);
         }
-        count += scan.facts().size();
+        count += scan.events().size();
         from = scan.resume();
       }
       var writer = new FactWriter(database, 0, seed++);

@@ -75,7 +75,8 @@ final class IncomingCheckpoint implements Installation {
           database.call(
               db -> {
                 db.verifyChecksum();
-                return new StoreState(database, null, 0).progress().lastVersion();
+                var _ = new Catalog(database); // Its rules must parse.
+                return Progress.read(database).lastVersion();
               });
       if (!contents.equals(files + "version " + version + "\n")) {
         throw new MalformedException("the checkpoint is not of the version that it claims");

@@ -2,6 +2,8 @@ package org.peerlog.store.rocks;
 
 import java.util.List;
 import org.peerlog.store.Entry;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 
@@ -20,9 +22,11 @@ record Progress(
     long newerHalf,
     long newerHalfBytes,
     long lastMac) {
-  static final Progress NONE = new Progress(0, 0, 1, 1, 0, 0);
-
-  static Progress decode(byte[] bytes) {
+  static Progress read(Database database) {
+    byte[] bytes = database.get(MetadataKeys.PROGRESS.prefix());
+    if (bytes == null) {
+      return new Progress(0, 0, 1, 1, 0, 0);
+    }
     var in = new ByteReader(bytes);
     return new Progress(
         in.getVarint(),

@@ -12,7 +12,7 @@ import org.peerlog.store.rocks.facts.StoredIndex;
  * large one is estimated from the disk space that its first facts take.
  */
 final class RelationSizes {
-  private static final int MOST_PAGES = 128;
+  private static final int MOST_PAGES = Math.ceilDiv(1 << 17, Scan.FACTS_READ);
 
   private RelationSizes() {}
 
@@ -30,8 +30,8 @@ final class RelationSizes {
     byte[] from = start;
     long facts = 0;
     for (int page = 0; page < MOST_PAGES; page++) {
-      Scan scan = Scan.of(database, index, start, from, version);
-      facts += scan.facts().size();
+      Scan scan = Scan.of(database, index, start, from, version, version);
+      facts += scan.events().size();
       from = scan.resume();
       if (from == null) {
         return facts;

@@ -20,13 +20,12 @@ import org.peerlog.store.StoreSettings;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Preparer;
-import org.peerlog.store.rocks.cached.NodeCaches;
-import org.peerlog.store.rocks.cached.ReadCache;
 import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
+import org.peerlog.store.rocks.read.ReadResources;
 
 /** One copy's folder and the {@link StoreState} in it; and the turns that its writers take. */
 final class RocksStore implements Store {
@@ -36,7 +35,7 @@ final class RocksStore implements Store {
 
   private final StoreSettings settings;
   private final Tuning tuning;
-  private final @Nullable NodeCaches caches;
+  private final ReadResources reads;
   private final @Nullable CommitLog commitLog;
   private final Consumer<RocksStore> onClose;
   private final StoreHealth health;
@@ -59,12 +58,12 @@ final class RocksStore implements Store {
       Path root,
       StoreSettings settings,
       Tuning tuning,
-      @Nullable NodeCaches caches,
+      ReadResources reads,
       @Nullable CommitLog commitLog,
       Consumer<RocksStore> onClose) {
     this.settings = settings;
     this.tuning = tuning;
-    this.caches = caches;
+    this.reads = reads;
     this.commitLog = commitLog;
     this.onClose = onClose;
     this.health = new StoreHealth(root);
@@ -83,14 +82,16 @@ final class RocksStore implements Store {
 
   private Appender open(Path path) throws IOException {
     var database = new Database(path, tuning, health);
+    Runnable close = database::close;
     try {
-      ReadCache cache = caches == null ? null : caches.open(database, folder.scratch());
-      return new Appender(new StoreState(database, cache, settings.logBytes()), folder, commitLog);
+      var opened = new StoreState(database, reads, folder.hashIndexes(), settings.logBytes());
+      close = opened::close;
+      return new Appender(opened, folder, commitLog);
     } catch (IOException e) {
-      database.close();
+      close.run();
       throw e;
     } catch (RuntimeException e) {
-      database.close();
+      close.run();
       throw health.stop(StoreFolder.CORRUPT + " (" + e.getMessage() + ")", e);
     }
   }

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
-import org.peerlog.store.rocks.cached.NodeCaches;
 import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.store.rocks.database.NativeLibrary;
 import org.peerlog.store.rocks.database.Tuning;
+import org.peerlog.store.rocks.read.ReadResources;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +28,7 @@ public final class RocksStores implements Stores {
   private final StoreSettings settings;
   private final Tuning tuning;
   private final @Nullable CommitLog commitLog;
-  private final @Nullable NodeCaches caches;
+  private final ReadResources reads;
   private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService upkeep =
       Executors.newSingleThreadScheduledExecutor(
@@ -47,9 +47,8 @@ public final class RocksStores implements Stores {
     NativeLibrary.load();
     this.settings = settings;
     long memory = settings.memoryBytes();
-    long cacheBytes = Math.min(memory / 2, Runtime.getRuntime().maxMemory() / 3);
-    this.caches = settings.factCache() ? new NodeCaches(cacheBytes) : null;
-    this.tuning = new Tuning(memory / 6 + (settings.factCache() ? 0 : memory / 2), memory / 3);
+    this.reads = new ReadResources(settings, open::size);
+    this.tuning = new Tuning(settings.factCache() ? memory / 8 : memory * 3 / 4, memory / 4);
     repeat(1000, tuning.writeBuffers()::flushIdle);
     repeat(1000, this::trimCommitLog);
     repeat(1000, () -> open.forEach(store -> store.mergeTail(System.nanoTime())));
@@ -81,7 +80,7 @@ public final class RocksStores implements Stores {
 
   @Override
   public Store open(Path folder) {
-    var store = new RocksStore(folder, settings, tuning, caches, commitLog, open::remove);
+    var store = new RocksStore(folder, settings, tuning, reads, commitLog, open::remove);
     open.add(store);
     return store;
   }
@@ -90,9 +89,7 @@ public final class RocksStores implements Stores {
   public void close() {
     open.parallelStream().forEach(RocksStore::close);
     upkeep.close();
-    if (caches != null) {
-      caches.close();
-    }
+    reads.close();
     tuning.close();
     if (commitLog != null) {
       commitLog.close();

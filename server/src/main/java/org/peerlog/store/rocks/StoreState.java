@@ -2,60 +2,101 @@ package org.peerlog.store.rocks;
 
 import static org.peerlog.value.Invariants.check;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.entry.Change;
 import org.peerlog.store.entry.FactRows;
-import org.peerlog.store.rocks.cached.ReadCache;
 import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.FactWriter;
 import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.store.rocks.read.ChangeFeed;
+import org.peerlog.store.rocks.read.HashIndexes;
+import org.peerlog.store.rocks.read.ReadResources;
+import org.peerlog.store.rocks.read.ScanCache;
 
 /**
  * What one database holds: a log, and what it adds up to. Installing a checkpoint replaces a
  * store's state by another. One thread at a time changes it, while any may read.
  *
  * <p>Invariant: an entry, its effects and the new {@link Progress} reach the disk in one atomic
- * write, and its version is shown only once the entry is durable and the cache has been
- * invalidated.
+ * write, and its version is shown only once the entry is durable and the change feed has it.
  */
 final class StoreState {
   /** About what the log spends on an entry, besides its payload. */
   private static final int ENTRY_OVERHEAD = 24;
 
+  private static final int REPLAY_BYTES = 64 << 10;
+
   private final Database database;
-  private final @Nullable ReadCache cache;
   private final long logBudgetBytes;
   private final Log log;
   private final Catalog catalog;
   private final ChangeFeed feed;
+  private final HashIndexes hashIndexes;
+  private final ScanCache scans;
   private volatile Progress progress;
   private volatile long logKeptAfter = Long.MAX_VALUE;
 
   /** A copy of the progress's, which every read checks; this one is seldom written. */
   private volatile long oldestVersion;
 
-  StoreState(Database database, @Nullable ReadCache cache, long logBudgetBytes) {
+  StoreState(Database database, ReadResources node, Path hashIndexFolder, long logBudgetBytes) {
     this.database = database;
-    this.cache = cache;
     this.logBudgetBytes = logBudgetBytes;
     this.log = new Log(database);
     this.catalog = new Catalog(database);
-    byte[] saved = database.get(MetadataKeys.PROGRESS.prefix());
-    this.progress = saved == null ? Progress.NONE : Progress.decode(saved);
+    this.progress = Progress.read(database);
     this.oldestVersion = progress.oldestVersion();
-    this.feed = new ChangeFeed(progress.lastVersion());
-    if (cache != null) {
-      cache.ruled(catalog.newest().indexes(), progress.lastVersion());
+    this.feed = new ChangeFeed(node::feedBytes);
+    long oldestReplayable = Math.max(oldestVersion, progress.firstLogged() - 1);
+    this.hashIndexes =
+        new HashIndexes(
+            node,
+            database,
+            hashIndexFolder,
+            feed,
+            version -> catalog.at(version).indexes(),
+            oldestReplayable);
+    this.scans = new ScanCache(node, database, feed, hashIndexes);
+    try {
+      replayIntoFeed(hashIndexes.oldestVersion(progress.lastVersion()));
+    } catch (RuntimeException e) {
+      hashIndexes.close();
+      throw e;
+    }
+  }
+
+  /** Tells the feed what the log has after a version, so that files of that version can be used. */
+  private void replayIntoFeed(long after) {
+    feed.startAt(after);
+    for (long version = after; version < progress.lastVersion(); ) {
+      List<Entry> entries = log.read(version + 1, progress.lastVersion(), REPLAY_BYTES);
+      check(!entries.isEmpty(), "the log lacks version %s, at %s", version + 1, progress);
+      var writer = new FactWriter(database, 0, 0);
+      for (Entry entry : entries) {
+        version = entry.version();
+        Schema schema = catalog.at(version);
+        if (schema.version() != version) {
+          addEvents(writer, schema, Change.decode(entry.payload(), schema.program()), version);
+        }
+      }
+      feed.add(writer.events(), version);
+    }
+  }
+
+  private static void addEvents(FactWriter writer, Schema schema, Change change, long version) {
+    for (FactRows rows : ((Change.Facts) change).parts()) {
+      for (StoredIndex index : schema.indexes(rows.relation())) {
+        writer.add(index, rows, version);
+      }
     }
   }
 
@@ -63,8 +104,12 @@ final class StoreState {
     return database;
   }
 
-  @Nullable ReadCache cache() {
-    return cache;
+  HashIndexes hashIndexes() {
+    return hashIndexes;
+  }
+
+  ScanCache scans() {
+    return scans;
   }
 
   ChangeFeed feed() {
@@ -106,12 +151,8 @@ final class StoreState {
         appendRules(entries.get(to++), program);
       } else {
         var writer = new FactWriter(database, oldestVersion, entries.get(from).version());
-        for (; to < entries.size() && changes.get(to) instanceof Change.Facts(var parts); to++) {
-          for (FactRows rows : parts) {
-            for (StoredIndex index : catalog.newest().indexes(rows.relation())) {
-              writer.add(index, rows, entries.get(to).version());
-            }
-          }
+        for (; to < entries.size() && changes.get(to) instanceof Change.Facts; to++) {
+          addEvents(writer, catalog.newest(), changes.get(to), entries.get(to).version());
         }
         appendFacts(entries.subList(from, to), writer, isDurable);
       }
@@ -144,18 +185,12 @@ final class StoreState {
             false);
     catalog.installed(schema);
     feed.add(Map.of(), entry.version());
-    if (cache != null) {
-      cache.ruled(schema.indexes(), entry.version());
-    }
     progress = next;
   }
 
   private void appendFacts(List<Entry> entries, FactWriter writer, boolean isDurable) {
     Progress next = commit(entries, writer::writeTo, isDurable);
     feed.add(writer.events(), next.lastVersion());
-    if (cache != null) {
-      cache.written(writer.touched(), next.lastVersion());
-    }
     progress = next;
   }
 
@@ -183,9 +218,7 @@ final class StoreState {
 
   void close() {
     database.close();
-    if (cache != null) {
-      cache.close();
-    }
+    hashIndexes.close();
   }
 
   void keepLogAfter(long version) {

@@ -6,8 +6,8 @@
  *   <li>A state is a {@code Log} of entries, a {@code Catalog} of rules, and {@code facts}, all in
  *       one {@code database}.
  *   <li>An {@code Appender} makes entries durable: small ones in the node's {@code commit} log.
- *   <li>{@code RocksSnapshot} reads a version, mostly from what is {@code cached}, and {@code
- *       Retention} forgets old ones.
+ *   <li>{@code RocksSnapshot} reads a version, mostly through {@code read}, and {@code Retention}
+ *       forgets old ones.
  * </ul>
  */
 package org.peerlog.store.rocks;

@@ -75,26 +75,33 @@ class ChangeFeedTest {
 
   @Test
   void aBusyPeerRemembersItsLastThirtyThousandKeysAndNeverClaimsToKnowOlderOnes() {
+    int asked = 0;
+    int forgotten = 0;
     for (int batch = 0; batch < 200; batch++) {
       long last = load(1000 * batch, 1000 * (batch + 1));
       for (int back = 0; back <= batch; back++) {
         String key = "k" + (1000 * (batch - back) + back);
         assertThat(isUnchanged(last - back - 1, last, "s", 0, key)).isFalse();
         if (back <= 30) {
-          assertThat(isUnchanged(last - back, last, "s", 0, key)).isTrue();
+          asked++;
+          forgotten += isUnchanged(last - back, last, "s", 0, key) ? 0 : 1;
         }
       }
     }
+    assertThat(forgotten)
+        .as("only keys that share a hash with a later one")
+        .isLessThan(asked / 200);
   }
 
   @Test
-  void aBulkLoadChangesItsKeys() {
+  void aBulkLoadChangesItsKeysAndLeavesOtherRelationsKnown() {
     long before = store.lastVersion();
     long loaded = load(0, 100_000);
     long after = write(store, add("r", row("x", 1)));
 
     assertThat(isUnchanged(before, after, "s", 0, "k7")).isFalse();
     assertThat(isUnchanged(loaded, after, "s", 0, "k7")).isTrue();
+    assertThat(isUnchanged(before, after, "r", 0, "y")).isTrue();
   }
 
   @Test

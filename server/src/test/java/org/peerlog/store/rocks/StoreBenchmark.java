@@ -75,6 +75,12 @@ public final class StoreBenchmark {
       cached.lookUp("10,000 hot keys, warming up", 5, hot);
       cached.lookUp("10,000 hot keys", 5, hot);
       cached.stores.close();
+
+      var restarted = new StoreBenchmark(folder, true);
+      restarted.lookUp("after a restart", 6, ASSEMBLIES);
+      restarted.lookUp("other keys", 7, ASSEMBLIES);
+      restarted.scan("a key with 10,000 rows", 2000, "hub");
+      restarted.stores.close();
     } finally {
       StoreFolder.delete(folder);
     }

@@ -16,6 +16,8 @@ public enum MetadataKeys {
   SCHEMA('s'),
   /** By version: a time at which it had been written. */
   MARK('m'),
+  /** The one list of hash index files. */
+  HASH_INDEXES('h'),
   /** By version and MAC: an entry. These alone are in the log's column family. */
   ENTRY('l');
 

@@ -23,7 +23,8 @@ import java.util.zip.CRC32C;
  * lease      which records of the node's commit log are this database's
  * db/        the database
  * next/      a whole database that is about to replace it
- * scratch/   checkpoints on their way in or out, and packed facts, all of which a restart deletes
+ * hashed/    hash index files, which are built again if they are missing
+ * scratch/   checkpoints on their way in or out, which a restart deletes
  * </pre>
  *
  * <p>Invariant: {@code next} appears by one rename, and from then on it is the state, whatever is
@@ -75,7 +76,11 @@ public final class StoreFolder {
     sync(root);
   }
 
-  public Path scratch() {
+  public Path hashIndexes() {
+    return root.resolve("hashed");
+  }
+
+  private Path scratch() {
     return root.resolve("scratch");
   }
 

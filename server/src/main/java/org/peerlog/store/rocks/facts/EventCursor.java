@@ -33,11 +33,8 @@ final class EventCursor {
       byte[] bucket = Arrays.copyOf(from, Events.bucketLength(from));
       iterator.seek(bucket);
       if (Database.isValid(iterator) && Arrays.equals(iterator.key(), bucket)) {
-        boolean oneSlot = prefix.length > bucket.length;
-        int slots = oneSlot ? 1 << prefix[bucket.length] : BucketImage.ALL_SLOTS;
-        if ((unpack(bucket, slots) & slots) == 0 && oneSlot) {
-          return;
-        }
+        unpack(
+            bucket, prefix.length > bucket.length ? 1 << prefix[bucket.length] : Events.ALL_SLOTS);
         iterator.seek(from);
       }
     }
@@ -50,7 +47,7 @@ final class EventCursor {
       byte[] taken = key;
       boolean isBucket = Events.bucketLength(taken) == taken.length;
       if (isBucket) {
-        unpack(taken, BucketImage.ALL_SLOTS);
+        unpack(taken, Events.ALL_SLOTS);
       }
       iterator.next();
       readKey();
@@ -61,15 +58,13 @@ final class EventCursor {
     return unpacked.poll();
   }
 
-  /** Returns the bucket's spilled slots. */
-  private int unpack(byte[] bucketKey, int slots) {
+  private void unpack(byte[] bucketKey, int slots) {
     var bucket = new Bucket(iterator.value());
     for (byte[] event : bucket.events(bucketKey, index, slots)) {
-      if (MetadataKeys.startsWith(event, prefix) && Events.ORDER.compare(event, from) >= 0) {
+      if (Events.isInRange(event, prefix, from)) {
         unpacked.add(event);
       }
     }
-    return bucket.spilled();
   }
 
   private void readKey() throws RocksDBException {

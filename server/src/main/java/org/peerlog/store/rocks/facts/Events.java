@@ -29,6 +29,7 @@ import org.peerlog.value.Value;
  */
 public final class Events {
   public static final int SLOTS = 16;
+  static final int ALL_SLOTS = (1 << SLOTS) - 1;
   static final int STAMP_BYTES = Long.BYTES;
   static final Comparator<byte[]> ORDER = Arrays::compareUnsigned;
 
@@ -99,8 +100,16 @@ public final class Events {
     if (key.length == 0) {
       return MetadataKeys.space(indexId);
     }
-    byte[] bucket = bucket(indexId, key[0], 0);
-    var out = new ByteWriter(64).putRaw(bucket, 0, bucket.length).putByte(slot(key[0]));
+    byte[] rest = encodeRest(key);
+    byte[] prefix = bucket(indexId, key[0], 1 + rest.length);
+    prefix[prefix.length - rest.length - 1] = (byte) slot(key[0]);
+    System.arraycopy(rest, 0, prefix, prefix.length - rest.length, rest.length);
+    return prefix;
+  }
+
+  /** What the rests of the facts that match a key start with. */
+  static byte[] encodeRest(Value[] key) {
+    var out = new ByteWriter(32);
     for (int i = 1; i < key.length; i++) {
       out.putValue(key[i]);
     }
@@ -169,15 +178,25 @@ public final class Events {
   static List<byte[]> needed(List<byte[]> events, long oldestVersion) {
     List<byte[]> needed = new ArrayList<>(events.size());
     for (byte[] event : events) {
-      long stamp = stamp(event);
-      boolean holds =
-          !needed.isEmpty() && sameFact(needed.getLast(), event) && added(stamp(needed.getLast()));
-      if (holds && !added(stamp) && version(stamp) <= oldestVersion) {
-        needed.removeLast();
-      } else if (holds != added(stamp)) {
-        needed.add(event);
-      }
+      keepIfNeeded(needed, event, oldestVersion);
     }
     return needed;
+  }
+
+  /** One step of {@link #needed}. */
+  static void keepIfNeeded(List<byte[]> needed, byte[] event, long oldestVersion) {
+    long stamp = stamp(event);
+    boolean holds =
+        !needed.isEmpty() && sameFact(needed.getLast(), event) && added(stamp(needed.getLast()));
+    if (holds && !added(stamp) && version(stamp) <= oldestVersion) {
+      needed.removeLast();
+    } else if (holds != added(stamp)) {
+      needed.add(event);
+    }
+  }
+
+  /** Whether an event starts with a prefix, and is not before {@code from}. */
+  static boolean isInRange(byte[] event, byte[] prefix, byte[] from) {
+    return MetadataKeys.startsWith(event, prefix) && ORDER.compare(event, from) >= 0;
   }
 }

@@ -44,8 +44,6 @@ public final class FactWriter {
   private final Map<StoredIndex, List<byte[]>> events = new LinkedHashMap<>();
   private final ByteWriter packed = new ByteWriter(256);
 
-  private final Map<StoredIndex, List<byte[]>> touched = new LinkedHashMap<>();
-
   /** Only so that the compiler keeps the loads of {@link #prefetch}. */
   @SuppressWarnings("unused")
   private int prefetched;
@@ -65,7 +63,6 @@ public final class FactWriter {
       byte[][] sorted = EventSorter.sorted(each.getValue());
       int leastBytes = SMALL_WRITE_BYTES / Math.max(1, sorted.length);
       List<byte[]> distinct = new ArrayList<>();
-      List<byte[]> slots = touched.computeIfAbsent(each.getKey(), _ -> new ArrayList<>());
       for (int i = 0, fetched = 0; i < sorted.length; ) {
         fetched = i < fetched ? fetched : prefetch(sorted, i);
         byte[] key = Arrays.copyOf(sorted[i], Events.bucketLength(sorted[i]));
@@ -73,13 +70,10 @@ public final class FactWriter {
         distinct.clear();
         for (; i < sorted.length && MetadataKeys.startsWith(sorted[i], key); i++) {
           byte[] event = sorted[i];
-          if (distinct.isEmpty() || event[key.length] != distinct.getLast()[key.length]) {
-            slots.add(event);
-          } else if (Arrays.equals(event, distinct.getLast())) {
-            continue;
+          if (distinct.isEmpty() || !Arrays.equals(event, distinct.getLast())) {
+            distinct.add(event);
+            bytes += packedBytes(event, key);
           }
-          distinct.add(event);
-          bytes += packedBytes(event, key);
         }
         if (isSampled(bytes, leastBytes)) {
           byte[] stored = database.get(key);
@@ -110,11 +104,6 @@ public final class FactWriter {
     return events;
   }
 
-  /** An event of each slot that was written, in order. */
-  public Map<StoredIndex, List<byte[]>> touched() {
-    return touched;
-  }
-
   /**
    * Replaces a bucket by one without needless events, and with none left in its spilled slots.
    *
@@ -124,7 +113,7 @@ public final class FactWriter {
   public boolean rewrite(
       AtomicWrite batch, StoredIndex index, byte[] key, byte[] stored, List<byte[]> more) {
     var bucket = new Bucket(stored);
-    List<byte[]> all = bucket.events(key, index, BucketImage.ALL_SLOTS);
+    List<byte[]> all = bucket.events(key, index, Events.ALL_SLOTS);
     all.addAll(more);
     all.sort(Events.ORDER);
     // A spilled slot's history is not all here, so none of its events can be judged needless.

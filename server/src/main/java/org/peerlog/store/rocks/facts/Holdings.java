@@ -134,15 +134,16 @@ public final class Holdings {
     if (count == LARGE) {
       return null;
     }
-    if (key.length > 1) {
-      var matches = new Matches(index, key, count);
-      matches.offer(in, count);
-      return matches.page();
-    }
+    byte[] wanted = key.length > 1 ? Events.encodeRest(key) : null;
     var cells = new Value[count * index.arity()];
-    for (int row = 0; row < count; row++) {
-      index.readRow(key[0], in, cells, row);
+    int rows = 0;
+    for (int i = 0; i < count; i++) {
+      if (wanted == null || in.isAt(wanted)) {
+        index.readRow(key[0], in, cells, rows++);
+      } else {
+        index.skipRest(in);
+      }
     }
-    return new Page(cells, count, null);
+    return new Page(rows == count ? cells : Arrays.copyOf(cells, rows * index.arity()), rows, null);
   }
 }

@@ -2,61 +2,132 @@ package org.peerlog.store.rocks.facts;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.Value;
-import org.rocksdb.RocksDBException;
 
 /**
- * One page's worth of replaying events: the way to read any key at any version.
+ * Up to a page of the facts that start with some prefix, with enough of their history to give them
+ * at any version from {@code floor} to {@code through}.
  *
- * @param facts the event that added each fact that holds
- * @param resume the first fact not looked at; null if there is none
+ * @param events in order. Those of one fact alternate, starting with an addition
+ * @param resume the first fact that was not looked at; null if there is none
+ * @param isOneBucket whether one point read gave it all, so that reading it again costs little
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record Scan(List<byte[]> facts, byte @Nullable [] resume) {
+public record Scan(
+    long floor, long through, List<byte[]> events, byte @Nullable [] resume, boolean isOneBucket) {
+  /** Less than a page, so that later writes can add facts without moving the end. */
+  public static final int FACTS_READ = Snapshot.PAGE_ROWS / 8 * 7;
+
   /** Bounds the time that a page takes where most facts have been removed. */
   private static final int MOST_EVENTS = 16 * Snapshot.PAGE_ROWS;
 
-  public static Scan of(
-      Database database, StoredIndex index, byte[] prefix, byte[] from, long version) {
-    return database.iterate(
-        iterator -> replay(new EventCursor(iterator, index, prefix, from), version));
+  /** Gives events in order, and then null. */
+  private interface Source<E extends Exception> {
+    byte @Nullable [] next() throws E;
+
+    static Source<RuntimeException> of(List<byte[]> events) {
+      Iterator<byte[]> rest = events.iterator();
+      return () -> rest.hasNext() ? rest.next() : null;
+    }
   }
 
-  private static Scan replay(EventCursor cursor, long version) throws RocksDBException {
-    List<byte[]> facts = new ArrayList<>();
-    int events = 0;
-    byte[] event = cursor.next();
-    while (event != null && facts.size() < Snapshot.PAGE_ROWS && events < MOST_EVENTS) {
-      byte[] fact = event;
-      byte[] holding = null;
-      for (; event != null && Events.sameFact(event, fact); event = cursor.next(), events++) {
-        long stamp = Events.stamp(event);
-        if (Events.version(stamp) <= version) {
-          holding = Events.added(stamp) ? event : null;
-        }
-      }
-      if (holding != null) {
-        facts.add(holding);
+  /**
+   * Reads the database.
+   *
+   * @param from the prefix itself, or where an earlier scan said to resume
+   */
+  public static Scan of(
+      Database database, StoredIndex index, byte[] prefix, byte[] from, long floor, long through) {
+    if (prefix.length > MetadataKeys.SPACE_BYTES) {
+      byte[] key = Arrays.copyOf(prefix, Events.bucketLength(prefix));
+      byte[] value = database.get(key);
+      var bucket = new Bucket(value == null ? new byte[0] : value);
+      int slot = 1 << prefix[key.length];
+      List<byte[]> events = bucket.events(key, index, slot);
+      if ((bucket.spilled() & slot) == 0) {
+        events.removeIf(event -> !Events.isInRange(event, prefix, from));
+        return new Scan(floor, through, List.of(), null, true).fill(Source.of(events), FACTS_READ);
       }
     }
-    byte[] resume = event == null ? null : Arrays.copyOf(event, Events.factLength(event));
-    return new Scan(facts, resume);
+    var empty = new Scan(floor, through, List.of(), null, false);
+    return database.iterate(
+        iterator -> empty.fill(new EventCursor(iterator, index, prefix, from)::next, FACTS_READ));
   }
 
-  /** The facts one after another, each in declared order. */
-  public Value[] cells(StoredIndex index) {
+  /**
+   * The same range, for later versions.
+   *
+   * @param later every event after {@link #through}, up to the new one, of any index
+   */
+  public Scan advance(
+      byte[] prefix, byte[] from, List<byte[]> later, long newFloor, long newThrough) {
+    List<byte[]> all = new ArrayList<>(events);
+    for (byte[] event : later) {
+      if (Events.isInRange(event, prefix, from)
+          && (resume == null || Events.ORDER.compare(event, resume) < 0)) {
+        all.add(event);
+      }
+    }
+    var next = new Scan(Math.max(floor, newFloor), newThrough, events, resume, isOneBucket);
+    if (all.size() == events.size()) {
+      return next;
+    }
+    all.sort(Events.ORDER);
+    return next.fill(Source.of(all), Snapshot.PAGE_ROWS);
+  }
+
+  /** This scan with other events: those of a source that its versions depend on. */
+  private <E extends Exception> Scan fill(Source<E> source, int mostFacts) throws E {
+    List<byte[]> kept = new ArrayList<>();
+    byte[] event = source.next();
+    for (int facts = 0, seen = 0; event != null && facts < mostFacts && seen < MOST_EVENTS; ) {
+      int before = kept.size();
+      for (byte[] fact = event;
+          event != null && Events.sameFact(event, fact);
+          event = source.next(), seen++) {
+        if (Events.version(Events.stamp(event)) <= through) {
+          Events.keepIfNeeded(kept, event, floor);
+        }
+      }
+      facts += kept.size() > before ? 1 : 0;
+    }
+    byte[] end = event == null ? resume : Arrays.copyOf(event, Events.factLength(event));
+    return new Scan(floor, through, List.copyOf(kept), end, isOneBucket);
+  }
+
+  /** The event that added each fact that holds at a version. */
+  public List<byte[]> facts(long version) {
+    List<byte[]> facts = new ArrayList<>(events.size());
+    boolean holds = false;
+    for (byte[] event : events) {
+      long stamp = Events.stamp(event);
+      boolean hasHappened = Events.version(stamp) <= version;
+      if (Events.added(stamp)) {
+        holds = hasHappened && facts.add(event);
+      } else if (holds && hasHappened) {
+        facts.removeLast();
+      }
+    }
+    return facts;
+  }
+
+  /** Some {@link #facts} one after another, each in declared order. */
+  public static Value[] cells(List<byte[]> facts, StoredIndex index) {
     var cells = new Value[facts.size() * index.arity()];
     Value lead = Events.NO_LEAD;
+    int rest = 0;
     for (int row = 0; row < facts.size(); row++) {
       byte[] fact = facts.get(row);
-      int rest = Events.bucketLength(fact) + 1;
       if (row == 0 || Arrays.mismatch(fact, facts.get(row - 1)) < rest) {
         lead = Events.lead(fact);
+        rest = Events.bucketLength(fact) + 1;
       }
       index.readRow(lead, new ByteReader(fact, rest, fact.length), cells, row);
     }

@@ -12,6 +12,7 @@ import org.peerlog.value.Value;
 public final class StoredIndex {
   private final int id;
   private final String relation;
+  private final int relationHash;
   private final int[] columns;
   private final List<Type> types;
 
@@ -21,6 +22,7 @@ public final class StoredIndex {
   public StoredIndex(int id, String relation, List<Integer> columns, List<Type> types) {
     this.id = id;
     this.relation = relation;
+    this.relationHash = KeyHashes.ofRelation(relation);
     this.columns = columns.stream().mapToInt(Integer::intValue).toArray();
     this.types = types;
   }
@@ -39,12 +41,7 @@ public final class StoredIndex {
 
   /** The {@code Snapshot.keyHash} of a lookup, given the hash of its leading value. */
   public int keyHash(int valueHash) {
-    return KeyHashes.ofKey(relation, columns.length == 0 ? 0 : columns[0], valueHash);
-  }
-
-  /** The leading value of a row of {@code cells}, which are in declared order. */
-  public Value lead(Value[] cells, int row) {
-    return columns.length == 0 ? Events.NO_LEAD : cells[row * columns.length + columns[0]];
+    return KeyHashes.ofKey(relationHash, columns.length == 0 ? 0 : columns[0], valueHash);
   }
 
   /** Whether the two hold the same facts in the same order, whatever their ids. */

@@ -2,9 +2,13 @@ package org.peerlog.store.rocks.read;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.store.KeyHashes;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.StoredIndex;
@@ -14,28 +18,37 @@ import org.peerlog.store.rocks.facts.StoredIndex;
  * here whether it also holds at another, so nothing is ever invalidated. One thread adds, while any
  * may ask without a lock.
  *
- * <p>For each {@linkplain KeyHashes key hash} it keeps the last version that wrote it. When that
- * table is as large as it may be, the older half is forgotten and the <i>floor</i> rises.
+ * <p>It keeps the last few hundred events whole, and for many more {@linkplain KeyHashes key
+ * hashes} the last version that wrote each. To forget, it raises the <i>floor</i> of one group of
+ * relations: the version up to which any of their keys may have been written. So a bulk load into
+ * one relation seldom costs what is known of the others.
  *
- * <p>Invariant: every write above the floor is in the table before its version is shown.
+ * <p>Invariant: every write above its floor is in the table before its version is shown.
  */
 public final class ChangeFeed {
-  /** The table takes 16 bytes for each of these, once that many have been written. */
-  private static final int MOST_KEYS = 1 << 16;
-
   private static final int FEWEST_SLOTS = 16;
+  private static final int BYTES_PER_KEY = 2 * Long.BYTES;
+  private static final int WHOLE_EVENTS = 512;
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
 
   /**
    * Open addressing, at most half full. A slot has a key hash in its high half, and in its low half
-   * how far above the floor the last write of that key is. An empty slot is 0.
+   * how far above the base the last write of that key is. An empty slot is 0.
+   *
+   * @param floors by {@link KeyHashes#groupOf}; none is below the base
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Table(long floor, long[] slots) {
+  private record Table(long base, long[] floors, long[] slots) {
+    static Table empty(long version) {
+      var floors = new long[KeyHashes.GROUPS];
+      Arrays.fill(floors, version);
+      return new Table(version, floors, new long[FEWEST_SLOTS]);
+    }
+
     /** The slot that has the hash, or else the empty one where it belongs. */
     int find(int keyHash) {
       int at = keyHash & (slots.length - 1);
-      while (get(at) != 0 && (int) (get(at) >>> Integer.SIZE) != keyHash) {
+      for (long slot = get(at); slot != 0 && keyHash(slot) != keyHash; slot = get(at)) {
         at = (at + 1) & (slots.length - 1);
       }
       return at;
@@ -46,29 +59,62 @@ public final class ChangeFeed {
     }
 
     long version(long slot) {
-      return floor + (int) slot;
+      return base + (int) slot;
     }
 
-    /** Returns whether the hash is new. */
+    long floor(int keyHash) {
+      return floors[KeyHashes.groupOf(keyHash)];
+    }
+
+    /** Returns whether that has taken another slot. */
     boolean put(int keyHash, long version) {
       int at = find(keyHash);
       long old = get(at);
-      long latest = Math.max(version, version(old));
-      SLOTS.setOpaque(slots, at, (long) keyHash << Integer.SIZE | (latest - floor));
+      if (version <= Math.max(floor(keyHash), version(old))) {
+        return false;
+      }
+      SLOTS.setOpaque(slots, at, (long) keyHash << Integer.SIZE | (version - base));
       return old == 0;
+    }
+
+    /** The last version that wrote each key of a group. */
+    LongStream versions(int group) {
+      return Arrays.stream(slots)
+          .filter(slot -> slot != 0 && KeyHashes.groupOf(keyHash(slot)) == group)
+          .map(this::version);
+    }
+
+    static int keyHash(long slot) {
+      return (int) (slot >>> Integer.SIZE);
     }
   }
 
-  private volatile Table table;
+  /** Every event after one version, and perhaps some more. */
+  private record LastEvents(long after, List<byte[]> events) {}
+
+  private final LongSupplier heapBytes;
+  private volatile Table table = Table.empty(0);
+  private volatile LastEvents lastEvents = new LastEvents(0, List.of());
   private volatile long lastVersion;
   private int keys;
 
   /**
-   * @param version the last that has been written; nothing is known of the writes up to it
+   * @param heapBytes how much the table may take; it may change
    */
-  public ChangeFeed(long version) {
-    table = new Table(version, new long[FEWEST_SLOTS]);
+  public ChangeFeed(LongSupplier heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
+  /** Goes to a version, and knows nothing of the writes up to it. */
+  public void startAt(long version) {
+    table = Table.empty(version);
+    keys = 0;
+    lastEvents = new LastEvents(version, List.of());
     lastVersion = version;
+  }
+
+  long lastVersion() {
+    return lastVersion;
   }
 
   /** True only if both versions have been added, and no write between them touched the key. */
@@ -81,7 +127,31 @@ public final class ChangeFeed {
     }
     Table known = table;
     // If the key is absent and the writer fills that slot meanwhile, this errs on the safe side.
-    return known.version(known.get(known.find(keyHash))) <= Math.min(one, other);
+    long written = Math.max(known.floor(keyHash), known.version(known.get(known.find(keyHash))));
+    return written <= Math.min(one, other);
+  }
+
+  /** The events of the versions after one and up to another; null if some are forgotten. */
+  @Nullable List<byte[]> eventsBetween(long after, long through) {
+    LastEvents known = lastEvents;
+    return after < known.after()
+        ? null
+        : known.events().stream()
+            .filter(event -> version(event) > after && version(event) <= through)
+            .toList();
+  }
+
+  /** Whether some indexes' writes since a version are forgotten, or take a third of the table. */
+  boolean willSoonForget(long version, List<StoredIndex> indexes) {
+    Table known = table;
+    long since = 0;
+    for (int group : indexes.stream().mapToInt(ChangeFeed::groupOf).distinct().toArray()) {
+      if (known.floors()[group] > version) {
+        return true;
+      }
+      since += known.versions(group).filter(written -> written > version).count();
+    }
+    return since > mostKeys() / 3;
   }
 
   /**
@@ -90,49 +160,84 @@ public final class ChangeFeed {
    * @param events all that those versions wrote
    */
   public void add(Map<StoredIndex, List<byte[]>> events, long through) {
-    long count = events.values().stream().mapToLong(List::size).sum();
-    if (count > MOST_KEYS / 4 || through - table.floor() > Integer.MAX_VALUE) {
-      // A bulk load would soon push everything else out, so its keys are not worth hashing.
-      table = new Table(through, new long[FEWEST_SLOTS]);
-      keys = 0;
+    if (through - table.base() > Integer.MAX_VALUE) {
+      startAt(through);
+      return;
+    }
+    events.forEach((index, some) -> addKeys(index, some, through));
+    if (events.values().stream().mapToLong(List::size).sum() > WHOLE_EVENTS) {
+      lastEvents = new LastEvents(through, List.of());
     } else {
-      events.forEach(this::add);
+      List<byte[]> all = new ArrayList<>(lastEvents.events());
+      events.values().forEach(all::addAll);
+      List<byte[]> dropped = all.subList(0, Math.max(0, all.size() - WHOLE_EVENTS));
+      long after =
+          dropped.stream().mapToLong(ChangeFeed::version).reduce(lastEvents.after(), Math::max);
+      dropped.clear();
+      lastEvents = new LastEvents(after, all);
     }
     lastVersion = through;
   }
 
-  private void add(StoredIndex index, List<byte[]> events) {
+  private void addKeys(StoredIndex index, List<byte[]> events, long through) {
+    if (events.size() > mostKeys() / 4) {
+      forget(groupOf(index), through); // A bulk load would soon push out its own keys anyway.
+      return;
+    }
     long latest = 0;
     for (byte[] event : events) {
-      long version = Events.version(Events.stamp(event));
-      put(index.keyHash(KeyHashes.ofValue(Events.lead(event))), version);
-      latest = Math.max(latest, version);
+      put(index.keyHash(KeyHashes.ofValue(Events.lead(event))), version(event));
+      latest = Math.max(latest, version(event));
     }
     put(KeyHashes.ofRelation(index.relation()), latest);
   }
 
   private void put(int keyHash, long version) {
     Table old = table;
-    if (version > old.floor() && old.put(keyHash, version) && 2 * ++keys >= old.slots().length) {
-      if (keys < MOST_KEYS) {
-        rebuild(old.floor(), 2 * old.slots().length);
-      } else {
-        long[] versions = Arrays.stream(old.slots()).map(old::version).sorted().toArray();
-        rebuild(versions[versions.length - keys / 2], old.slots().length);
-      }
+    if (!old.put(keyHash, version) || 2 * ++keys < old.slots().length) {
+      return;
     }
+    if (keys < mostKeys()) {
+      rebuild(old.floors(), keys);
+      return;
+    }
+    var counts = new int[KeyHashes.GROUPS];
+    int fullest = 0;
+    for (long slot : old.slots()) {
+      int group = KeyHashes.groupOf(Table.keyHash(slot));
+      fullest = slot != 0 && ++counts[group] > counts[fullest] ? group : fullest;
+    }
+    forget(fullest, old.versions(fullest).sorted().toArray()[counts[fullest] / 2]);
   }
 
-  private void rebuild(long floor, int slots) {
+  private void forget(int group, long throughVersion) {
+    long[] floors = table.floors().clone();
+    floors[group] = throughVersion;
+    rebuild(floors, keys - (int) table.versions(group).filter(v -> v <= throughVersion).count());
+  }
+
+  /** Readers go on with the old table, which is right for all the versions that they know of. */
+  private void rebuild(long[] floors, int keysKept) {
     Table old = table;
-    var next = new Table(floor, new long[slots]);
-    keys = 0;
+    int slots = Math.max(FEWEST_SLOTS, 4 * Integer.highestOneBit(keysKept));
+    var next = new Table(old.base(), floors, new long[slots]);
     for (long slot : old.slots()) {
-      if (old.version(slot) > floor) {
-        next.put((int) (slot >>> Integer.SIZE), old.version(slot));
-        keys++;
-      }
+      next.put(Table.keyHash(slot), old.version(slot));
     }
+    keys = keysKept;
     table = next;
+  }
+
+  private int mostKeys() {
+    return Integer.highestOneBit(
+        Math.clamp(heapBytes.getAsLong() / BYTES_PER_KEY, 1 << 12, 1 << 20));
+  }
+
+  private static int groupOf(StoredIndex index) {
+    return KeyHashes.groupOf(index.keyHash(0));
+  }
+
+  private static long version(byte[] event) {
+    return Events.version(Events.stamp(event));
   }
 }

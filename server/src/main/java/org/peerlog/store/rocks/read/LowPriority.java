@@ -1,4 +1,4 @@
-package org.peerlog.store.rocks.cached;
+package org.peerlog.store.rocks.read;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 

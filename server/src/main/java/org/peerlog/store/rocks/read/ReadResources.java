@@ -1,0 +1,99 @@
+package org.peerlog.store.rocks.read;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
+import org.peerlog.store.StoreSettings;
+import org.peerlog.store.rocks.facts.Scan;
+
+/** The memory and the threads that a node's copies share for reading. Safe for any thread. */
+public final class ReadResources implements AutoCloseable {
+  /** Indexes of up to this many stored bytes are copied in a second or two. */
+  private static final long SMALL_BUILD_BYTES = 32 << 20;
+
+  /** For measuring rival designs: only the "cache", only the "files", or "unmapped" files. */
+  private static final String RIVAL = System.getProperty("peerlog.store.rival", "");
+
+  private final StoreSettings settings;
+  private final IntSupplier openCopies;
+  private final Cache<ScanCache.Key, Scan> scans;
+  private final AtomicLong copyNumbers = new AtomicLong();
+  private long mappedBytes;
+
+  private final ExecutorService smallBuilds =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("store-indexer").daemon().factory());
+  private final ExecutorService largeBuilds =
+      Executors.newSingleThreadExecutor(LowPriority.threads("store-indexer-large"));
+
+  public ReadResources(StoreSettings settings, IntSupplier openCopies) {
+    this.settings = settings;
+    this.openCopies = openCopies;
+    this.scans =
+        ScanCache.newSharedCache(
+            RIVAL.equals("cache")
+                ? settings.memoryBytes() / 2
+                : settings.factCache() && !RIVAL.equals("files") ? heapBytes() / 2 : 0);
+  }
+
+  private long heapBytes() {
+    return Math.min(settings.memoryBytes() / 8, Runtime.getRuntime().maxMemory() / 8);
+  }
+
+  /** The heap that one copy's {@link ChangeFeed} may take. */
+  public long feedBytes() {
+    return heapBytes() / 2 / Math.max(1, openCopies.getAsInt());
+  }
+
+  /** How much of one {@link HashIndex} may be directory, which is always mapped. */
+  long directoryBytes() {
+    return 1 + settings.memoryBytes() / 8 / Math.max(1, openCopies.getAsInt());
+  }
+
+  boolean allowsHashIndexes() {
+    return settings.factCache() && !RIVAL.equals("cache");
+  }
+
+  Cache<ScanCache.Key, Scan> scans() {
+    return scans;
+  }
+
+  long newCopyNumber() {
+    return copyNumbers.incrementAndGet();
+  }
+
+  /**
+   * Says how much of a file may be mapped. Mapped pages count as the process's resident memory, so
+   * they have a budget.
+   */
+  synchronized long reserveMapping(long leastBytes, long mostBytes) {
+    long bytes = Math.clamp(settings.memoryBytes() / 2 - mappedBytes, leastBytes, mostBytes);
+    bytes = RIVAL.equals("unmapped") ? leastBytes : bytes;
+    mappedBytes += bytes;
+    return bytes;
+  }
+
+  synchronized void releaseMapping(long bytes) {
+    mappedBytes -= bytes;
+  }
+
+  /**
+   * @param storedBytes how much of a database the task will read
+   */
+  void inBackground(long storedBytes, Runnable task) {
+    try {
+      (storedBytes <= SMALL_BUILD_BYTES ? smallBuilds : largeBuilds).execute(task);
+    } catch (RejectedExecutionException _) {
+      // The node is stopping.
+    }
+  }
+
+  @Override
+  public void close() {
+    smallBuilds.close();
+    largeBuilds.close();
+  }
+}

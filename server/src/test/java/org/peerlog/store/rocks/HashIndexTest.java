@@ -1,0 +1,343 @@
+package org.peerlog.store.rocks;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Named.named;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+import static org.peerlog.store.rocks.Fixtures.fact;
+import static org.peerlog.store.rocks.Fixtures.row;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.store.Snapshot;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Write;
+import org.peerlog.store.rocks.database.MetadataKeys;
+import org.peerlog.store.rocks.read.HashIndex;
+import org.peerlog.value.Value;
+
+/**
+ * Reads that are known to meet hash indexes. A writer goes round the keys, a few at each version,
+ * and leaves {@code r(k, v)} and {@code s(k, v)}; so a reader knows the right answer at any
+ * version.
+ */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HashIndexTest {
+  private static final String RULES = ".decl r(key: text, v: int). .decl s(key: text, v: int).";
+  private static final int KEYS = 4000;
+  private static final int KEYS_PER_WRITE = 20;
+  private static final int WRITES_PER_LAP = KEYS / KEYS_PER_WRITE;
+  private static final long LOADED = 2;
+  private static final long LITTLE_MAPPED = 16 << 10;
+
+  @ParameterizedTest(name = "{0} bytes of memory")
+  @ValueSource(longs = {LITTLE_MAPPED, 32 << 20})
+  void filesAreExactWhileWritesWearThemOutAndTheyAreRebuilt(long memory, @TempDir Path folder)
+      throws InterruptedException, ExecutionException {
+    var done = new AtomicBoolean();
+    try (RocksStores stores = stores(memory);
+        var threads = Executors.newCachedThreadPool()) {
+      Store store = loaded(stores.open(folder));
+      List<Future<?>> readers = new ArrayList<>();
+      try {
+        for (int i = 0; i < 2; i++) {
+          readers.add(threads.submit(() -> keepChecking(store, done)));
+        }
+        HashIndex last = null;
+        for (int files = 0; files < 8 && readers.stream().noneMatch(Future::isDone); ) {
+          writeNext(store);
+          if (fileOf(store) instanceof HashIndex file && !file.equals(last)) {
+            last = file;
+            files++;
+          }
+        }
+      } finally {
+        done.set(true);
+      }
+      for (Future<?> reader : readers) {
+        reader.get();
+      }
+    }
+  }
+
+  @Test
+  void aSnapshotOutlivesTheFileThatItReads(@TempDir Path folder) {
+    try (RocksStores stores = stores(32 << 20)) {
+      Store store = loaded(stores.open(folder));
+      HashIndex first = awaitFile(store);
+      writeNext(store);
+      Snapshot early = Fixtures.latest(store);
+      check(early, 0);
+      change(store, List.of(), rows(IntStream.range(KEYS, 10 * KEYS), LOADED));
+      for (int i = 0; first.equals(fileOf(store)); i++) {
+        Fixtures.read(Fixtures.latest(store), "r", i + " is absent too");
+      }
+      writeNext(store);
+      IntStream.range(0, KEYS).forEach(key -> check(early, key));
+    }
+  }
+
+  static Stream<Arguments> damage() {
+    var random = new Random(1);
+    Map<String, UnaryOperator<byte[]>> kinds = new LinkedHashMap<>();
+    kinds.put("all zeros", bytes -> new byte[bytes.length]);
+    kinds.put("empty", _ -> new byte[0]);
+    kinds.put("cut in half", bytes -> Arrays.copyOf(bytes, bytes.length / 2));
+    kinds.put("a flipped bit in the directory", bytes -> flip(bytes, 87));
+    kinds.put("a flipped sign in the directory", bytes -> flip(bytes, 80));
+    kinds.put("a flipped bit anywhere", bytes -> flip(bytes, random.nextInt(bytes.length)));
+    kinds.put(
+        "a directory that leads to the next bin",
+        bytes -> {
+          System.arraycopy(bytes, Long.BYTES, bytes, 0, 20 * Long.BYTES);
+          return bytes;
+        });
+    List<Arguments> cases = new ArrayList<>();
+    for (long memory : List.of(LITTLE_MAPPED, 32L << 20)) {
+      for (boolean whileOpen : List.of(true, false)) {
+        kinds.forEach((name, kind) -> cases.add(arguments(named(name, kind), memory, whileOpen)));
+      }
+    }
+    return cases.stream();
+  }
+
+  private static byte[] flip(byte[] bytes, int at) {
+    bytes[at] ^= (byte) 0x80;
+    return bytes;
+  }
+
+  @ParameterizedTest(name = "{0}, {1} bytes of memory, while open: {2}")
+  @MethodSource("damage")
+  void aDamagedFileIsDroppedAndTheDatabaseIsReadInstead(
+      UnaryOperator<byte[]> damage, long memory, boolean whileOpen, @TempDir Path folder)
+      throws IOException {
+    try (RocksStores stores = stores(memory)) {
+      Store store = loaded(stores.open(folder));
+      Path damaged = awaitListedFile(store, folder);
+      if (!whileOpen) {
+        store.close();
+      }
+      Files.write(damaged, damage.apply(Files.readAllBytes(damaged)));
+
+      checkAll(whileOpen ? store : stores.open(folder));
+
+      assertThat(damaged).doesNotExist();
+    }
+    assertThat(folder.resolve("scratch")).doesNotExist();
+  }
+
+  @Test
+  void aFileServesAgainAfterARestartAndKnowsOfTheWritesSince(@TempDir Path folder)
+      throws IOException {
+    try (RocksStores stores = stores(32 << 20)) {
+      Store store = loaded(stores.open(folder));
+      awaitListedFile(store, folder);
+      writeNext(store);
+      Fixtures.install(store, RULES + " .decl t(key: text).");
+      Fixtures.write(store, Fixtures.add("r", row("new", 1)));
+    }
+    try (RocksStores stores = stores(32 << 20)) {
+      Store store = stores.open(folder);
+
+      assertThat(requireNonNull(fileOf(store)).version()).isEqualTo(LOADED);
+      assertThat(Fixtures.read(Fixtures.latest(store), "r", "new")).hasSize(1);
+      IntStream.range(0, KEYS).forEach(key -> check(Fixtures.at(store, LOADED + 1), key));
+    }
+  }
+
+  @Test
+  void aFileIsDeletedIfTheLogNoLongerHasTheWritesSince(@TempDir Path folder) throws IOException {
+    try (RocksStores stores = stores(32 << 20)) {
+      Store store = loaded(stores.open(folder));
+      Path file = awaitListedFile(store, folder);
+      writeNext(store);
+      store.trimLog(store.lastVersion());
+      store.close();
+
+      checkAll(stores.open(folder));
+
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  /** Both stores are at the same version, and their files have the same length. */
+  @ParameterizedTest(name = "under the name of its own file: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFileFromAnotherHistoryIsNeverBelieved(boolean renamed, @TempDir Path root)
+      throws IOException {
+    try (RocksStores stores = stores(32 << 20)) {
+      Store other = stores.open(root.resolve("other"));
+      Fixtures.install(other, RULES);
+      change(other, List.of(), IntStream.range(0, KEYS).mapToObj(k -> row(name(k), 9)).toList());
+      Path foreign = awaitListedFile(other, root.resolve("other"));
+      Store store = loaded(stores.open(root.resolve("own")));
+      Path own = awaitListedFile(store, root.resolve("own"));
+      store.close();
+      Files.delete(own);
+      Path planted = Files.copy(foreign, renamed ? own : own.resolveSibling(foreign.getFileName()));
+
+      checkAll(stores.open(root.resolve("own")));
+
+      assertThat(planted).doesNotExist();
+    }
+  }
+
+  @Test
+  void aFileDoesNotOutliveTheStateThatItWasBuiltFrom(@TempDir Path folder) throws IOException {
+    try (RocksStores stores = stores(32 << 20)) {
+      Store store = loaded(stores.open(folder));
+      Path file = awaitListedFile(store, folder);
+
+      store.discard();
+      Fixtures.install(store, RULES);
+      Fixtures.write(store, Fixtures.add("r", row("only", 1)));
+
+      assertThat(Fixtures.read(Fixtures.latest(store), "r", name(0))).isEmpty();
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  /** Large enough to spill while it is built, and to have keys that share a 32-bit hash. */
+  @Test
+  void aLargeFileHasEveryKey(@TempDir Path folder) throws IOException {
+    int keys = 300_000;
+    try (RocksStores stores = stores(8 << 20)) {
+      Store store = stores.open(folder);
+      Fixtures.install(store, RULES);
+      change(store, List.of(), rows(IntStream.range(0, keys), LOADED));
+      awaitListedFile(store, folder);
+      Snapshot snapshot = Fixtures.latest(store);
+
+      IntStream.range(0, keys).forEach(key -> check(snapshot, key));
+
+      assertThat(fileOf(store)).isNotNull();
+    }
+  }
+
+  @Test
+  void anIntegerDoesNotFindTheTextWithItsBytes(@TempDir Path folder) {
+    try (RocksStores stores = stores(32 << 20)) {
+      Store store = loaded(stores.open(folder));
+      Fixtures.write(store, Fixtures.add("r", row("\0\0\0\0\0\0\0\7", 1)));
+      awaitFile(store);
+      assertThat(Fixtures.read(Fixtures.latest(store), "r", "\0\0\0\0\0\0\0\7")).hasSize(1);
+      assertThat(Fixtures.read(Fixtures.latest(store), "r", 7)).isEmpty();
+    }
+  }
+
+  private static RocksStores stores(long memory) {
+    return new RocksStores(new StoreSettings(memory, true, Fixtures.RETENTION, 1 << 20));
+  }
+
+  private static Store loaded(Store store) {
+    Fixtures.install(store, RULES);
+    change(store, List.of(), rows(IntStream.range(0, KEYS), LOADED));
+    return store;
+  }
+
+  private static void writeNext(Store store) {
+    long version = store.lastVersion() + 1;
+    int first = (int) (version % WRITES_PER_LAP) * KEYS_PER_WRITE;
+    change(
+        store,
+        rows(IntStream.range(first, first + KEYS_PER_WRITE), version - 1),
+        rows(IntStream.range(first, first + KEYS_PER_WRITE), version));
+  }
+
+  private static void change(Store store, List<Value[]> removed, List<Value[]> added) {
+    Fixtures.write(
+        store,
+        new Write.Facts(
+            Map.of("r", removed, "s", removed),
+            Map.of("r", added, "s", added),
+            OptionalLong.empty()));
+  }
+
+  private static List<Value[]> rows(IntStream keys, long version) {
+    return keys.mapToObj(key -> row(name(key), lastWrite(key, version))).toList();
+  }
+
+  private static long lastWrite(int key, long version) {
+    return Math.max(
+        LOADED, version - Math.floorMod(version - key / KEYS_PER_WRITE, WRITES_PER_LAP));
+  }
+
+  /** Two to a bucket. */
+  private static String name(int key) {
+    return key / 2 + "-" + key % 2;
+  }
+
+  private static void keepChecking(Store store, AtomicBoolean done) {
+    var random = ThreadLocalRandom.current();
+    while (!done.get()) {
+      long version =
+          Math.max(
+              LOADED, store.lastVersion() - (random.nextInt(3) == 0 ? random.nextInt(400) : 0));
+      Snapshot snapshot = Fixtures.at(store, version);
+      check(snapshot, random.nextInt(KEYS));
+      // Those that this version wrote, and that the next is writing.
+      check(
+          snapshot, (int) ((version * KEYS_PER_WRITE + random.nextInt(2 * KEYS_PER_WRITE)) % KEYS));
+    }
+  }
+
+  private static void check(Snapshot snapshot, int key) {
+    var expected = List.of(fact(name(key), lastWrite(key, snapshot.version())));
+    assertThat(Fixtures.read(snapshot, "r", name(key))).isEqualTo(expected);
+    assertThat(Fixtures.read(snapshot, "s", name(key))).isEqualTo(expected);
+  }
+
+  private static void checkAll(Store store) {
+    IntStream.range(0, KEYS).forEach(key -> check(Fixtures.latest(store), key));
+  }
+
+  /** Absent keys are asked for, and no others, so that the facts are in no other cache. */
+  private static HashIndex awaitFile(Store store) {
+    for (int i = 0; ; i++) {
+      if (fileOf(store) instanceof HashIndex file) {
+        return file;
+      }
+      Fixtures.read(Fixtures.latest(store), "r", i + " is absent");
+    }
+  }
+
+  /** Returns the file of {@code r}, once the database lists it. */
+  private static Path awaitListedFile(Store store, Path folder) throws IOException {
+    awaitFile(store);
+    while (((RocksStore) store).database().get(MetadataKeys.HASH_INDEXES.prefix()) == null) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    return CheckpointFiles.list(folder.resolve("hashed")).getFirst();
+  }
+
+  private static @Nullable HashIndex fileOf(Store store) {
+    var snapshot = (RocksSnapshot) Fixtures.latest(store);
+    return snapshot.hashIndexOf(Fixtures.indexes(snapshot, "r").getFirst());
+  }
+}
