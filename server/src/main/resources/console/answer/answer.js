@@ -31,6 +31,11 @@ export class Answer {
     return this.state === "complete" ? "false" : "unknown";
   }
 
+  /** What to send in order to ask more about the same versions, on the same date. */
+  get repetition() {
+    return { ...this.question, as_of: this.verdict.versions, today: this.verdict.today };
+  }
+
   cancel() {
     this.#abort.abort();
   }

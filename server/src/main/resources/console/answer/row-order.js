@@ -33,13 +33,6 @@ export class RowOrder {
   }
 }
 
-/** Integers come before text, as in the rule language. */
-export function compareValues(a, b) {
-  const aIsText = typeof a === "string";
-  if (aIsText !== (typeof b === "string")) return aIsText ? 1 : -1;
-  return a < b ? -1 : a > b ? 1 : 0;
-}
-
 function merge(left, right, compare) {
   const merged = [];
   let l = 0;

@@ -1,7 +1,8 @@
+import { compareValues, isNumber } from "../api/values.js";
 import { button, fill, h } from "../ui/dom.js";
 import { count, number, visible } from "../ui/text.js";
 import { Grid } from "./grid.js";
-import { compareValues, RowOrder } from "./row-order.js";
+import { RowOrder } from "./row-order.js";
 
 /** Rows that can be sorted and filtered while they are still arriving. Flagged rows come first. */
 export class Table {
@@ -130,7 +131,7 @@ export class Table {
       const text = visible(value);
       return h(
         "div",
-        { role: "gridcell", title: text, class: typeof value !== "string" && "integer" },
+        { role: "gridcell", title: text, class: isNumber(value) && "integer" },
         flagged && column === flagColumn ? h("strong.flag", {}, text) : text,
       );
     });

@@ -129,7 +129,7 @@ export class VerdictBanner {
       }
       case "incomplete":
         return rows.length
-          ? `Rows may be missing. Those shown (${number(rows.length)}) are all true.`
+          ? `Rows may be missing. Those shown (${number(rows.length)}) are all true${verdict.ordered ? ", but may not be the first" : ""}.`
           : "No rows were found, but there may be some.";
       case "busy":
         return `The peers are at capacity, so the query was not started. Try again in ${count(error.retryAfterSeconds, "second")}.`;

@@ -1,10 +1,11 @@
-// JSON whose 64-bit integers survive. Those that a double holds exactly are numbers and all others
-// are BigInts, so each integer has one form.
+// JSON whose numbers are never rounded and whose dates are dates, so that each value has one form.
 
-const MAY_BE_TOO_BIG = /\d{16}/;
+import { Day, Decimal } from "./values.js";
+
+const MAY_NEED_CARE = /\d{16}|\d\.\d|"date"/;
 
 export function parse(text) {
-  return MAY_BE_TOO_BIG.test(text) ? JSON.parse(text, exactly) : JSON.parse(text);
+  return MAY_NEED_CARE.test(text) ? JSON.parse(text, exactly) : JSON.parse(text);
 }
 
 export function stringify(data) {
@@ -14,7 +15,9 @@ export function stringify(data) {
 }
 
 function exactly(_, value, context) {
-  if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
-  if (!context) throw new Error("This browser would round large integers. Use a newer one.");
-  return BigInt(context.source);
+  if (typeof value?.date === "string" && Object.keys(value).length === 1) return new Day(value.date);
+  if (typeof value !== "number") return value;
+  if (!context) throw new Error("This browser would round numbers. Use a newer one.");
+  if (context.source.includes(".")) return new Decimal(context.source);
+  return Number.isSafeInteger(value) ? value : BigInt(context.source);
 }

@@ -7,11 +7,11 @@ CodeMirror.defineSimpleMode(LANGUAGE, {
     { regex: /%.*/, token: "comment" },
     { regex: /"(?:[^"\\]|\\.)*"?/, token: "string" },
     { regex: /\.(?:decl|index|mode|export)\b(?!\s*\()/, token: "keyword" },
-    { regex: /(?:not|self)\b|(?:count|sum|min|max)(?=\s*\{)|\?-|:-/, token: "keyword" },
+    { regex: /(?:not|self|today)\b|(?:order\s+by|limit(?=\s+\d)|asc|desc)\b|(?:count|sum|min|max)(?=\s*\{)|\?-|:-/, token: "keyword" },
     { regex: /[A-Z_]\w*/, token: "variable" },
     { regex: /[a-z]\w*(?=\s*[(@])/, token: "def" },
     { regex: /@[a-z]\w*|@/, token: "meta" },
     { regex: /[a-z]\w*/, token: null },
-    { regex: /\d+/, token: "number" },
+    { regex: /\d{4}-\d\d-\d\d|\d+(?:\.\d+)?/, token: "number" },
   ],
 });

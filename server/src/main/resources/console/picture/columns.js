@@ -1,6 +1,6 @@
 // Chooses what to draw, so that 400 manufacturers stay as readable as 10.
 
-import { compareValues } from "../answer/row-order.js";
+import { compareValues } from "../api/values.js";
 
 /**
  * Sorts groups into one column for each tier, the last taking all further tiers. A column that is

@@ -109,7 +109,7 @@ export class Picture {
     if (answer.rows.length > MAX_ROWS_TO_LINK)
       return fill(this.#caption, `${groups}; too many rows to draw links`);
     fill(this.#caption, `${groups}; finding links…`);
-    this.#edges = new Answer(client, { ...answer.question, query, as_of: answer.verdict.versions });
+    this.#edges = new Answer(client, { ...answer.repetition, query });
     const { state, rows } = await this.#edges.ended;
     this.#graph.connect(rows);
     fill(

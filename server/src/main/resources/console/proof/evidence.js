@@ -1,6 +1,5 @@
 import { Answer } from "../answer/answer.js";
 import { missingList } from "../answer/verdict.js";
-import { instantiate } from "../ask/saved-query.js";
 import { h, plainTable } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
 import { number, visible } from "../ui/text.js";
@@ -14,16 +13,8 @@ const MAX_ROWS = 50;
  * @param query may name the row's columns as parameters
  */
 export async function evidence(client, answer, row, query, signal) {
-  const parameters = answer.columns.map((name, i) => ({
-    name,
-    type: typeof row[i] === "string" ? "text" : "int",
-  }));
-  const values = Object.fromEntries(answer.columns.map((name, i) => [name, row[i]]));
-  const asked = new Answer(client, {
-    ...answer.question,
-    query: instantiate(query, parameters, values),
-    as_of: answer.verdict.versions,
-  });
+  const parameters = Object.fromEntries(answer.columns.map((name, i) => [name, row[i]]));
+  const asked = new Answer(client, { ...answer.repetition, query, parameters });
   signal.addEventListener("abort", () => asked.cancel());
 
   const { state, verdict, error, columns, rows } = await asked.ended;

@@ -74,7 +74,7 @@ export class ProofPanel {
       this.#proof,
       notice("working", answer.verdict ? "Asking the peers…" : "Waiting for the verdict…"),
     );
-    const { verdict, question } = await answer.ended;
+    const { verdict } = await answer.ended;
     if (!verdict)
       return fill(
         this.#proof,
@@ -88,7 +88,7 @@ export class ProofPanel {
       const { proof } = await client.send(
         "POST",
         "/why",
-        { ...question, row, as_of: verdict.versions },
+        { ...answer.repetition, row },
         this.#abort.signal,
       );
       fill(

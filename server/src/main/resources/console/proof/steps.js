@@ -1,6 +1,6 @@
 // A proof tree as lists that read from top to bottom.
 
-import { stringify } from "../api/json.js";
+import { constant } from "../api/values.js";
 import { h } from "../ui/dom.js";
 import { visible } from "../ui/text.js";
 
@@ -81,7 +81,7 @@ function claim({ by, peer, relation, args = [] }, phrases) {
   if (!relation) return args.map(visible).join(", ");
   const name = by === "absence" ? `not ${relation}` : relation;
   const atom = visible(
-    `${name}(${args.map((value) => (value === null ? "_" : stringify(value))).join(", ")})`,
+    `${name}(${args.map((value) => (value === null ? "_" : constant(value))).join(", ")})`,
   );
   const phrase = Object.hasOwn(phrases, name) && phrases[name];
   if (!phrase) return h("code", {}, atom);

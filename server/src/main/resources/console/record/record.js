@@ -1,17 +1,22 @@
 // The audit record: an answer with all that it takes to repeat it. docs/console.md defines it.
 
 import { parse, stringify } from "../api/json.js";
+import { Day, Decimal } from "../api/values.js";
 
-const FORMAT = "peerlog-audit-record/1";
+const FORMAT = "peerlog-audit-record/2";
+/** It has neither `today` nor `parameters`. */
+const FIRST_FORMAT = "peerlog-audit-record/1";
 const UTF_8 = new TextEncoder();
 
 export async function toRecord({ peer, question, askedAt, verdict, columns, rows }) {
-  const { status, missing, versions } = verdict;
+  const { status, missing, versions, today } = verdict;
   const record = {
     format: FORMAT,
     peer,
     query: question.query,
     asked_at: askedAt.toISOString(),
+    today,
+    parameters: question.parameters ?? {},
     status,
     missing,
     versions,
@@ -36,7 +41,8 @@ export async function readRecord(text) {
   let actual;
   try {
     record = parse(text);
-    if (record.format === FORMAT) actual = await digest(record);
+    if (record.format === FIRST_FORMAT) record = { ...record, today: null, parameters: {} };
+    if ([FORMAT, FIRST_FORMAT].includes(record.format)) actual = await digest(record);
   } catch (cause) {
     throw new Error("It is not an audit record, or it is damaged.", { cause });
   }
@@ -46,15 +52,13 @@ export async function readRecord(text) {
   return record;
 }
 
-async function digest({ format, peer, query, asked_at, status, missing, versions, columns, rows }) {
+async function digest(record) {
+  const { format, peer, query, asked_at, status, missing, versions, columns, rows } = record;
   const lines = [
     line([format, peer, query, asked_at, status]),
+    ...(format === FORMAT ? [line([new Day(record.today), ...byName(record.parameters)])] : []),
     line(missing.flatMap((each) => [each.peer, each.reason])),
-    line(
-      Object.keys(versions)
-        .sort()
-        .flatMap((name) => [name, versions[name]]),
-    ),
+    line(byName(versions)),
     line(columns),
     ...rows.map(line).sort(byCodePoint),
   ];
@@ -62,13 +66,23 @@ async function digest({ format, peer, query, asked_at, status, missing, versions
   return `sha256:${Array.from(new Uint8Array(hash), (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
+/** Each name and then its value, sorted by name. */
+export function byName(values) {
+  return Object.keys(values)
+    .sort()
+    .flatMap((name) => [name, values[name]]);
+}
+
 /** Different rows give different lines. */
 export function line(values) {
-  return values
-    .map((value) =>
-      typeof value === "string" ? `t${utf8Length(value)}:${value}` : `i${BigInt(value)};`,
-    )
-    .join("");
+  return values.map(piece).join("");
+}
+
+function piece(value) {
+  if (typeof value === "string") return `t${utf8Length(value)}:${value}`;
+  if (value instanceof Day && /^\d{4}-\d\d-\d\d$/.test(value.date)) return `d${value};`;
+  if (value instanceof Decimal) return `i${value};`;
+  return `i${BigInt(value)};`;
 }
 
 function utf8Length(text) {

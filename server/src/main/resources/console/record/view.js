@@ -1,14 +1,14 @@
 // What has changed between two audits.
 
 import { Answer } from "../answer/answer.js";
-import { compareValues } from "../answer/row-order.js";
 import { Table } from "../answer/table.js";
 import { missingList } from "../answer/verdict.js";
+import { compareValues } from "../api/values.js";
 import { button, field, fill, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
 import { count, moment, visible } from "../ui/text.js";
 import { difference } from "./difference.js";
-import { readRecord, toRecord } from "./record.js";
+import { byName, line, readRecord, toRecord } from "./record.js";
 
 export function compareView(client) {
   const result = h("div.answer");
@@ -80,20 +80,27 @@ function slot(label, changed, alternative) {
   return self;
 }
 
-async function answerNow(client, { query }) {
-  const answer = await new Answer(client, { query }).ended;
+async function answerNow(client, { query, parameters }) {
+  const answer = await new Answer(client, { query, parameters }).ended;
   if (!answer.verdict) throw answer.error;
   return toRecord(answer);
 }
 
-function describe({ query, peer, asked_at, status, missing, rows }, isLive) {
+function describe({ query, peer, asked_at, today, status, missing, rows }, isLive) {
   const facts = `${count(rows.length, "row")}, asked at ${visible(peer)} on ${moment(asked_at)}.${isLive ? "" : " It matches its digest."}`;
   return [
     status === "complete"
       ? notice("good", "Complete.", facts)
       : notice("warning", "Incomplete.", facts, missingList(missing)),
+    today &&
+      !asked_at.startsWith(today) &&
+      notice("warning", "Asked for another day.", `Its rules took today to be ${visible(today)}.`),
     h("pre.query", {}, query.split("\n").map(visible).join("\n")),
   ];
+}
+
+function question({ peer, query, parameters }) {
+  return line([peer, query, ...byName(parameters)]);
 }
 
 function comparison(earlier, later) {
@@ -106,7 +113,7 @@ function comparison(earlier, later) {
   }
   const { added, removed, written } = difference(earlier, later);
   const doubts = [
-    (earlier.query !== later.query || earlier.peer !== later.peer) &&
+    question(earlier) !== question(later) &&
       "The records answer different questions.",
     earlier.status !== "complete" &&
       "The earlier answer is incomplete, so an added row may have been true then too.",

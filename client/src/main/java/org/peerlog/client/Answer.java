@@ -3,7 +3,10 @@ package org.peerlog.client;
 import java.io.IOException;
 import java.util.List;
 
-/** A query's result, held in memory. There are no rows unless the outcome has a verdict. */
+/**
+ * A query's result, held in memory. There are no rows unless the outcome has a verdict. {@link
+ * Values} says what the rows hold.
+ */
 public record Answer(List<String> columns, List<List<Object>> rows, Outcome outcome) {
   /** The verdict of a complete answer, for callers to whom anything less is an error. */
   public Verdict requireComplete() throws IOException {

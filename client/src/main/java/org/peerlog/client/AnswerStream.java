@@ -70,7 +70,7 @@ final class AnswerStream {
     while (json.nextToken() == JsonToken.START_ARRAY) {
       row.clear();
       for (JsonToken t = json.nextToken(); t != JsonToken.END_ARRAY; t = json.nextToken()) {
-        row.add(t == JsonToken.VALUE_STRING ? json.getText() : Long.valueOf(json.getLongValue()));
+        row.add(t == JsonToken.VALUE_STRING ? json.getText() : readNumberOrDate(json));
       }
       batch.add(List.copyOf(row));
     }
@@ -78,6 +78,17 @@ final class AnswerStream {
       throw new IOException("a row that is not an array");
     }
     return batch;
+  }
+
+  private static Object readNumberOrDate(JsonParser json) throws IOException {
+    if (json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      return json.getLongValue();
+    }
+    try {
+      return Values.of(Json.MAPPER.readTree(json));
+    } catch (IllegalArgumentException e) {
+      throw new IOException("in a row, " + e.getMessage(), e);
+    }
   }
 
   /** Only a connection that was read to the end is used again. */

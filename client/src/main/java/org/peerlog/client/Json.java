@@ -3,6 +3,7 @@ package org.peerlog.client;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 
 /** The one mapper, which is costly to make and safe to share. */
 final class Json {
@@ -10,11 +11,13 @@ final class Json {
   private static final int MAX_DEPTH = Integer.MAX_VALUE;
 
   static final ObjectMapper MAPPER =
-      new ObjectMapper(
-          JsonFactory.builder()
-              .streamReadConstraints(
-                  StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-              .build());
+      Values.configure(
+              JsonMapper.builder(
+                  JsonFactory.builder()
+                      .streamReadConstraints(
+                          StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+                      .build()))
+          .build();
 
   private Json() {}
 }

@@ -14,7 +14,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -112,13 +111,16 @@ public final class PeerClient {
     return new QueryCall(copies, query, listener).run();
   }
 
-  /** Proves one row of a query's answer, at the query's versions. */
+  /** Proves one row of a query's answer. Give the query {@link Query#repeating} that answer. */
   public Proof why(Query query, List<?> row) throws IOException {
-    var body = new LinkedHashMap<String, Object>(Map.of("query", query.text(), "row", row));
-    if (!query.versions().isEmpty()) {
-      body.put("as_of", query.versions());
-    }
+    Map<String, Object> body = query.body();
+    body.put("row", row);
     return Proof.of(post("/why", body).path("proof"));
+  }
+
+  /** The {@code plan} by which the peer would answer a query, and its {@code warnings}. */
+  public JsonNode explain(Query query) throws IOException {
+    return post("/explain", query.body());
   }
 
   /** The status of the first copy that replies. */

@@ -10,7 +10,7 @@ import java.util.List;
  * Why a row is in an answer. The root has no relation, and nor has a withheld step.
  *
  * @param by one of query, rule, fact, absence, aggregate and withheld
- * @param args text, integers, and {@link #ANY} where an absence holds for every value
+ * @param args {@link Values}, and {@link #ANY} where an absence holds for every value
  */
 public record Proof(String peer, String relation, List<Object> args, String by, List<Proof> from) {
   /** The argument {@code _}. */
@@ -40,9 +40,6 @@ public record Proof(String peer, String relation, List<Object> args, String by, 
   }
 
   private static Object argument(JsonNode value) {
-    if (value.isNull()) {
-      return ANY;
-    }
-    return value.isNumber() ? Long.valueOf(value.asLong()) : value.asText();
+    return value.isNull() ? ANY : Values.of(value);
   }
 }

@@ -1,34 +1,87 @@
 package org.peerlog.client;
 
 import java.time.Duration;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A question for a peer.
  *
+ * @param parameters the value of each {@code $name} in the text; see {@link Values}
  * @param versions pins these peers to past versions; the others use their latest
+ * @param today the value of {@code today} in all rules; null for the peer's date in UTC
  * @param profile asks for the work done at each peer, in the verdict
  */
-public record Query(String text, Duration deadline, Map<String, Long> versions, boolean profile) {
+public record Query(
+    String text,
+    Map<String, Object> parameters,
+    Duration deadline,
+    Map<String, Long> versions,
+    @Nullable LocalDate today,
+    boolean profile) {
   public static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(30);
 
   public Query {
+    parameters = Map.copyOf(parameters);
     versions = Map.copyOf(versions);
   }
 
   public static Query of(String text) {
-    return new Query(text, DEFAULT_DEADLINE, Map.of(), false);
+    return new Query(text, Map.of(), DEFAULT_DEADLINE, Map.of(), null, false);
+  }
+
+  /** Gives {@code $name} a value, which can never change the shape of the query. */
+  public Query with(String name, Object value) {
+    return with(Map.of(name, value));
+  }
+
+  public Query with(Map<String, ?> values) {
+    var all = new HashMap<>(parameters);
+    all.putAll(values);
+    return new Query(text, all, deadline, versions, today, profile);
   }
 
   public Query within(Duration deadline) {
-    return new Query(text, deadline, versions, profile);
+    return new Query(text, parameters, deadline, versions, today, profile);
   }
 
   public Query asOf(Map<String, Long> versions) {
-    return new Query(text, deadline, versions, profile);
+    return new Query(text, parameters, deadline, versions, today, profile);
+  }
+
+  public Query on(@Nullable LocalDate today) {
+    return new Query(text, parameters, deadline, versions, today, profile);
+  }
+
+  /** At the versions and on the date of an earlier answer, so that it gives that answer again. */
+  public Query repeating(Verdict verdict) {
+    return asOf(verdict.versions()).on(verdict.today());
   }
 
   public Query profiled() {
-    return new Query(text, deadline, versions, true);
+    return new Query(text, parameters, deadline, versions, today, true);
+  }
+
+  /** The body of a request for it, which the caller may add to. */
+  Map<String, Object> body() {
+    var body = new LinkedHashMap<String, Object>();
+    body.put("query", text);
+    body.put("deadline_ms", deadline.toMillis());
+    if (!parameters.isEmpty()) {
+      body.put("parameters", parameters);
+    }
+    if (!versions.isEmpty()) {
+      body.put("as_of", versions);
+    }
+    if (today != null) {
+      body.put("today", today.toString());
+    }
+    if (profile) {
+      body.put("profile", true);
+    }
+    return body;
   }
 }

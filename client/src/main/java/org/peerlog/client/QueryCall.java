@@ -6,7 +6,7 @@ import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.StringJoiner;
 
 /**
@@ -86,15 +86,7 @@ final class QueryCall {
   }
 
   private Call call(Duration deadline) throws IOException {
-    var body = new LinkedHashMap<String, Object>();
-    body.put("query", query.text());
-    body.put("deadline_ms", deadline.toMillis());
-    if (!query.versions().isEmpty()) {
-      body.put("as_of", query.versions());
-    }
-    if (query.profile()) {
-      body.put("profile", true);
-    }
+    Map<String, Object> body = query.within(deadline).body();
     return new Call(
         "POST", "/query", "application/json", PeerClient.json(body), deadline.plus(GRACE));
   }

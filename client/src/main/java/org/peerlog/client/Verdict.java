@@ -2,16 +2,18 @@ package org.peerlog.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last line of an answer.
  *
- * @param versions of every peer that took part; {@link Query#asOf} repeats the answer from them
+ * @param versions of every peer that took part; see {@link Query#repeating}
  * @param json the line as it came, for the fields that this record leaves out
  */
 public record Verdict(
@@ -34,6 +36,18 @@ public record Verdict(
   /** Whether the rows are the whole answer. */
   public boolean isComplete() {
     return missing.isEmpty() && !json.path("status").asText().equals("incomplete");
+  }
+
+  /** The value that {@code today} had at every peer. Null from a node that predates dates. */
+  public @Nullable LocalDate today() {
+    return json.has("today") ? LocalDate.parse(json.path("today").asText()) : null;
+  }
+
+  /**
+   * Whether the rows came in an order that the query asked for. Otherwise their order is chance.
+   */
+  public boolean isOrdered() {
+    return json.path("ordered").asBoolean();
   }
 
   static Outcome outcomeOf(JsonNode line) throws IOException {

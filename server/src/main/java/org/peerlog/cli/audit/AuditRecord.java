@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -14,9 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Rows;
+import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
+import org.peerlog.client.Query;
+import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
 import org.peerlog.config.TextFiles;
 
@@ -25,29 +30,36 @@ import org.peerlog.config.TextFiles;
  *
  * <p>The digest names a record, so a report can cite it, and shows accidental change. It is no
  * signature: only asking again shows that the rows are true.
+ *
+ * @param today null in a record of the first format, which is older than dates and parameters
  */
 public record AuditRecord(
     String peer,
     String query,
+    Map<String, Object> parameters,
     String askedAt,
+    @Nullable LocalDate today,
     String status,
     List<Verdict.Missing> missing,
     Map<String, Long> versions,
     List<String> columns,
     List<List<Object>> rows) {
-  static final String FORMAT = "peerlog-audit-record/1";
+  static final String FIRST_FORMAT = "peerlog-audit-record/1";
+  static final String FORMAT = "peerlog-audit-record/2";
 
-  public static AuditRecord of(String peer, String query, Instant askedAt, Answer answer) {
+  public static AuditRecord of(String peer, Query query, Instant askedAt, Answer answer) {
     Verdict verdict = Verdicts.require(answer.outcome());
     return new AuditRecord(
         peer,
-        query,
+        query.text(),
+        query.parameters(),
         askedAt.truncatedTo(ChronoUnit.MILLIS).toString(),
+        verdict.today(),
         verdict.isComplete() ? "complete" : "incomplete",
         verdict.missing(),
         verdict.versions(),
         answer.columns(),
-        Rows.sorted(answer.rows()));
+        Rows.inOrder(answer));
   }
 
   /** Refuses a file that is not a record, or does not match its digest. */
@@ -57,6 +69,23 @@ public record AuditRecord(
 
   public void write(Path file) throws IOException {
     TextFiles.replace(file, RecordJson.print(this));
+  }
+
+  String format() {
+    return today == null ? FIRST_FORMAT : FORMAT;
+  }
+
+  /** The query that gives this answer again. */
+  Query repetition() {
+    return Query.of(query).with(parameters).asOf(versions).on(today);
+  }
+
+  /** An asker chooses {@code today} freely, and an earlier one makes expired certificates valid. */
+  String warningOfDate() {
+    return today == null || askedAt.startsWith(today.toString())
+        ? ""
+        : "\nWARNING: it was asked at %s, but as if the date were %s."
+            .formatted(Screen.harmless(askedAt), today);
   }
 
   boolean isComplete() {
@@ -69,12 +98,12 @@ public record AuditRecord(
    */
   String digest() {
     MessageDigest sha = sha256();
-    sha.update(line(Stream.of(FORMAT, peer, query, askedAt, status)));
+    sha.update(line(Stream.of(format(), peer, query, askedAt, status)));
+    if (today != null) {
+      sha.update(line(Stream.concat(Stream.of(today), byName(parameters))));
+    }
     sha.update(line(missing.stream().flatMap(m -> Stream.of(m.peer(), m.reason()))));
-    sha.update(
-        line(
-            new TreeMap<>(versions)
-                .entrySet().stream().flatMap(e -> Stream.<Object>of(e.getKey(), e.getValue()))));
+    sha.update(line(byName(versions)));
     sha.update(line(columns.stream()));
     rows.stream()
         .map(row -> line(row.stream()))
@@ -83,14 +112,21 @@ public record AuditRecord(
     return "sha256:" + HexFormat.of().formatHex(sha.digest());
   }
 
+  private static Stream<Object> byName(Map<String, ?> values) {
+    return new TreeMap<>(values)
+        .entrySet().stream().flatMap(each -> Stream.of(each.getKey(), each.getValue()));
+  }
+
   private static byte[] line(Stream<?> values) {
     var line = new StringBuilder();
     values.forEachOrdered(
         value ->
             line.append(
-                value instanceof String text
-                    ? "t" + text.getBytes(UTF_8).length + ":" + text
-                    : "i" + value + ";"));
+                switch (value) {
+                  case String text -> "t" + text.getBytes(UTF_8).length + ":" + text;
+                  case LocalDate date -> "d" + date + ";";
+                  default -> "i" + Values.format(value) + ";";
+                }));
     return line.append('\n').toString().getBytes(UTF_8);
   }
 

@@ -45,7 +45,12 @@ public final class DiffCommand implements Callable<Integer> {
                 Screen.count(difference.added().size(), "row"),
                 difference.removed().size(),
                 changedPeers(before, after)));
-    if (!before.query().equals(after.query()) || !before.peer().equals(after.peer())) {
+    if (before.today() != null && after.today() != null && !before.today().equals(after.today())) {
+      Screen.note("`today` was %s, and then %s.".formatted(before.today(), after.today()));
+    }
+    if (!before.query().equals(after.query())
+        || !before.parameters().equals(after.parameters())
+        || !before.peer().equals(after.peer())) {
       Screen.note("Note: the records are of different queries, or were asked at different peers.");
     }
     if (!before.isComplete() || !after.isComplete()) {

@@ -4,27 +4,36 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
 
 /** An audit record as a file: one row a line, so that ordinary tools can search and compare it. */
 final class RecordJson {
   private static final ObjectMapper JSON =
-      new ObjectMapper().enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+      Values.configure(JsonMapper.builder())
+          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+          .build();
 
   private RecordJson() {}
 
   static String print(AuditRecord record) throws JsonProcessingException {
     var fields = new LinkedHashMap<String, Object>();
-    fields.put("format", AuditRecord.FORMAT);
+    fields.put("format", record.format());
     fields.put("peer", record.peer());
     fields.put("query", record.query());
     fields.put("asked_at", record.askedAt());
+    if (record.today() != null) {
+      fields.put("today", record.today().toString());
+      fields.put("parameters", new TreeMap<>(record.parameters()));
+    }
     fields.put("status", record.status());
     fields.put("missing", record.missing());
     fields.put("versions", record.versions());
@@ -49,17 +58,26 @@ final class RecordJson {
     } catch (JsonProcessingException e) {
       throw Failure.badInput(name + " is not valid JSON: " + e.getOriginalMessage());
     }
-    if (!json.path("format").asText().equals(AuditRecord.FORMAT)) {
+    String format = json.path("format").asText();
+    if (!format.equals(AuditRecord.FORMAT) && !format.equals(AuditRecord.FIRST_FORMAT)) {
       throw Failure.badInput(
           name + " is not an audit record; `peerlog query --record FILE` makes one");
     }
     var versions = new TreeMap<String, Long>();
     json.path("versions").forEachEntry((peer, version) -> versions.put(peer, version.asLong()));
+    var parameters = new TreeMap<String, Object>();
+    LocalDate today = null;
+    if (format.equals(AuditRecord.FORMAT)) {
+      json.path("parameters").forEachEntry((key, value) -> parameters.put(key, value(name, value)));
+      today = (LocalDate) value(name, JSON.createObjectNode().set("date", json.path("today")));
+    }
     var record =
         new AuditRecord(
             json.path("peer").asText(),
             json.path("query").asText(),
+            parameters,
             json.path("asked_at").asText(),
+            today,
             json.path("status").asText(),
             json.path("missing").valueStream().map(RecordJson::missing).toList(),
             versions,
@@ -82,14 +100,17 @@ final class RecordJson {
   }
 
   private static List<Object> row(String name, JsonNode row, int columns) {
-    if (!row.isArray()
-        || row.size() != columns
-        || !row.valueStream().allMatch(v -> v.isTextual() || v.isInt() || v.isLong())) {
-      throw Failure.badInput(
-          name + " has a row that is not one text or integer for each column: " + row);
+    if (!row.isArray() || row.size() != columns) {
+      throw Failure.badInput(name + " has a row that is not one value for each column: " + row);
     }
-    return row.valueStream()
-        .<Object>map(v -> v.isTextual() ? v.asText() : Long.valueOf(v.asLong()))
-        .toList();
+    return row.valueStream().map(value -> value(name, value)).toList();
+  }
+
+  private static Object value(String name, JsonNode value) {
+    try {
+      return Values.of(value);
+    } catch (IllegalArgumentException e) {
+      throw Failure.badInput("in " + name + ", " + e.getMessage());
+    }
   }
 }

@@ -46,11 +46,11 @@ public final class VerifyCommand implements Callable<Integer> {
     PeerClient peer = target.connectTo(record.peer()).asAuditor();
     Screen.note("Asking at " + Screen.harmless(peer.peer()) + ", with an auditor's rights:");
     Screen.note(record.query().indent(2));
-    Query query = Query.of(record.query()).asOf(record.versions()).within(deadline);
+    Query query = record.repetition().within(deadline);
     Answer answer =
         new Source("query", record.query()).send(_ -> peer.ask(query, Verdicts::reportWaiting));
     Finding finding = Finding.of(record, answer);
-    Screen.say(finding.message());
+    Screen.say(finding.message() + record.warningOfDate());
     if (!finding.difference().isEmpty()) {
       finding.difference().print(record.columns());
     }

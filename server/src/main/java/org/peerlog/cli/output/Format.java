@@ -1,7 +1,7 @@
 package org.peerlog.cli.output;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
 
 /** How an answer is printed. */
@@ -52,7 +53,7 @@ public enum Format {
             .quoteStrategy(QuoteStrategies.EMPTY)
             .build(out);
     csv.writeRecord(columns);
-    rows.forEach(row -> csv.writeRecord(row.stream().map(Object::toString).toList()));
+    rows.forEach(row -> csv.writeRecord(row.stream().map(Values::format).toList()));
     csv.flush();
   }
 
@@ -63,7 +64,10 @@ public enum Format {
     answer.put("columns", columns);
     answer.put("rows", rows);
     verdict.json().forEachEntry(answer::put);
-    new ObjectMapper().disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET).writeValue(out, answer);
+    Values.configure(JsonMapper.builder())
+        .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+        .build()
+        .writeValue(out, answer);
     out.println();
   }
 }

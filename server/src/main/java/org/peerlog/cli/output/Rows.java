@@ -1,8 +1,12 @@
 package org.peerlog.cli.output;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Values;
 
 /** Rows as people read them: in a steady order, and written as in the rule language. */
 public final class Rows {
@@ -13,10 +17,15 @@ public final class Rows {
     return rows.stream().sorted(Rows::compare).toList();
   }
 
+  /** In the order that the query asked for, if it did, and otherwise sorted. */
+  public static List<List<Object>> inOrder(Answer answer) {
+    return Verdicts.require(answer.outcome()).isOrdered() ? answer.rows() : sorted(answer.rows());
+  }
+
   public static String constant(Object value) {
     return value instanceof String text
         ? Screen.harmless(TextNode.valueOf(text).toString())
-        : value.toString();
+        : Values.format(value);
   }
 
   private static int compare(List<Object> a, List<Object> b) {
@@ -29,10 +38,20 @@ public final class Rows {
     return a.size() - b.size();
   }
 
+  /** Numbers come before dates, and dates before text. A date sorts as its text does. */
   private static int compareValues(Object a, Object b) {
-    if (a instanceof Long x) {
-      return b instanceof Long y ? x.compareTo(y) : -1;
+    if (rank(a) != rank(b)) {
+      return rank(a) - rank(b);
     }
-    return b instanceof Long ? 1 : a.toString().compareTo(b.toString());
+    if (a instanceof Long x && b instanceof Long y) {
+      return x.compareTo(y);
+    }
+    return a instanceof Number
+        ? new BigDecimal(a.toString()).compareTo(new BigDecimal(b.toString()))
+        : a.toString().compareTo(b.toString());
+  }
+
+  private static int rank(Object value) {
+    return value instanceof Number ? 0 : value instanceof LocalDate ? 1 : 2;
   }
 }

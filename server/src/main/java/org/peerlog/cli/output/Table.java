@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.jline.utils.WCWidth;
+import org.peerlog.client.Values;
 
 /** Rows in aligned columns, with numbers to the right. */
 public final class Table {
@@ -50,7 +51,7 @@ public final class Table {
   }
 
   private static String shown(Object value) {
-    return Screen.harmless(value.toString());
+    return Screen.harmless(Values.format(value));
   }
 
   private static int width(String text) {

@@ -68,6 +68,9 @@ public final class Verdicts {
               Screen.harmless(
                   missing.detail().isEmpty() ? line : line + " (" + missing.detail() + ")"));
     }
+    if (verdict.isOrdered()) {
+      text.append("\nThe rows shown are in order, but they may not be the first.");
+    }
     return text.toString();
   }
 }

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
@@ -44,9 +43,7 @@ public final class ExplainCommand implements Callable<Integer> {
   }
 
   static void printPlan(PeerClient peer, Source source, Query query) throws IOException {
-    JsonNode reply =
-        source.send(
-            text -> peer.post("/explain", Map.of("query", text, "as_of", query.versions())));
+    JsonNode reply = source.send(_ -> peer.explain(query));
     reply.path("plan").asText().lines().forEach(line -> Screen.say(Screen.harmless(line)));
     reply
         .path("warnings")

@@ -14,6 +14,7 @@ import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,13 +59,14 @@ public final class QueryCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Source source = options.source();
     PeerClient peer = target.connect();
+    Query query = options.query(source.text());
     Instant askedAt = Instant.now();
-    Answer answer = source.send(text -> peer.ask(options.query(text), Verdicts::reportWaiting));
+    Answer answer = source.send(_ -> peer.ask(query, Verdicts::reportWaiting));
     Verdict verdict = Verdicts.require(answer.outcome());
     if (record != null) {
-      AuditRecord.of(peer.peer(), source.text(), askedAt, answer).write(record);
+      AuditRecord.of(peer.peer(), query, askedAt, answer).write(record);
     }
-    format.print(Screen.OUT, answer.columns(), Rows.sorted(answer.rows()), verdict);
+    format.print(Screen.OUT, answer.columns(), Rows.inOrder(answer), verdict);
     return Verdicts.report(verdict);
   }
 }

@@ -3,12 +3,17 @@ package org.peerlog.cli.query;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Query;
+import org.peerlog.value.Date;
+import org.peerlog.value.Int;
+import org.peerlog.value.Numeric;
+import org.peerlog.value.Type;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -43,6 +48,22 @@ final class QueryOptions {
       description = "Read these peers at past versions, such as acme=7,smelt=4.")
   Map<String, Long> versions = new LinkedHashMap<>();
 
+  @Option(
+      names = "--today",
+      paramLabel = "DATE",
+      order = 13,
+      description = "Ask as if on this day, such as 2027-04-04. Default: the peer's date in UTC.")
+  @Nullable String today;
+
+  @Option(
+      names = {"-p", "--param"},
+      paramLabel = "NAME=VALUE",
+      order = 14,
+      description =
+          "The value of $NAME in the query. It is text, unless it is given as in days:number=90"
+              + " or until:date=2027-04-04.")
+  Map<String, String> parameters = new LinkedHashMap<>();
+
   Source source() throws IOException {
     if (text != null && file == null) {
       return new Source("query", text);
@@ -54,6 +75,39 @@ final class QueryOptions {
   }
 
   Query query(String text) {
-    return Query.of(text).within(deadline).asOf(versions);
+    Query query =
+        Query.of(text).within(deadline).asOf(versions).on(today == null ? null : date(today));
+    for (var parameter : parameters.entrySet()) {
+      String[] nameAndKind = parameter.getKey().split(":", 2);
+      String kind = nameAndKind.length > 1 ? nameAndKind[1] : "text";
+      query = query.with(nameAndKind[0], value(kind, parameter.getValue()));
+    }
+    return query;
+  }
+
+  /** The kind is never guessed, since many a part number looks like a number. */
+  private static Object value(String kind, String written) {
+    return switch (kind) {
+      case "text" -> written;
+      case "number" -> number(written);
+      case "date" -> date(written);
+      default ->
+          throw Failure.badInput("a parameter is text, a number or a date, not `" + kind + "`");
+    };
+  }
+
+  private static Object number(String written) {
+    Numeric number = Numeric.parse(written);
+    if (number == null) {
+      throw Failure.badInput("`%s` is not %s".formatted(written, Type.DECIMAL.description()));
+    }
+    return number instanceof Int whole ? (Object) whole.value() : number.toBigDecimal();
+  }
+
+  static LocalDate date(String written) {
+    if (Date.parse(written) == null) {
+      throw Failure.badInput("`%s` is not %s".formatted(written, Type.DATE.description()));
+    }
+    return LocalDate.parse(written);
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +39,7 @@ final class ShellSession {
       \\rules                  this peer's program (for its owner)
       \\format table|csv|json  how to print answers
       \\deadline 10s           how long to wait for other peers
+      \\today 2027-04-04       ask as if on that day; with no date, on the real one
       \\help                   this list
       \\quit                   leave, as Ctrl-D does\
       """;
@@ -48,9 +50,11 @@ final class ShellSession {
   private record Asked(Source source, Query query, Instant at, Answer answer) {}
 
   private final PeerClient peer;
-  private final Set<String> vocabulary = new TreeSet<>(List.of("not", "self", "count", "sum"));
+  private final Set<String> vocabulary =
+      new TreeSet<>(List.of("not", "self", "today", "order", "limit", "count", "sum"));
   private Format format = Format.suitable();
   private Duration deadline = Query.DEFAULT_DEADLINE;
+  private @Nullable LocalDate today;
   private @Nullable Asked last;
   private boolean isOver;
 
@@ -93,7 +97,7 @@ final class ShellSession {
   private int ask(String text) throws IOException {
     last = null;
     var source = new Source("query", text);
-    Query query = Query.of(text).within(deadline);
+    Query query = Query.of(text).within(deadline).on(today);
     Instant at = Instant.now();
     Answer answer = source.send(_ -> peer.ask(query, Verdicts::reportWaiting));
     Verdict verdict = Verdicts.require(answer.outcome());
@@ -101,7 +105,7 @@ final class ShellSession {
     learn(RELATION, text);
     vocabulary.addAll(answer.columns());
     vocabulary.addAll(verdict.versions().keySet());
-    format.print(Screen.OUT, answer.columns(), Rows.sorted(answer.rows()), verdict);
+    format.print(Screen.OUT, answer.columns(), Rows.inOrder(answer), verdict);
     return Verdicts.report(verdict);
   }
 
@@ -115,11 +119,12 @@ final class ShellSession {
         return ExplainCommand.printWork(peer, last().query);
       }
       case "\\record" ->
-          AuditRecord.of(peer.peer(), last().query.text(), last().at, last().answer)
+          AuditRecord.of(peer.peer(), last().query, last().at, last().answer)
               .write(Path.of(argument(words)));
       case "\\rules" -> Screen.say(peer.rules().stripTrailing());
       case "\\format" -> format = formatNamed(argument(words));
       case "\\deadline" -> deadline = Durations.parse(argument(words));
+      case "\\today" -> today = words.size() == 1 ? null : QueryOptions.date(argument(words));
       case "\\help" -> Screen.say(HELP);
       case "\\quit", "\\q" -> isOver = true;
       default ->

@@ -20,6 +20,7 @@ import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Proof;
 import org.peerlog.client.Query;
+import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,7 +70,7 @@ public final class WhyCommand implements Callable<Integer> {
       throw new Failure(Exit.FAILED, "the answer is complete, and has no such row");
     }
     for (List<Object> row : rows.subList(0, Math.min(rows.size(), MAX_PROOFS))) {
-      Proof proof = peer.why(query.asOf(verdict.versions()), row);
+      Proof proof = peer.why(query.repeating(verdict), row);
       Screen.say(row.isEmpty() ? "true" : heading(answer.columns(), row));
       ProofTree.print(Screen.OUT, proof);
     }
@@ -82,7 +83,7 @@ public final class WhyCommand implements Callable<Integer> {
   }
 
   private static List<List<Object>> matching(Answer answer, Map<String, String> wanted) {
-    Stream<List<Object>> rows = answer.rows().stream();
+    Stream<List<Object>> rows = Rows.inOrder(answer).stream();
     for (var condition : wanted.entrySet()) {
       int column = answer.columns().indexOf(condition.getKey());
       if (column < 0) {
@@ -90,9 +91,9 @@ public final class WhyCommand implements Callable<Integer> {
             "the answer has no column %s; it has %s"
                 .formatted(condition.getKey(), String.join(", ", answer.columns())));
       }
-      rows = rows.filter(row -> row.get(column).toString().equals(condition.getValue()));
+      rows = rows.filter(row -> Values.format(row.get(column)).equals(condition.getValue()));
     }
-    return Rows.sorted(rows.toList());
+    return rows.toList();
   }
 
   private static String heading(List<String> columns, List<Object> row) {

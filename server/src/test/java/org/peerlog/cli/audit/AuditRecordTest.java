@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
 import java.security.MessageDigest;
+import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +19,52 @@ class AuditRecordTest {
       new AuditRecord(
           "a",
           "?- p(X, Y).",
+          Map.of(),
           "2027-01-04T00:00:00.000Z",
+          null,
           "complete",
           List.of(),
           Map.of("a", 1L),
           List.of("X", "Y"),
           List.of(List.of("é", -2L), List.of("b", 10L)));
+
+  private static final AuditRecord DATED =
+      new AuditRecord(
+          "a",
+          "?- p(X, $n).",
+          Map.of("n", 3L),
+          "2027-01-04T00:00:00.000Z",
+          LocalDate.of(2026, 12, 1),
+          "complete",
+          List.of(),
+          Map.of("a", 1L),
+          List.of("X"),
+          List.of(List.of(new BigDecimal("0.00000001")), List.of(LocalDate.of(2027, 3, 1))));
+
+  @Test
+  void theSecondFormatCoversTheDateAndTheParameters() throws Exception {
+    String lines =
+        """
+        t22:peerlog-audit-record/2t1:at12:?- p(X, $n).t24:2027-01-04T00:00:00.000Zt8:complete
+        d2026-12-01;t1:ni3;
+
+        t1:ai1;
+        t1:X
+        d2027-03-01;
+        i0.00000001;
+        """;
+    byte[] hash = MessageDigest.getInstance("SHA-256").digest(lines.getBytes(UTF_8));
+    assertThat(DATED.digest()).isEqualTo("sha256:" + HexFormat.of().formatHex(hash));
+    String printed = RecordJson.print(DATED);
+    assertThat(printed).contains("[0.00000001]", "[{\"date\":\"2027-03-01\"}]");
+    assertThat(RecordJson.parse("r.json", printed)).isEqualTo(DATED);
+  }
+
+  @Test
+  void aDateThatIsNotTheDayOfAskingIsPointedOut() {
+    assertThat(DATED.warningOfDate()).contains("as if the date were 2026-12-01");
+    assertThat(RECORD.warningOfDate()).isEmpty();
+  }
 
   @Test
   void theDigestIsOverTheDocumentedLines() throws Exception {

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Outcome;
+import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
 
 class FindingTest {
@@ -17,7 +18,7 @@ class FindingTest {
   @ParameterizedTest(name = "recorded {0}, now {1}")
   @CsvSource({"ab,ba,0", "a,ab,5", "ab,a,5", "ab,ab?,3", "ab?,ab,3", "a?,ab,3", "ac?,ab,5"})
   void onlyTwoEqualCompleteAnswersVerify(String recorded, String now, int exitCode) {
-    var record = AuditRecord.of("acme", "?- p(X).", Instant.EPOCH, answer(recorded));
+    var record = AuditRecord.of("acme", Query.of("?- p(X)."), Instant.EPOCH, answer(recorded));
     assertThat(Finding.of(record, answer(now)).exitCode()).isEqualTo(exitCode);
   }
 
