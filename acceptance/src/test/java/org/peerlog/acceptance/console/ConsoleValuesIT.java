@@ -1,0 +1,37 @@
+package org.peerlog.acceptance.console;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** Dates and decimals in the browser, whose own numbers would round them. */
+class ConsoleValuesIT extends ConsoleFixture {
+  private static final String LONG = "12345678901234567.000000000000000001";
+
+  @Test
+  void valuesAreShownSortedProvedAndRecordedExactly() throws Exception {
+    console.open(asAuditor());
+    console.ask(
+        "v(10). v(9.5). v(%s). v(0.00000001). v(2031-01-02). v(\"1\").\n?- v(X) order by X desc."
+            .formatted(LONG));
+    console.awaitVerdict("Complete");
+    assertThat(console.rows())
+        .hasText(new String[] {"1", "2031-01-02", LONG, "10", "9.5", "0.00000001"});
+
+    console.button("X").click();
+    assertThat(console.rows())
+        .hasText(new String[] {"0.00000001", "9.5", "10", LONG, "2031-01-02", "1"});
+    console.rows().nth(3).click();
+    assertThat(console.find(".proof code")).hasText("v(" + LONG + ")");
+    console.rows().nth(4).click();
+    assertThat(console.find(".proof code")).hasText("v(2031-01-02)");
+
+    Path record = console.export("audit record", downloads);
+    verify(record).expect(0);
+    console.goTo("Compare");
+    console.page().getByLabel("Earlier record").setInputFiles(record);
+    console.button("Ask it again now").click();
+    assertThat(console.find(".answer")).containsText("The rows are the same.");
+  }
+}
