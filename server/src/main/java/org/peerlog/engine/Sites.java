@@ -17,6 +17,7 @@ import org.peerlog.engine.wire.Message.Fault.Cause;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
 
@@ -209,7 +210,9 @@ final class Sites {
     long now = host.nowMillis();
     long spent = site.fuelSpent();
     try {
-      site.work(sink, now, Math.max(0, slot.deadline - now));
+      Fuel.runPaidBy(
+          new PlanningFuel(requireNonNull(slot.memory), site::spendFuel),
+          () -> site.work(sink, now, Math.max(0, slot.deadline - now)));
     } catch (FaultException e) {
       giveUp(slot, e.kind(), e.subject());
     } catch (MemoryLimitException _) {

@@ -1,10 +1,14 @@
 package org.peerlog.language;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Modes;
@@ -27,6 +31,7 @@ public final class Program {
   private final Map<String, Relation> relations = new LinkedHashMap<>();
   private final List<Index> indexes;
   private final Kinds kinds;
+  private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>(2);
 
   Program(
       String source, Edition edition, List<Relation> relations, List<Index> indexes, Kinds kinds) {
@@ -55,6 +60,18 @@ public final class Program {
 
   public Edition edition() {
     return edition;
+  }
+
+  /**
+   * The one object of that class that later stages keep for this program, for as long as it lives.
+   */
+  public <T> T attachment(Class<T> kind, Function<Program, T> make) {
+    Object known = attachments.get(kind);
+    if (known == null) {
+      attachments.putIfAbsent(kind, make.apply(this));
+      known = attachments.get(kind);
+    }
+    return kind.cast(requireNonNull(known));
   }
 
   public String source() {

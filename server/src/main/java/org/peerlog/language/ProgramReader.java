@@ -39,6 +39,7 @@ import org.peerlog.language.parser.ClauseReader;
 import org.peerlog.language.parser.Edition;
 import org.peerlog.language.parser.StatementParser;
 import org.peerlog.language.parser.Tokens;
+import org.peerlog.memory.Fuel;
 import org.peerlog.value.Names;
 import org.peerlog.value.Text;
 import org.peerlog.value.Type;
@@ -48,6 +49,8 @@ import org.peerlog.value.Type;
  * resolved only once the whole text has been read.
  */
 final class ProgramReader {
+
+  private static final long SET_ENTRY_BYTES = 48;
 
   private record Name(String text, Span span) {
     Name(ParserRuleContext context) {
@@ -243,6 +246,7 @@ final class ProgramReader {
             "peer names to combine",
             "list all of a relation's peers in one `.export`");
       }
+      Fuel.spend(old.size() + more.size(), SET_ENTRY_BYTES * (old.size() + more.size()));
       Set<Text> peers = new LinkedHashSet<>(old);
       peers.addAll(more);
       draft.export = new Export.To(Collections.unmodifiableSet(peers));

@@ -47,6 +47,13 @@ final class QueryReader {
       throw new InvalidException(
           "no_goal", end, "the query asks nothing", "end it with a goal, as in `?- part(P).`");
     }
+    if (goal.columns().size() > LanguageLimits.ANSWER_COLUMNS) {
+      throw LanguageLimits.exceeded(
+          goal.columns().get(LanguageLimits.ANSWER_COLUMNS).span(),
+          LanguageLimits.ANSWER_COLUMNS,
+          "columns in this query's answer",
+          "start the names of those that you don't need with `_`");
+    }
     var tests = new BuiltInTests(name -> own.containsKey(name) || program.relation(name) != null);
     for (Draft draft : own.values()) {
       draft.rules.replaceAll(tests::resolve);

@@ -94,20 +94,20 @@ public final class MemoryBudget {
   /** Gives an account what it has reserved beyond what it had taken, and a step more. */
   synchronized void coverDeficit(MemoryAccount account) {
     if (account.state != MemoryAccount.State.OPEN) {
-      throw new MemoryLimitException(false);
+      throw MemoryLimitException.nodeIsFull();
     }
     long deficit = -account.spare.get();
     if (deficit <= 0) {
       return; // Another thread has covered it.
     }
     if (deficit > limitBytes - account.taken) {
-      throw new MemoryLimitException(true);
+      throw MemoryLimitException.tooLarge();
     }
     long bytes = deficit + Math.clamp(limitBytes - heldBytes - deficit, 0, stepBytes(account));
     add(account, bytes);
     if (heldBytes > limitBytes && !makeRoomFor(account)) {
       add(account, -bytes);
-      throw new MemoryLimitException(false);
+      throw MemoryLimitException.nodeIsFull();
     }
     account.spare.addAndGet(bytes);
   }

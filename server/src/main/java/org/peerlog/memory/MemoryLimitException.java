@@ -4,7 +4,7 @@ package org.peerlog.memory;
 public final class MemoryLimitException extends RuntimeException {
   private final boolean isTooLargeAlone;
 
-  MemoryLimitException(boolean isTooLargeAlone) {
+  private MemoryLimitException(boolean isTooLargeAlone) {
     super(
         isTooLargeAlone
             ? "the request needs more memory than one request may have on this node"
@@ -18,6 +18,10 @@ public final class MemoryLimitException extends RuntimeException {
   /** For something that passes a fixed bound, whatever memory there is. */
   public static MemoryLimitException tooLarge() {
     return new MemoryLimitException(true);
+  }
+
+  static MemoryLimitException nodeIsFull() {
+    return new MemoryLimitException(false);
   }
 
   /** Whether it would have been refused on an idle node too, so that trying again is no use. */

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.KeyedHash;
 import org.peerlog.value.MalformedException;
 
 /**
@@ -23,9 +24,13 @@ public final class Adornment {
 
   public static final byte IGNORED = -3;
 
+  /** A place in an answer is one signed byte. */
+  public static final int MOST_WANTED = Byte.MAX_VALUE + 1;
+
   private final byte[] columns;
   private final int given;
   private final int wanted;
+  private final int hash;
 
   /**
    * @param columns each one of the constants above, or a place in the answer
@@ -40,6 +45,7 @@ public final class Adornment {
     }
     this.given = givenCount;
     this.wanted = wantedCount;
+    this.hash = (int) KeyedHash.of(columns);
   }
 
   public static Adornment readFrom(ByteReader in) {
@@ -89,7 +95,7 @@ public final class Adornment {
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(columns);
+    return hash;
   }
 
   /** As in the literature: b for bound and f for free, and _ for a column that nobody wants. */

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.KeyedHash;
 
 /** A relation and a binding pattern: what a subquery asks for, less the bindings. */
 public record Goal(String relation, Adornment adornment, Evidence evidence) {
@@ -37,7 +38,7 @@ public record Goal(String relation, Adornment adornment, Evidence evidence) {
 
   @Override
   public int hashCode() {
-    return 31 * relation.hashCode() + adornment.hashCode();
+    return (int) KeyedHash.of(relation) + adornment.hashCode();
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.peerlog.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.ref.WeakReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * along with their caller could take exponential time. Threads may race to link it, harmlessly.
  */
 public final class LocalGoal {
+  private static final WeakReference<Plan> UNLINKED = new WeakReference<>(null);
+
   private final Goal goal;
   private final Function<Goal, @Nullable Plan> planner;
-  private @Nullable Plan plan;
+
+  /** Weak, or one plan would keep all those below it, whatever its planner has dropped. */
+  private WeakReference<Plan> plan = UNLINKED;
 
   public LocalGoal(Goal goal, Function<Goal, @Nullable Plan> planner) {
     this.goal = goal;
@@ -20,10 +25,10 @@ public final class LocalGoal {
   }
 
   public Plan plan() {
-    Plan linked = plan;
+    Plan linked = plan.get();
     if (linked == null) {
       linked = requireNonNull(planner.apply(goal));
-      plan = linked;
+      plan = new WeakReference<>(linked);
     }
     return linked;
   }

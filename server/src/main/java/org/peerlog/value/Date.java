@@ -1,6 +1,5 @@
 package org.peerlog.value;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.regex.Pattern;
@@ -57,7 +56,7 @@ public final class Date extends Value {
 
   @Override
   public int hashCode() {
-    return HashCommon.mix(epochDay);
+    return (int) KeyedHash.of(epochDay);
   }
 
   @Override

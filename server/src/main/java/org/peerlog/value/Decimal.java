@@ -19,7 +19,7 @@ public final class Decimal extends Numeric {
 
   @Override
   public int hashCode() {
-    return value.hashCode();
+    return (int) KeyedHash.add(KeyedHash.of(value.unscaledValue().toByteArray()), value.scale());
   }
 
   @Override

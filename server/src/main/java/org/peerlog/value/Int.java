@@ -1,6 +1,5 @@
 package org.peerlog.value;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ public final class Int extends Numeric {
 
   @Override
   public int hashCode() {
-    return (int) HashCommon.mix(value);
+    return (int) KeyedHash.of(value);
   }
 
   @Override

@@ -26,7 +26,7 @@ public final class Text extends Value {
   public int hashCode() {
     int known = hash;
     if (known == 0) {
-      known = Arrays.hashCode(utf8);
+      known = (int) KeyedHash.of(utf8);
       hash = known;
     }
     return known;

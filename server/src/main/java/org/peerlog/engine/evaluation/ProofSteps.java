@@ -36,13 +36,17 @@ final class ProofSteps {
       premises.add(premise.in(frame) instanceof Text text ? text : Proof.withheld(own));
     }
     long bytes = premises.stream().mapToLong(premise -> premise.utf8().length).sum();
-    if (bytes > MAX_PROOF_BYTES) {
-      throw MemoryLimitException.tooLarge();
-    }
     List<Optional<Value>> arguments =
         step.arguments().stream()
             .map(argument -> argument.map(operand -> operand.in(frame)))
             .toList();
+    for (Optional<Value> argument : arguments) {
+      bytes += argument.orElse(own) instanceof Text text ? text.utf8().length : 0;
+    }
+    if (bytes > MAX_PROOF_BYTES) {
+      throw MemoryLimitException.tooLarge();
+    }
+    visit.site.agenda.spend((int) (bytes >> 10));
     return Proof.of(new Proof.Claim(step.by(), peer, step.relation(), arguments), premises);
   }
 

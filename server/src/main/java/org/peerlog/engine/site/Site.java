@@ -177,6 +177,11 @@ public final class Site {
     return reporter.usedLinks();
   }
 
+  /** For work that was done on its behalf during a slice. */
+  public void spendFuel(int fuel) {
+    agenda.spend(fuel);
+  }
+
   public long fuelSpent() {
     return agenda.spent();
   }

@@ -21,6 +21,7 @@ import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.ast.Term.Variable;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.memory.Fuel;
 
 /**
  * Checks that some order of a body binds each variable before it is needed, and gives each local
@@ -109,6 +110,7 @@ public final class Safety {
   }
 
   private void offer(List<Variable> needs, List<? extends Term> gives) {
+    Fuel.spend(1L + needs.size() + gives.size(), 0);
     var binder = new Binder(gives, needs.size());
     needs.forEach(need -> waiting.computeIfAbsent(need.name(), _ -> new ArrayList<>()).add(binder));
     if (needs.isEmpty()) {

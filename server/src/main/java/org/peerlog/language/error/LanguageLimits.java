@@ -7,6 +7,9 @@ public final class LanguageLimits {
   /** Of a relation, and terms of an aggregate. */
   public static final int COLUMNS = 64;
 
+  /** Of a query's answer. */
+  public static final int ANSWER_COLUMNS = 128;
+
   /** In one rule, those inside aggregates included. */
   public static final int LITERALS = 256;
 

@@ -11,12 +11,18 @@ import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.language.grammar.DatalogParser;
+import org.peerlog.memory.Fuel;
 
 /**
  * The generated parser, made safe for hostile text: it holds one statement at a time, and refuses
  * one that is too long or too deep before it can exhaust the heap or the stack.
  */
 public final class StatementParser extends DatalogParser {
+  /** What one token costs to read and to keep, apart from its text. */
+  private static final int TOKEN_STEPS = 4;
+
+  private static final int TOKEN_BYTES = 64;
+
   private int tokens;
   private int nesting;
 
@@ -55,6 +61,9 @@ public final class StatementParser extends DatalogParser {
       throw LanguageLimits.exceeded(
           here(), LanguageLimits.TOKENS, "tokens in this statement", "split it up");
     }
+    Token token = getCurrentToken();
+    long length = token.getStopIndex() - token.getStartIndex();
+    Fuel.spend(TOKEN_STEPS + length / 16, TOKEN_BYTES + 2 * length);
     return super.consume();
   }
 

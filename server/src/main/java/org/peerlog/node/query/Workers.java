@@ -1,7 +1,5 @@
 package org.peerlog.node.query;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -20,7 +18,6 @@ import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
-import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.admission.Admissions;
 import org.peerlog.plan.compiler.Planner;
@@ -63,14 +60,13 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       MeterRegistry metrics) {
     memory = new MemoryBudget(settings.memoryBytes());
     quota = new FrameQuota(Math.max(2L * Links.MAX_FRAME_BYTES, settings.memoryBytes() / 2));
-    LoadingCache<Program, Planner> planners =
-        Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Planner::new);
+
     var context =
         new SiteContext(
             node,
             directory,
             snapshots,
-            planners::get,
+            Planner::of,
             disclosures,
             EngineLimits.usual(settings.fewNodes()),
             memory,

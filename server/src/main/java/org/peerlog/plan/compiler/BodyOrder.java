@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
+import org.peerlog.memory.Fuel;
 
 /**
  * Sideways information passing: the order in which a body is evaluated. Whatever is local and can
@@ -33,7 +34,9 @@ final class BodyOrder {
   static List<Literal> of(Scope scope, List<Literal> body, Set<String> bound) {
     var order = new BodyOrder(scope, body, bound);
     List<Literal> ordered = new ArrayList<>();
+    long size = body.stream().mapToLong(literal -> 2 + Variables.in(literal).count()).sum();
     while (!order.left.isEmpty()) {
+      Fuel.spend(size, 0); // Each choice may look at every literal.
       Literal next = order.next();
       order.left.remove(next);
       Variables.in(next).forEach(order.bound::add);
@@ -141,6 +144,7 @@ final class BodyOrder {
   }
 
   private Set<String> with(Literal literal) {
+    Fuel.spend(bound.size(), 0);
     return Stream.concat(bound.stream(), Variables.in(literal)).collect(Collectors.toSet());
   }
 

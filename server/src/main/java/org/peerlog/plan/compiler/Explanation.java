@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Declaration;
-import org.peerlog.language.ast.Relation;
+import org.peerlog.memory.Fuel;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Callee;
 import org.peerlog.plan.Evidence;
@@ -39,12 +39,8 @@ public record Explanation(String plan, List<String> warnings) {
   public static Explanation of(
       Query query, Program program, Program current, Text peer, boolean isOwner) {
     var writer = new Writer(program, peer, isOwner);
-    Planner own = new Planner(program);
-    Predicate<String> mayRead =
-        name ->
-            isOwner
-                || (current.relation(name) instanceof Relation relation
-                    && relation.export().admits(peer, peer));
+    Planner own = Planner.of(program);
+    Predicate<String> mayRead = Planner.readableAt(peer, current, isOwner);
     Planner text = own.forQuery(query, current, mayRead);
     writer.describe("the query", text.plan(query, Evidence.NONE));
     while (writer.unexplained.poll() instanceof Goal goal) {
@@ -84,6 +80,7 @@ public record Explanation(String plan, List<String> warnings) {
     }
 
     void describe(String title, Plan plan) {
+      pay(title.length());
       lines.append(lines.isEmpty() ? "" : "\n").append(title).append('\n');
       describe(plan.roots(), 1);
     }
@@ -92,11 +89,9 @@ public record Explanation(String plan, List<String> warnings) {
     private void describe(Branch[] branches, int depth) {
       boolean forks = branches.length > 1;
       for (Branch branch : branches) {
-        lines
-            .append("  ".repeat(depth))
-            .append(forks ? "- " : "")
-            .append(words(branch.step()))
-            .append('\n');
+        String words = words(branch.step());
+        pay(2 * depth + words.length());
+        lines.append("  ".repeat(depth)).append(forks ? "- " : "").append(words).append('\n');
         int inner = depth + (forks ? 1 : 0);
         if (branch.step() instanceof Step.Call call && call.refinement() != null) {
           lines.append("  ".repeat(inner)).append("once for each distinct answer:\n");
@@ -111,6 +106,11 @@ public record Explanation(String plan, List<String> warnings) {
           describe(branch.refuted(), inner + 1);
         }
       }
+    }
+
+    /** A line is held several times over on its way to the client. */
+    private static void pay(int characters) {
+      Fuel.spend(10 + characters / 16, 128 + 8L * characters);
     }
 
     private String words(Step step) {

@@ -1,10 +1,15 @@
 package org.peerlog.plan.compiler;
 
+import static java.util.Objects.requireNonNull;
+import static org.peerlog.value.Invariants.check;
+
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -19,31 +24,56 @@ import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.error.Span;
+import org.peerlog.memory.Fuel;
 import org.peerlog.plan.Adornment;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
+import org.peerlog.value.Text;
 
 /** The plans for one program, each made when first asked for. Safe for many threads. */
 public final class Planner {
   /** The place of what the planner makes up. */
   static final Span NOWHERE = new Span(0, 0);
 
-  /** Callers choose the adornments, so there could be very many. */
-  private static final int MAX_PLANS = 10_000;
+  /**
+   * A program's plans are kept up to this much, and so much more for each character of its text.
+   */
+  private static final long KEPT_BYTES = 1 << 20;
+
+  private static final long KEPT_BYTES_PER_CHARACTER = 16;
+
+  /** What a plan holds apart from its steps, and what is spent on each of its columns. */
+  private static final int PLAN_BYTES = 512;
+
+  private static final int COLUMN_STEPS = 4;
 
   private final Program program;
   private final Scope scope;
-  private final Map<Goal, Plan> plans = new ConcurrentHashMap<>();
-  private volatile @Nullable Planner asWritten;
+  private final PlanCache plans;
+
+  /** Queries that have been planned ahead, and are not over. */
+  private final Map<Query, PreparedQuery> prepared =
+      Collections.synchronizedMap(new IdentityHashMap<>(2));
+
+  /** In a query's planner, the last plan of its body. */
+  private volatile @Nullable Plan body;
+
+  private final AtomicReference<@Nullable Planner> asWritten = new AtomicReference<>();
 
   public Planner(Program program) {
     this(program, /* asWritten= */ false);
   }
 
+  /** The planner that all of this process's queries share for that program. */
+  public static Planner of(Program program) {
+    return program.attachment(Planner.class, Planner::new);
+  }
+
   private Planner(Program program, boolean asWritten) {
     this.program = program;
+    this.plans = new PlanCache(KEPT_BYTES + KEPT_BYTES_PER_CHARACTER * program.source().length());
     this.scope =
         new Scope(
             program.relations(),
@@ -56,6 +86,7 @@ public final class Planner {
 
   private Planner(Planner outer, Query query, Program current, Predicate<String> mayRead) {
     program = outer.program;
+    plans = new PlanCache(Long.MAX_VALUE); // The query pays for them.
     Function<Literal.Atom, Modes> modes =
         atom ->
             mayRead.test(atom.relation()) && program.relation(atom.relation()) != null
@@ -89,12 +120,10 @@ public final class Planner {
    * only their refusals count.
    */
   public Planner asWritten() {
-    Planner known = asWritten;
-    if (known == null) {
-      known = new Planner(program, /* asWritten= */ true);
-      asWritten = known;
+    if (asWritten.get() == null) {
+      asWritten.compareAndSet(null, new Planner(program, /* asWritten= */ true));
     }
-    return known;
+    return requireNonNull(asWritten.get());
   }
 
   /**
@@ -104,7 +133,37 @@ public final class Planner {
    * @param mayRead which of this program's relations the asker may see
    */
   public Planner forQuery(Query query, Program current, Predicate<String> mayRead) {
-    return new Planner(this, query, current, mayRead);
+    return prepared.get(query) instanceof PreparedQuery ready && ready.suits(current, mayRead)
+        ? ready.planner()
+        : new Planner(this, query, current, mayRead);
+  }
+
+  /**
+   * Makes every plan that the query's own text could need, now, and keeps them for {@link
+   * #forQuery} until {@link #forget}. So a large query is planned where that can be paused and
+   * cancelled, and never on a thread that evaluates.
+   */
+  public void prepare(Query query, Evidence evidence, Program current, Predicate<String> mayRead) {
+    for (Planner planner : List.of(this, asWritten())) {
+      planner.prepared.put(query, PreparedQuery.of(planner, query, evidence, current, mayRead));
+    }
+  }
+
+  boolean defines(String relation) {
+    return scope.own(relation) != null;
+  }
+
+  /** Which relations the text of a query that is asked at that peer may read there. */
+  public static Predicate<String> readableAt(Text peer, Program current, boolean isOwner) {
+    return name ->
+        isOwner
+            || (current.relation(name) instanceof Relation relation
+                && relation.export().admits(peer, peer));
+  }
+
+  public void forget(Query query) {
+    prepared.remove(query);
+    asWritten().prepared.remove(query);
   }
 
   /**
@@ -144,14 +203,20 @@ public final class Planner {
 
   /** The plan of the query's body, which takes an empty binding. */
   public Plan plan(Query query, Evidence evidence) {
+    if (body instanceof Plan known && known.goal().evidence() == evidence) {
+      return known;
+    }
     var context =
         new RuleCompiler.Context(scope, Plan.QUERY, new Plan.Source(0, true), evidence, false);
-    return anonymous(context, List.of(), List.of(), List.copyOf(query.columns()), query.body());
+    Plan plan =
+        anonymous(context, List.of(), List.of(), List.copyOf(query.columns()), query.body());
+    body = plan;
+    return plan;
   }
 
   /** Null if there is no such relation of that arity, or if the goal fits none of its modes. */
   public @Nullable Plan plan(Goal goal) {
-    Plan known = plans.get(goal);
+    Plan known = plans.ifKept(goal);
     if (known != null) {
       return known;
     }
@@ -161,14 +226,11 @@ public final class Planner {
         || !relation.modes().accept(goal.adornment()::isGiven)) {
       return null;
     }
-    if (plans.size() >= MAX_PLANS) {
-      plans.clear();
-    }
-    Plan compiled = compile(relation, goal); // Outside the map, since it may ask for other plans.
-    return plans.putIfAbsent(goal, compiled) instanceof Plan first ? first : compiled;
+    return plans.get(goal, () -> compile(relation, goal));
   }
 
   private Plan compile(Relation relation, Goal goal) {
+    Fuel.spend((long) COLUMN_STEPS * relation.arity(), PLAN_BYTES);
     Adornment adornment = goal.adornment();
     // A proof follows the rules as they are written, without short cuts.
     boolean isPlain = goal.evidence() == Evidence.NONE;
@@ -241,6 +303,8 @@ public final class Planner {
       List<Term> outputs,
       List<Literal> body) {
     List<Term> head = Stream.concat(inputs.stream(), outputs.stream()).toList();
+    check(outputs.size() <= Adornment.MOST_WANTED, "a plan with %s columns", outputs.size());
+    Fuel.spend((long) COLUMN_STEPS * head.size(), PLAN_BYTES);
     var columns = new byte[head.size()];
     for (int i = 0; i < columns.length; i++) {
       columns[i] = i < inputs.size() ? given.get(i) : (byte) (i - inputs.size());

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
+import org.peerlog.memory.Fuel;
 import org.peerlog.plan.Adornment;
 import org.peerlog.plan.Callee;
 import org.peerlog.plan.Evidence;
@@ -32,6 +33,12 @@ import org.peerlog.value.Value;
 
 /** Turns one rule, under one adornment of its head, into steps. */
 final class RuleCompiler {
+  /** The fuel for a step or a rule's head, and for each of a step's operands. */
+  private static final long STEP_STEPS = 10;
+
+  private static final long STEP_BYTES = 320;
+  private static final long OPERAND_BYTES = 40;
+
   private final Context context;
   private final Slots slots = new Slots();
   private final List<StepTree.Placed> steps = new ArrayList<>();
@@ -49,6 +56,7 @@ final class RuleCompiler {
 
   /** Starts with the steps that match the binding against the head. */
   RuleCompiler(Context context, List<? extends Term> head, Adornment adornment) {
+    Fuel.spend(STEP_STEPS + head.size(), 0);
     this.context = context;
     premises = new Premises(context.evidence(), slots, this::add);
     conclusion = new Literal.Atom(context.relation(), null, List.copyOf(head), Planner.NOWHERE);
@@ -215,6 +223,7 @@ final class RuleCompiler {
 
   private void call(Literal.Atom atom) {
     List<String> needed = Stream.concat(neededLater(), Variables.in(atom)).toList();
+    Fuel.spend(needed.size() * (1L + atom.arguments().size() / 16), 0);
     List<Integer> wanted =
         IntStream.range(0, atom.arguments().size())
             .filter(
@@ -264,6 +273,15 @@ final class RuleCompiler {
     while (!rest.isEmpty() && Variables.in(rest.getFirst()).noneMatch(slots.bound()::contains)) {
       Set<String> bound = new HashSet<>(slots.bound());
       bound.addAll(found.keySet());
+      Fuel.spend(bound.size(), 0);
+      if (found.size()
+              + Variables.in(rest.getFirst())
+                  .distinct()
+                  .filter(name -> !found.containsKey(name))
+                  .count()
+          > Adornment.MOST_WANTED) {
+        break; // They would all be columns of the refinement's answer.
+      }
       if (rest.size() == 1
           && rest.getFirst() instanceof Literal.Atom last
           && isTailCall(last, bound)) {
@@ -363,6 +381,8 @@ final class RuleCompiler {
   }
 
   private void add(Step step) {
+    long operands = step.operands().count();
+    Fuel.spend(STEP_STEPS + operands, STEP_BYTES + OPERAND_BYTES * operands);
     steps.add(new StepTree.Placed(StepInterner.step(step), slotsPlaced, slots.count()));
     slotsPlaced = slots.count();
   }

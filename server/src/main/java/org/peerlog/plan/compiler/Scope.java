@@ -18,6 +18,7 @@ import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
+import org.peerlog.memory.Fuel;
 import org.peerlog.plan.Goal;
 import org.peerlog.plan.LocalGoal;
 import org.peerlog.plan.Plan;
@@ -27,6 +28,9 @@ import org.peerlog.value.Value;
 final class Scope {
   /** How deeply self-contained relations may nest, since they are evaluated on the stack. */
   private static final int MAX_HEIGHT = 6;
+
+  private static final long RELATION_BYTES = 160;
+  private static final long RULE_BYTES = 48;
 
   private final Map<String, Relation> own = new LinkedHashMap<>();
   private final Map<String, Plan.Source> sources = new HashMap<>();
@@ -57,6 +61,7 @@ final class Scope {
     this.asWritten = asWritten;
     this.mayReadOuter = mayReadOuter;
     for (Relation relation : relations) {
+      Fuel.spend(relation.rules().size(), RELATION_BYTES + RULE_BYTES * relation.rules().size());
       own.put(relation.name(), relation);
       sources.put(relation.name(), new Plan.Source(own.size(), outer != null));
       if (listedBy(relation) instanceof Set<Value> constants) {
@@ -138,6 +143,7 @@ final class Scope {
   }
 
   boolean isSelfContained(List<Literal> body) {
+    Fuel.spend(body.size(), 0);
     return body.stream().allMatch(this::isSelfContained);
   }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
+import org.peerlog.memory.Fuel;
 import org.peerlog.plan.Match;
 import org.peerlog.plan.Operand;
 import org.peerlog.plan.Operands;
@@ -22,6 +23,8 @@ import org.peerlog.value.Value;
  * of binding, so rules that begin alike compile to equal steps whatever their variables are called.
  */
 final class Slots {
+  private static final long OPERATOR_BYTES = 64;
+
   private final Map<String, Operand> variables = new HashMap<>();
   private final BitSet fixed = new BitSet();
   private int count;
@@ -59,6 +62,9 @@ final class Slots {
   }
 
   Operand operand(Expression expression) {
+    if (!(expression instanceof Term)) {
+      Fuel.spend(2, OPERATOR_BYTES);
+    }
     return switch (expression) {
       case Term.Variable variable ->
           requireNonNull(variables.get(variable.name()), variable.name());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.memory.Fuel;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Match;
 import org.peerlog.plan.Operand;
@@ -17,6 +18,8 @@ import org.peerlog.plan.Step;
 
 /** The steps of a goal's rules, merged wherever rules begin alike. */
 final class StepTree {
+  private static final long STEP_STEPS = 10;
+
   private final Map<Integer, Branch> calls = new TreeMap<>();
   private int callSites;
 
@@ -53,6 +56,7 @@ final class StepTree {
     Map<Placed, List<List<Placed>>> alike = new LinkedHashMap<>();
     for (List<Placed> rule : rules) {
       if (depth < rule.size()) {
+        Fuel.spend(2, 0);
         alike.computeIfAbsent(rule.get(depth), _ -> new ArrayList<>()).add(rule);
       }
     }
@@ -84,7 +88,8 @@ final class StepTree {
                 .forEach(live::set);
           }
           boolean once = later.get(placed.slotsBefore(), placed.slotsAfter()).isEmpty();
-          // The first slots are the same in every frame, and need not be kept.
+          Fuel.spend(STEP_STEPS + live.cardinality() / 8, (long) Integer.BYTES * live.cardinality());
+// The first slots are the same in every frame, and need not be kept.
           int[] kept = live.stream().filter(slot -> slot >= Plan.BINDING_SLOT).toArray();
           branches.add(new Branch(step, next, refuted, kept, once, callSite));
           if (calls) {
