@@ -54,7 +54,9 @@ class RunawayIT {
     cluster = LocalCluster.init(scratch, LocalCluster.peers(3), 3);
     for (LocalNode node : cluster.nodes()) {
       Files.writeString(
-          node.folder().resolve("node.conf"), "\nquery.memory = 32M\n", StandardOpenOption.APPEND);
+          node.folder().resolve("node.conf"),
+          "\nrequest.memory = 32M\n",
+          StandardOpenOption.APPEND);
     }
     cluster.up();
     for (String peer : LocalCluster.peers(3)) {

@@ -97,23 +97,14 @@ public final class Settings {
       add(
           number(
               "http.connections",
-              10_000,
-              1,
+              0,
+              0,
               1_000_000,
-              "The most connections from clients. Those that have shown no token make room"
-                  + " first."));
+              "The most connections from clients. Beyond it, whoever has the most loses one. 0: one"
+                  + " for each 128 KiB of the heap, up to 10,000."));
 
   public static final Setting<Long> HTTP_BODY =
       add(bytes("http.body", "16MiB", 1024, "The largest request body, other than CSV."));
-
-  public static final Setting<Long> HTTP_BACKLOG =
-      add(
-          bytes(
-              "http.backlog",
-              "0",
-              0,
-              "Memory for rows that clients have not read yet. Beyond it, the answer that is"
-                  + " furthest behind ends as incomplete. 0: a fifth of the heap."));
 
   public static final Setting<Duration> HTTP_PATIENCE =
       add(
@@ -130,13 +121,14 @@ public final class Settings {
           number(
               "query.threads", 0, 0, 1024, "Threads that evaluate queries. 0: one for each core."));
 
-  public static final Setting<Long> QUERY_MEMORY =
+  public static final Setting<Long> REQUEST_MEMORY =
       add(
           bytes(
-              "query.memory",
+              "request.memory",
               "0",
               0,
-              "Memory for the tables of all running queries. 0: half of the heap."));
+              "Memory for all requests: their bodies, plans, tables, unread answers and writes. 0:"
+                  + " half of the heap."));
 
   public static final Setting<Long> QUERY_CACHE =
       add(

@@ -1,14 +1,17 @@
 package org.peerlog.http;
 
+import io.netty.channel.Channel;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.ServerSSLOptions;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -25,8 +28,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.http.exchange.BodyStream;
 import org.peerlog.http.exchange.Connections;
+import org.peerlog.http.exchange.FairSemaphore;
+import org.peerlog.http.exchange.HandshakeQueue;
 import org.peerlog.http.exchange.HttpLimits;
+import org.peerlog.http.exchange.Resources;
 import org.peerlog.trust.Credentials;
 
 /**
@@ -36,10 +43,19 @@ public final class ApiServer implements AutoCloseable {
   private static final long SWEEP_MILLIS = 250;
   private static final int ACCEPT_BACKLOG = 4096;
 
+  /** For each event loop. Either rate takes about a quarter of its time. */
+  private static final int NATIVE_HANDSHAKES_PER_SECOND = 500;
+
+  private static final int JDK_HANDSHAKES_PER_SECOND = 100;
+
   private final HttpLimits limits;
   private final Vertx vertx;
   private final Connections connections;
   private final Routes routes;
+
+  /** Null for plain HTTP. */
+  private volatile @Nullable HandshakeQueue handshakes;
+
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
   /** A thread for each task: an upload may wait long for its client, and must hold up no other. */
@@ -48,17 +64,22 @@ public final class ApiServer implements AutoCloseable {
 
   public ApiServer(Services services, HttpLimits limits) {
     this.limits = limits;
-    this.vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(limits.threads())
-                .setPreferNativeTransport(true)
-                .setFileSystemOptions(
-                    new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
     this.connections = new Connections(limits, services.metrics());
-    this.routes = new Routes(services, limits, connections, background);
+    this.vertx =
+        Vertx.builder()
+            .withTransport(new AcceptingTransport(this::accepted))
+            .with(
+                new VertxOptions()
+                    .setEventLoopPoolSize(limits.threads())
+                    .setFileSystemOptions(
+                        new FileSystemOptions()
+                            .setClassPathResolvingEnabled(false)
+                            .setFileCachingEnabled(false)))
+            .build();
+    var resources =
+        new Resources(
+            services.memory(), background, new FairSemaphore(limits.threads()), services.metrics());
+    this.routes = new Routes(services, limits, connections, resources);
   }
 
   /**
@@ -68,12 +89,25 @@ public final class ApiServer implements AutoCloseable {
   public void listen(String host, int port, @Nullable Credentials credentials) throws IOException {
     var options =
         new HttpServerOptions().setHost(host).setPort(port).setHttp2ClearTextEnabled(false);
-    options.setAcceptBacklog(ACCEPT_BACKLOG).setMaxChunkSize(64 << 10).setMaxHeaderSize(16 << 10);
+    options
+        .setAcceptBacklog(ACCEPT_BACKLOG)
+        .setMaxChunkSize(BodyStream.PART_BYTES)
+        .setMaxHeaderSize(16 << 10);
     // There are no web sockets, and these would put a handler in every request's way.
     options.setPerFrameWebSocketCompressionSupported(false);
     options.setPerMessageWebSocketCompressionSupported(false);
     if (credentials != null) {
       options.setSsl(true).setUseAlpn(false).setKeyCertOptions(keys(credentials));
+      boolean isNative = OpenSSLEngineOptions.isAvailable();
+      if (isNative) {
+        options.setSslEngineOptions(new OpenSSLEngineOptions());
+      }
+      var queue =
+          new HandshakeQueue(
+              limits.threads()
+                  * (isNative ? NATIVE_HANDSHAKES_PER_SECOND : JDK_HANDSHAKES_PER_SECOND));
+      handshakes = queue;
+      vertx.setPeriodic(HandshakeQueue.TICK_MILLIS, _ -> queue.tick());
     }
     Supplier<Deployable> oneLoop = () -> _ -> serve(options);
     try {
@@ -81,7 +115,7 @@ public final class ApiServer implements AutoCloseable {
     } catch (CompletionException e) {
       throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
     }
-    vertx.setPeriodic(SWEEP_MILLIS, _ -> connections.dropOverdue());
+    vertx.setPeriodic(SWEEP_MILLIS, _ -> connections.sweep());
   }
 
   /** New connections get the new certificate. */
@@ -112,9 +146,24 @@ public final class ApiServer implements AutoCloseable {
     return routes.table();
   }
 
+  private void accepted(Channel channel, Runnable start) {
+    Connections.Client client = connections.accepted(channel);
+    if (handshakes instanceof HandshakeQueue queue) {
+      queue.add(client, start);
+    } else {
+      start.run();
+    }
+  }
+
+  private void dropOnError(HttpConnection connection) {
+    if (connections.of(connection) instanceof Connections.Client client) {
+      connection.exceptionHandler(_ -> client.drop());
+    }
+  }
+
   private Future<HttpServer> serve(HttpServerOptions options) {
     HttpServer server = vertx.createHttpServer(options);
-    server.connectionHandler(connections::opened).requestHandler(routes.router(vertx));
+    server.connectionHandler(this::dropOnError).requestHandler(routes.router(vertx));
     server.exceptionHandler(_ -> {}); // A failed handshake is the client's to report.
     return server.listen().onSuccess(servers::add);
   }

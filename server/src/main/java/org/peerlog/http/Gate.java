@@ -48,10 +48,17 @@ final class Gate {
           "this copy of %s is waiting for its partner; ask the other copy, or try again shortly"
               .formatted(peer.name()));
     }
+    // A JWT can't be revoked, and the request that it began may outlast it.
+    Runnable tokenCheck =
+        IdentityProvider.looksLikeJwt(secret)
+            ? () -> {}
+            : () -> keyring.identify(secret, access.clock().millis());
     return identify(exchange, peer, keyring, secret)
         .map(
-            caller ->
-                authorise(new Call(exchange, asRequested(exchange, caller), copy), route, secret));
+            caller -> {
+              exchange.authenticated(peer.id(), caller.name(), tokenCheck);
+              return authorise(new Call(exchange, asRequested(exchange, caller), copy), route, secret);
+            });
   }
 
   private Future<Caller> identify(Exchange exchange, Peer peer, Keyring keyring, String secret) {
@@ -91,7 +98,7 @@ final class Gate {
   }
 
   private Call authorise(Call call, ApiRoute route, String secret) {
-    call.exchange().authenticated();
+    
     if (!call.caller().role().includes(route.role())) {
       throw Refusal.forbidden("only the peer's owner may do this; use an owner's token");
     }

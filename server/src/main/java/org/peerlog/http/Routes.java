@@ -18,7 +18,6 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.peerlog.access.Keyrings;
 import org.peerlog.http.exchange.Bodies;
@@ -28,6 +27,7 @@ import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
+import org.peerlog.http.exchange.Resources;
 import org.peerlog.http.owner.BackupRoute;
 import org.peerlog.http.owner.DisclosureRoute;
 import org.peerlog.http.owner.RulesRoutes;
@@ -44,16 +44,16 @@ final class Routes {
 
   private final Services services;
   private final Connections connections;
-  private final Executor background;
+  private final Resources resources;
   private final Gate gate;
   private final StaticFiles files = new StaticFiles();
   private final List<ApiRoute> table;
   private volatile boolean isStopping;
 
-  Routes(Services services, HttpLimits limits, Connections connections, Executor background) {
+  Routes(Services services, HttpLimits limits, Connections connections, Resources resources) {
     this.services = services;
     this.connections = connections;
-    this.background = background;
+    this.resources = resources;
     this.gate = new Gate(services);
     var bodies = new Bodies(limits.bodyBytes());
     var queries = new QueryRoutes(services.queries(), bodies, limits, services.metrics());
@@ -127,7 +127,7 @@ final class Routes {
 
   private Handler<RoutingContext> open(Function<Exchange, Future<?>> action) {
     return routing -> {
-      Connections.Client client = connections.of(routing.request());
+      Connections.Client client = connections.of(routing.request().connection());
       if (client == null) {
         return;
       }
@@ -135,15 +135,23 @@ final class Routes {
         client.drop(); // It sends requests and reads no replies, which would pile up here.
         return;
       }
-      var exchange = new Exchange(routing, client, background, services.metrics());
+      var exchange = new Exchange(routing, client, resources);
+      Future<?> outcome;
       try {
-        if (isStopping) {
-          throw Refusal.stopping();
-        }
-        action.apply(exchange).onFailure(exchange::refuse);
+        outcome = isStopping ? Future.failedFuture(Refusal.stopping()) : action.apply(exchange);
       } catch (RuntimeException failure) {
-        exchange.refuse(failure);
+        outcome = Future.failedFuture(failure);
       }
+      outcome.onComplete(
+          result -> {
+            try {
+              if (result.failed()) {
+                exchange.refuse(result.cause());
+              }
+            } finally {
+              exchange.served();
+            }
+          });
     };
   }
 

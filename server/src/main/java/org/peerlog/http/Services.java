@@ -13,6 +13,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.api.Queries;
+import org.peerlog.memory.MemoryBudget;
 
 /**
  * What the API serves.
@@ -25,6 +26,7 @@ public record Services(
     Supplier<Directory> directory,
     IntFunction<@Nullable Copy> copies,
     Queries queries,
+    MemoryBudget memory,
     Access access,
     String savedQueries,
     PrometheusMeterRegistry metrics) {

@@ -83,6 +83,20 @@ public final class MemoryAccount implements AutoCloseable {
     return state == State.CLOSED ? 0 : taken - spare.get();
   }
 
+  /**
+   * Whether memory is running short and this asker holds much of it, so that it should start
+   * nothing new. Its largest account is not counted: one huge query must not keep out the small
+   * ones.
+   */
+  public boolean shouldHoldBack() {
+    return budget.shouldHoldBack(this);
+  }
+
+  /** Whether the node is over half full, so that work which can do with less memory should. */
+  public boolean isMemoryShort() {
+    return budget.heldBytes() > budget.limitBytes() / 2;
+  }
+
   public boolean isRevoked() {
     return state == State.REVOKED;
   }

@@ -81,9 +81,22 @@ public final class MemoryBudget {
     return revocations;
   }
 
-  /** What is held by all accounts but the one that would be revoked first. */
-  public synchronized long heldBytesWithoutLargest() {
-    return members.isEmpty() ? 0 : heldBytes - revokedBytes - largestAccount().taken;
+  /** Whether others than the largest member hold so much that new queries should wait. */
+  public synchronized boolean isCrowded() {
+    long largest = members.isEmpty() ? 0 : largest(members.values(), each -> each.bytes).bytes;
+    return heldBytes - revokedBytes - largest > limitBytes / 3 * 2;
+  }
+
+  /** See {@link MemoryAccount#shouldHoldBack}. */
+  boolean shouldHoldBack(MemoryAccount account) {
+    if (heldBytes <= limitBytes / 2) {
+      return false;
+    }
+    synchronized (this) {
+      return members.get(account.member) instanceof Member member
+          && member.askers.get(account.asker) instanceof Asker asker
+          && asker.bytes - largest(asker.accounts, each -> each.taken).taken > limitBytes / 4;
+    }
   }
 
   /** How far ahead of need an account takes bytes. */

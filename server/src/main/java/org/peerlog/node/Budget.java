@@ -1,9 +1,12 @@
 package org.peerlog.node;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Setting;
 import org.peerlog.config.Settings;
 import org.peerlog.http.exchange.HttpLimits;
+import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.query.Workers;
 import org.peerlog.store.StoreSettings;
 
@@ -16,13 +19,23 @@ final class Budget {
   private static final long MOST_FOR_STORES_BYTES = 1 << 30;
 
   private static final long MOST_FOR_CACHE_BYTES = 2L << 30;
+  /** An open connection may hold an unfinished header, and buffers that no request pays for. */
+  private static final long HEAP_PER_CONNECTION_BYTES = 128 << 10;
+
+  private static final int MOST_CONNECTIONS = 10_000;
 
   private final NodeFolder folder;
+  private final MemoryBudget requests;
   private final long heapBytes = Runtime.getRuntime().maxMemory();
   private final int cores = Runtime.getRuntime().availableProcessors();
 
   Budget(NodeFolder folder) {
     this.folder = folder;
+    this.requests = new MemoryBudget(bytes(Settings.REQUEST_MEMORY, heapBytes / 2));
+  }
+
+  MemoryBudget requests() {
+    return requests;
   }
 
   StoreSettings stores() {
@@ -35,23 +48,32 @@ final class Budget {
 
   Workers.Settings workers() {
     return new Workers.Settings(
-        threads(Settings.QUERY_THREADS, cores),
-        bytes(Settings.QUERY_MEMORY, heapBytes / 2),
+        number(Settings.QUERY_THREADS, cores),
+        requests,
         bytes(Settings.QUERY_CACHE, Math.min(heapBytes / 5, MOST_FOR_CACHE_BYTES)),
         folder.get(Settings.QUERY_SORT_ABOVE));
   }
 
   HttpLimits http() {
     return new HttpLimits(
-        threads(Settings.HTTP_THREADS, Math.ceilDiv(cores, 4)),
-        folder.get(Settings.HTTP_CONNECTIONS),
+        number(Settings.HTTP_THREADS, Math.ceilDiv(cores, 4)),
+        number(Settings.HTTP_CONNECTIONS, connections()),
         Math.clamp(folder.get(Settings.HTTP_BODY), 0, 1 << 30),
-        bytes(Settings.HTTP_BACKLOG, heapBytes / 5),
         Math.clamp(heapBytes / HEAP_PER_UPLOAD_BYTES, 2, 2 * cores + 2),
         folder.get(Settings.HTTP_PATIENCE));
   }
 
-  private int threads(Setting<Integer> setting, int fallback) {
+  /** Half of the process's file descriptors are left for links and stores. */
+  private int connections() {
+    long descriptors =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : Long.MAX_VALUE;
+    return Math.clamp(
+        Math.min(descriptors / 2, heapBytes / HEAP_PER_CONNECTION_BYTES), 1, MOST_CONNECTIONS);
+  }
+
+  private int number(Setting<Integer> setting, int fallback) {
     int chosen = folder.get(setting);
     return chosen != 0 ? chosen : fallback;
   }

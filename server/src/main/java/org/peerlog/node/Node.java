@@ -1,5 +1,7 @@
 package org.peerlog.node;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -28,6 +30,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.http.ApiServer;
 import org.peerlog.http.Services;
+import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.query.OrderedQueries;
 import org.peerlog.node.query.Workers;
 import org.peerlog.store.StoreFailedException;
@@ -140,11 +143,18 @@ public final class Node implements AutoCloseable {
     // The links close before their users, so that others fail over at once, not after a flush.
     parts.remove(mesh);
     parts.push(mesh);
-    var queries = new OrderedQueries(workers, workers.memory(), Thread::startVirtualThread);
+    var queries = new OrderedQueries(workers, budget.requests(), Thread::startVirtualThread);
     var access = new Services.Access(keyrings, providers, disclosures, clock);
     var services =
         new Services(
-            folder.address(), folder, copies::copy, queries, access, savedQueries, metrics);
+            folder.address(),
+            folder,
+            copies::copy,
+            queries,
+            budget.requests(),
+            access,
+            savedQueries,
+            metrics);
     ApiServer api = own(new ApiServer(services, budget.http()));
 
     mesh.listen(Lane.REPLICATION, copies);
@@ -195,6 +205,14 @@ public final class Node implements AutoCloseable {
   }
 
   private void measureProcess() {
+    Gauge.builder("peerlog.request.memory", budget.requests(), MemoryBudget::heldBytes)
+        .description("Memory that queries, bodies, answers and writes have reserved")
+        .baseUnit("bytes")
+        .register(metrics);
+    FunctionCounter.builder(
+            "peerlog.request.memory.revocations", budget.requests(), MemoryBudget::revocations)
+        .description("Requests that were ended because others needed their memory")
+        .register(metrics);
     new JvmMemoryMetrics().bindTo(metrics);
     own(new JvmGcMetrics()).bindTo(metrics);
     new JvmThreadMetrics().bindTo(metrics);

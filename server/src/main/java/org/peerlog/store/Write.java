@@ -3,10 +3,22 @@ package org.peerlog.store;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /** One change that an owner asks for. Each becomes one version, or is refused whole. */
 public sealed interface Write {
+  /**
+   * About the most memory that saving some rows of one relation takes, at either copy. Each index
+   * makes an entry for each row, and the write batch and the log hold several copies of their
+   * bytes.
+   */
+  static long bytesToSave(long rows, long valueBytes, int indexes) {
+    return indexes * 110L * rows + (indexes + 1) * 4L * valueBytes;
+  }
+
   /** Replaces the whole program. */
   record Rules(String source) implements Write {}
 
@@ -14,6 +26,30 @@ public sealed interface Write {
   record Facts(
       Map<String, List<Value[]>> remove, Map<String, List<Value[]>> add, OptionalLong ifVersion)
       implements Write {
+    /** See {@link Write#bytesToSave(long, long, int)}. */
+    public long bytesToSave(Program program) {
+      return bytesToSave(remove, program) + bytesToSave(add, program);
+    }
+
+    private static long bytesToSave(Map<String, List<Value[]>> relations, Program program) {
+      long total = 0;
+      for (Map.Entry<String, List<Value[]>> each : relations.entrySet()) {
+        long bytes = 0;
+        for (Value[] row : each.getValue()) {
+          for (Value value : row) {
+            bytes += value instanceof Text text ? 1 + text.utf8().length : Long.BYTES;
+          }
+        }
+        int indexes =
+            program.relation(each.getKey()) instanceof Relation relation
+                    && relation.declaration() != null
+                ? relation.declaration().indexes().size()
+                : 0;
+        total += Write.bytesToSave(each.getValue().size(), bytes, indexes);
+      }
+      return total;
+    }
+
     public long rows() {
       long rows = 0;
       for (List<Value[]> some : remove.values()) {

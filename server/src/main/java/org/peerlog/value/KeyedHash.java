@@ -7,11 +7,9 @@ import java.security.SecureRandom;
 import java.util.SplittableRandom;
 
 /**
- * Hashes for tables whose keys a client chooses. They depend on a secret that each process draws at
- * its start, so nobody can prepare keys that all fall in one slot and make a table quadratic. They
+ * Hashes for tables whose keys a client chooses. They depend on the {@link SecretSeed}, so nobody can prepare keys that all fall in one slot and make a table quadratic. They
  * must never be saved or sent.
- *
- * <p>Tests and simulations set the system property {@code peerlog.hash-seed}, so that they repeat.
+ 
  */
 public final class KeyedHash {
   private static final VarHandle WORDS =
@@ -21,8 +19,8 @@ public final class KeyedHash {
   private static final long MULTIPLIER;
 
   static {
-    Long seed = Long.getLong("peerlog.hash-seed");
-    var secret = new SplittableRandom(seed != null ? seed : new SecureRandom().nextLong());
+    
+    var secret = new SplittableRandom(SecretSeed.VALUE);
     START = secret.nextLong();
     MULTIPLIER = secret.nextLong() | 1;
   }

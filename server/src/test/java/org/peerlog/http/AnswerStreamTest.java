@@ -189,9 +189,7 @@ class AnswerStreamTest {
 
   @Test
   void whenMemoryRunsOutTheClientFurthestBehindIsToldAndOthersAreNotHurt() throws Exception {
-    try (var api =
-            new TestApi(
-                folder, new HttpLimits(1, 100, 1 << 20, 2 << 20, 2, Duration.ofMinutes(1)));
+    try (var api = new TestApi(folder, ROOMY, 3 << 20);
         Socket laggard = api.connectAndQuery()) {
       TestApi.Asked huge = api.asked();
       var answer = api.query(QUERY);
@@ -206,15 +204,13 @@ class AnswerStreamTest {
 
       small.listener().verdict(COMPLETE);
       assertThat(last(answer.get()).get("status").asText()).isEqualTo("complete");
-      assertThat(api.metrics.get("peerlog.http.backlog.bytes").gauge().value()).isZero();
+      eventually(() -> api.memory.heldBytes() == 0);
     }
   }
 
   @Test
   void aClientThatStopsReadingLosesItsQueryAndThenItsConnection() throws Exception {
-    try (var api =
-            new TestApi(
-                folder, new HttpLimits(1, 100, 1 << 20, 1 << 30, 2, Duration.ofSeconds(2)));
+    try (var api = new TestApi(folder, new HttpLimits(1, 100, 1 << 20, 2, Duration.ofSeconds(2)));
         var _ = api.connectAndQuery()) {
       TestApi.Asked asked = api.asked();
       produce(asked, 200_000);

@@ -82,9 +82,7 @@ class HostileClientsTest {
 
   @Test
   void thoseWhoStallAreDropped() throws Exception {
-    try (var api =
-            new TestApi(
-                folder, new HttpLimits(1, 100, 1 << 20, 1 << 20, 2, Duration.ofMillis(300)));
+    try (var api = new TestApi(folder, new HttpLimits(1, 100, 1 << 20, 2, Duration.ofMillis(300)));
         Socket silent = api.connect("");
         Socket inHead = api.connect("POST /v1/peers/acme/query HTTP/1.1\r\nX: ");
         Socket inBody = api.connect(api.head("/query", "Content-Length: 99") + "{");
@@ -99,8 +97,7 @@ class HostileClientsTest {
   @Test
   void aFloodOfStrangersKeepsNobodyOut() throws Exception {
     var flood = new ArrayList<Socket>();
-    try (var api =
-            new TestApi(folder, new HttpLimits(1, 10, 1 << 20, 1 << 20, 2, Duration.ofMinutes(1)));
+    try (var api = new TestApi(folder, new HttpLimits(1, 10, 1 << 20, 2, Duration.ofMinutes(1)));
         Socket early = api.connectAndQuery()) {
       TestApi.Asked asked = api.asked();
       for (int i = 0; i < 100; i++) {

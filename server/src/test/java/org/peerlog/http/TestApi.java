@@ -40,12 +40,12 @@ import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.HttpLimits;
+import org.peerlog.memory.MemoryBudget;
 
 /** The real server on a real port, in front of a fake copy and an engine that the test plays. */
 final class TestApi implements AutoCloseable {
   static final String QUERY = "{\"query\": \"?- e(N, T).\"}";
-  static final HttpLimits ROOMY =
-      new HttpLimits(1, 100, 1 << 20, 1 << 30, 2, Duration.ofMinutes(1));
+  static final HttpLimits ROOMY = new HttpLimits(1, 100, 1 << 20, 2, Duration.ofMinutes(1));
   static final Verdict COMPLETE =
       new Verdict(
           List.of(),
@@ -63,6 +63,7 @@ final class TestApi implements AutoCloseable {
   final DisclosureLog disclosures;
   final ApiServer server;
   final Services services;
+  final MemoryBudget memory;
   final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   final AtomicLong skewMillis = new AtomicLong();
   volatile boolean isBusy;
@@ -88,6 +89,11 @@ final class TestApi implements AutoCloseable {
   }
 
   TestApi(Path folder, HttpLimits limits) throws Exception {
+    this(folder, limits, 1 << 30);
+  }
+
+  TestApi(Path folder, HttpLimits limits, long memoryBytes) throws Exception {
+    memory = new MemoryBudget(memoryBytes);
     tokens = new TwoCopies(folder);
     InstantSource clock = () -> Instant.now().plusMillis(skewMillis.get());
     disclosures = new DisclosureLog(folder.resolve("disclosures"), 1 << 20, clock, metrics);
@@ -99,6 +105,7 @@ final class TestApi implements AutoCloseable {
             () -> TwoCopies.DIRECTORY,
             copies::get,
             this::admit,
+            memory,
             new Services.Access(
                 tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),
             "{\"queries\": []}",

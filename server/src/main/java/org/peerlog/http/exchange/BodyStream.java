@@ -4,9 +4,10 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /**
  * A request's body as a stream, for one reader off the event loop. The socket is read only a little
@@ -15,6 +16,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 public final class BodyStream extends InputStream {
   private static final int PARTS_AHEAD = 32;
   private static final int PARTS_PER_REQUEST = PARTS_AHEAD / 2;
+
+  /** The largest part that the server is set to deliver. */
+  public static final int PART_BYTES = 64 << 10;
+
+  private static final long WAIT_MILLIS = 250;
   private static final Buffer END = Buffer.buffer(0);
   private static final Buffer CUT_SHORT = Buffer.buffer(0);
 
@@ -23,17 +29,23 @@ public final class BodyStream extends InputStream {
   private Buffer part = Buffer.buffer(0);
   private int position;
   private int partsTaken;
+  private boolean started;
   private boolean ended;
+  private final LongConsumer onWait;
 
-  /** Make it on the event loop. */
-  public BodyStream(Exchange exchange) {
+  /**
+   * Make it on the event loop, and read it in {@link Exchange#interruptibly}. Nothing is taken from
+   * the socket before the first read.
+   *
+   * @param onWait hears, on the reader's thread, of the nanoseconds that it spends waiting for the
+   *     client, as they pass
+   */
+  public BodyStream(Exchange exchange, LongConsumer onWait) {
+    this.onWait = onWait;
     this.exchange = exchange;
     HttpServerRequest request = exchange.request().pause();
     request.handler(parts::add).endHandler(_ -> parts.add(END));
     request.exceptionHandler(_ -> parts.add(CUT_SHORT));
-    exchange.response().closeHandler(_ -> parts.add(CUT_SHORT));
-    exchange.inviteBody();
-    request.fetch(PARTS_AHEAD);
   }
 
   @Override
@@ -57,6 +69,17 @@ public final class BodyStream extends InputStream {
 
   @SuppressWarnings("ReferenceEquality") // The markers are empty, and known by identity.
   private boolean advance() throws IOException {
+    if (!started) {
+      started = true;
+      exchange.memory().reserve((long) PARTS_AHEAD * PART_BYTES);
+      exchange
+          .loop()
+          .runOnContext(
+              _ -> {
+                exchange.inviteBody();
+                exchange.request().fetch(PARTS_AHEAD);
+              });
+    }
     while (!ended && position == part.length()) {
       Buffer next = take();
       if (next == CUT_SHORT) {
@@ -72,13 +95,20 @@ public final class BodyStream extends InputStream {
     return !ended;
   }
 
-  private Buffer take() throws IOException {
+  private Buffer take() {
     exchange.client().awaitProgress();
     try {
-      return parts.take();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("the node is shutting down");
+
+      while (true) {
+        long before = System.nanoTime();
+        Buffer next = parts.poll(WAIT_MILLIS, TimeUnit.MILLISECONDS);
+        onWait.accept(System.nanoTime() - before);
+        if (next != null) {
+          return next;
+        }
+      }
+    } catch (InterruptedException _) {
+      throw exchange.whyInterrupted();
     } finally {
       exchange.client().awaitNothing();
     }

@@ -1,13 +1,17 @@
 package org.peerlog.http.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.vertx.core.http.HttpConnection;
-import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
@@ -15,10 +19,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds how many connections clients hold, and how long each may keep the node waiting.
+ * Bounds how many connections clients hold, and how long each may keep the node waiting. A
+ * connection belongs to the token that it last showed, and until then to its network address.
  *
- * <p>Invariant: strangers, who have shown no good token, never keep out anyone else. When there is
- * no room, the oldest of them makes it; and sending bytes slowly earns them no time.
+ * <p>Invariant: a new connection is always taken. When there is no room, whoever has the most
+ * connections loses one. Strangers, who have shown no good token, can push out others only while
+ * they have less than a quarter of all connections; and sending bytes slowly earns nobody time.
  */
 public final class Connections {
   /** Longer than common clients keep an idle connection, so that they are the ones to close it. */
@@ -26,8 +32,17 @@ public final class Connections {
 
   private final HttpLimits limits;
   private final Counter dropped;
-  private final Map<HttpConnection, Client> open = new ConcurrentHashMap<>();
-  private final SequencedSet<Client> strangers = new LinkedHashSet<>();
+  private final Map<Channel, Client> open = new ConcurrentHashMap<>();
+
+  /** By {@link Requester#member}. Guarded by this. */
+  private final Map<Integer, Member> members = new HashMap<>();
+
+  private static final class Member {
+    /** By {@link Requester#name}, the oldest first. */
+    final Map<String, SequencedSet<Client>> clients = new HashMap<>();
+
+    int count;
+  }
 
   public Connections(HttpLimits limits, MeterRegistry metrics) {
     this.limits = limits;
@@ -35,59 +50,126 @@ public final class Connections {
     Gauge.builder("peerlog.http.connections", open, Map::size).register(metrics);
   }
 
-  public void opened(HttpConnection connection) {
-    var client = new Client(connection);
-    open.put(connection, client);
-    connection.closeHandler(_ -> client.forget());
-    connection.exceptionHandler(_ -> client.drop());
+  /** Call it as soon as the connection is accepted, before any TLS handshake. */
+  public Client accepted(Channel channel) {
+    var client = new Client(channel);
     Client surplus;
-    synchronized (strangers) {
-      strangers.add(client);
-      surplus = open.size() > limits.connections() ? strangers.removeFirst() : null;
+    synchronized (this) {
+      open.put(channel, client);
+      list(client);
+      surplus = open.size() > limits.connections() ? leastEntitled() : null;
+      if (surplus != null) {
+        surplus.forget();
+      }
     }
+    var _ = channel.closeFuture().addListener(_ -> client.forget());
     if (surplus != null) {
-      surplus.drop();
+      surplus.close();
     }
+    return client;
   }
 
   /** Null once it has been dropped. */
-  public @Nullable Client of(HttpServerRequest request) {
-    return open.get(request.connection());
+  public @Nullable Client of(HttpConnection connection) {
+    return open.get(((ConnectionBase) connection).channel());
   }
 
   public void dropAll() {
     open.values().forEach(Client::drop);
   }
 
-  public void dropOverdue() {
+  /** Drops the clients that are overdue, and interrupts the requests whose tokens have ended. */
+  public void sweep() {
     long now = System.nanoTime();
     for (Client client : open.values()) {
       if (client.isAwaited && now - client.dueNanos > 0) {
         client.drop();
+      } else if (client.current instanceof Exchange exchange) {
+        exchange.checkToken();
       }
+    }
+  }
+
+  /** The oldest idle connection of whoever has the most, or else their newest. */
+  private Client leastEntitled() {
+    Member member = requireNonNull(members.get(Requester.STRANGERS));
+    if (member.count <= limits.connections() / 4) {
+      member =
+          members.entrySet().stream()
+              .filter(each -> each.getKey() != Requester.STRANGERS)
+              .map(Map.Entry::getValue)
+              .max(Comparator.comparingInt(each -> each.count))
+              .orElse(member);
+    }
+    SequencedSet<Client> clients =
+        Collections.max(member.clients.values(), Comparator.comparingInt(SequencedSet::size));
+    return clients.stream()
+        .filter(each -> each.current == null)
+        .findFirst()
+        .orElse(clients.getLast());
+  }
+
+  private void list(Client client) {
+    Member member = members.computeIfAbsent(client.owner.member(), _ -> new Member());
+    member.clients.computeIfAbsent(client.owner.name(), _ -> new LinkedHashSet<>()).add(client);
+    member.count++;
+  }
+
+  private void unlist(Client client) {
+    Member member = requireNonNull(members.get(client.owner.member()));
+    SequencedSet<Client> clients = requireNonNull(member.clients.get(client.owner.name()));
+    clients.remove(client);
+    if (clients.isEmpty()) {
+      member.clients.remove(client.owner.name());
+    }
+    if (--member.count == 0) {
+      members.remove(client.owner.member());
     }
   }
 
   /** The far end of one connection. */
   public final class Client {
-    private final HttpConnection connection;
     private final Channel channel;
+    private final Requester stranger;
+    private volatile Requester owner;
+    private volatile @Nullable Exchange current;
     private volatile boolean isAwaited;
     private volatile long dueNanos;
-    private boolean isKnown;
 
-    private Client(HttpConnection connection) {
-      this.connection = connection;
-      // Vert.x closes a connection only after flushing it, which a client can put off for ever.
-      this.channel = ((ConnectionBase) connection).channel();
+    private Client(Channel channel) {
+      this.channel = channel;
+      this.stranger = Requester.strangerAt(channel.remoteAddress());
+      this.owner = stranger;
       awaitProgress();
     }
 
-    void authenticated() {
-      if (!isKnown) {
-        isKnown = true;
-        synchronized (strangers) {
-          strangers.remove(this);
+    /** Who it is, going by its address alone. */
+    Requester stranger() {
+      return stranger;
+    }
+
+    Channel channel() {
+      return channel;
+    }
+
+    void began(Exchange exchange) {
+      current = exchange;
+    }
+
+    void ended(Exchange exchange) {
+      if (exchange.equals(current)) {
+        current = null;
+      }
+    }
+
+    void authenticated(Requester requester) {
+      if (!requester.equals(owner)) {
+        synchronized (Connections.this) {
+          if (open.containsKey(channel)) {
+            unlist(this);
+            owner = requester;
+            list(this);
+          }
         }
       }
     }
@@ -98,7 +180,7 @@ public final class Connections {
     }
 
     void awaitNextRequest() {
-      await(isKnown ? KEEP_ALIVE : limits.patience());
+      await(owner.isStranger() ? limits.patience() : KEEP_ALIVE);
     }
 
     /** It is the node's turn, for as long as that takes. */
@@ -113,10 +195,15 @@ public final class Connections {
     /** Closes at once, whatever is unsent. Any thread may call. */
     public void drop() {
       if (forget()) {
-        dropped.increment();
-        var first = channel.pipeline().firstContext();
-        var _ = first == null ? channel.close() : first.close();
+        close();
       }
+    }
+
+    /** Vert.x closes a connection only after flushing it, which a client can put off for ever. */
+    private void close() {
+      dropped.increment();
+      var first = channel.pipeline().firstContext();
+      var _ = first == null ? channel.close() : first.close();
     }
 
     private void await(Duration time) {
@@ -125,10 +212,13 @@ public final class Connections {
     }
 
     private boolean forget() {
-      synchronized (strangers) {
-        strangers.remove(this);
+      synchronized (Connections.this) {
+        boolean wasOpen = open.remove(channel) != null;
+        if (wasOpen) {
+          unlist(this);
+        }
+        return wasOpen;
       }
-      return open.remove(connection) != null;
     }
   }
 }

@@ -3,7 +3,6 @@ package org.peerlog.http.exchange;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -13,31 +12,57 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.access.UnauthenticatedException;
+import org.peerlog.memory.Fuel;
+import org.peerlog.memory.MemoryAccount;
 
-/** One request and its reply. Confined to the connection's event loop, unless a method says not. */
+/**
+ * One request and its reply, with the memory that they hold. Confined to the connection's event
+ * loop, unless a method says not.
+ *
+ * <p>A request is <em>interrupted</em> when its client hangs up, its token is revoked, or the node
+ * needs its memory. Each stage of a route says, with {@link #onInterrupt}, how it is to be stopped.
+ *
+ * <p>Invariant: the account is closed once the route has finished and the reply has left or been
+ * given up, and no sooner.
+ */
 public final class Exchange {
+  /** What any request holds, apart from its body and its reply. */
+  private static final int REQUEST_BYTES = 8 << 10;
+
   private final RoutingContext routing;
   private final Connections.Client client;
-  private final Executor background;
-  private final MeterRegistry metrics;
+  private final Resources resources;
   private final Context loop = requireNonNull(Vertx.currentContext());
   private final long arrivalNanos = System.nanoTime();
-  private boolean isAccepted;
+  private final List<Runnable> cleanups = new ArrayList<>(0);
+  private volatile Requester requester;
+  private volatile MemoryAccount memory;
+  private volatile Runnable tokenCheck = () -> {};
+  private volatile @Nullable Refusal interruption;
+  private Consumer<Refusal> stop = _ -> {};
+  private boolean isServed;
+  private boolean isReplyWritten;
+  private boolean isReplyGone;
   private boolean isBodyInvited;
 
-  public Exchange(
-      RoutingContext routing,
-      Connections.Client client,
-      Executor background,
-      MeterRegistry metrics) {
+  public Exchange(RoutingContext routing, Connections.Client client, Resources resources) {
     this.routing = routing;
     this.client = client;
-    this.background = background;
-    this.metrics = metrics;
+    this.resources = resources;
+    this.requester = client.stranger();
+    this.memory = openAccount(requester);
+    client.began(this);
+    routing.response().closeHandler(_ -> hungUp());
   }
 
   public HttpServerRequest request() {
@@ -65,10 +90,61 @@ public final class Exchange {
     return Duration.ofNanos(System.nanoTime() - arrivalNanos);
   }
 
-  public void authenticated() {
-    isAccepted = true;
-    client.authenticated();
+  /** For all that the request holds. Any thread may call. */
+  public MemoryAccount memory() {
+    return memory;
+  }
+
+  Requester requester() {
+    return requester;
+  }
+
+  /**
+   * From now on, the request uses that token's share of the node.
+   *
+   * @param tokenCheck throws once the token is no longer good. Any thread may run it.
+   */
+  public void authenticated(int peer, String tokenName, Runnable tokenCheck) {
+    requester = new Requester(peer, tokenName);
+    memory = openAccount(requester);
+    this.tokenCheck = tokenCheck;
+    client.authenticated(requester);
     client.awaitNothing();
+    memory.reserve(REQUEST_BYTES);
+  }
+
+  /** Replaces what is done when the request is interrupted. If it has been, that is done now. */
+  public void onInterrupt(Consumer<Refusal> action) {
+    stop = action;
+    if (interruption instanceof Refusal why) {
+      action.accept(why);
+    }
+  }
+
+  /** Why a thread of this request was interrupted. Any thread may call. */
+  public Refusal whyInterrupted() {
+    return interruption instanceof Refusal why ? why : Refusal.stopping();
+  }
+
+  /** Runs the action when the account is closed. Call it before the route has finished. */
+  public void onEnd(Runnable cleanup) {
+    cleanups.add(cleanup);
+  }
+
+  /** The route has finished, though its reply may not have. */
+  public void served() {
+    isServed = true;
+    endIfDone();
+  }
+
+  /** Interrupts the request if its token is no longer good. Any thread may call. */
+  void checkToken() {
+    try {
+      tokenCheck.run();
+    } catch (UnauthenticatedException e) {
+      tokenCheck = () -> {};
+      loop.runOnContext(_ -> interrupt(Refusal.of(e)));
+    }
   }
 
   /** Tells a client that waits for leave to send its body to go ahead. */
@@ -82,15 +158,51 @@ public final class Exchange {
   /** Runs work that blocks or takes long, and comes back to the event loop with its result. */
   public <T> Future<T> inBackground(Callable<T> work) {
     var result = new CompletableFuture<T>();
-    background.execute(
+    resources
+        .background()
+        .execute(
+            () -> {
+              try {
+                result.complete(work.call());
+              } catch (Throwable failure) {
+                result.completeExceptionally(failure);
+              }
+            });
+    return await(result);
+  }
+
+  /** As {@link #inBackground}, and an interruption of the request interrupts the work's thread. */
+  public <T> Future<T> interruptibly(Callable<T> work) {
+    var thread = new CompletableFuture<Thread>();
+    onInterrupt(
+        _ -> {
+          var _ = thread.thenAccept(Thread::interrupt);
+        });
+    return inBackground(
         () -> {
+          thread.complete(Thread.currentThread());
           try {
-            result.complete(work.call());
-          } catch (Throwable failure) {
-            result.completeExceptionally(failure);
+            return work.call();
+          } catch (InterruptedException _) {
+            throw whyInterrupted();
           }
         });
-    return await(result);
+  }
+
+  /** Runs work that spends {@link Fuel}, in turns with other such work. See {@link Computation}. */
+  public <T> Future<T> compute(Supplier<T> work) {
+    return compute(Duration.ofDays(1), work);
+  }
+
+  /**
+   * @param deadline counted from the request's arrival
+   */
+  public <T> Future<T> compute(Duration deadline, Supplier<T> work) {
+    // The other half is for what is then done with the result.
+    long mostBytes = resources.memory().limitBytes() / 2;
+    var computation =
+        new Computation(this, resources.processors().permitFor(this), deadline, mostBytes);
+    return interruptibly(() -> computation.run(work));
   }
 
   public <T> Future<T> await(CompletionStage<T> result) {
@@ -98,16 +210,21 @@ public final class Exchange {
   }
 
   public Future<?> reply(JsonNode body) {
-    return sent(Json.send(response(), body));
+    return reply("application/json", Buffer.buffer(body.toString() + '\n'));
   }
 
+  /** A large body is held until the client has read it, so there may be no memory for it. */
   public Future<?> reply(String contentType, Buffer body) {
+    if (body.length() > REQUEST_BYTES) {
+      memory.reserve(2L * body.length());
+    }
     return sent(response().putHeader(HttpHeaders.CONTENT_TYPE, contentType).end(body));
   }
 
   public void refuse(Throwable failure) {
     Refusal refusal = Refusal.of(failure);
-    metrics
+    resources
+        .metrics()
         .counter("peerlog.http.refusals", "status", Integer.toString(refusal.status()))
         .increment();
     if (response().headWritten() || response().closed()) {
@@ -126,7 +243,10 @@ public final class Exchange {
    * read no reply until they have sent it all.
    */
   public Future<?> sent(Future<Void> lastWrite) {
+    isReplyWritten = true;
+    stop = _ -> {};
     client.awaitProgress();
+    lastWrite.onComplete(_ -> replyIsGone());
     HttpServerRequest request = request();
     if (request.isEnded()) {
       lastWrite.onSuccess(_ -> client.awaitNextRequest());
@@ -137,8 +257,55 @@ public final class Exchange {
     return Future.succeededFuture();
   }
 
+  private MemoryAccount openAccount(Requester payer) {
+    MemoryAccount account = resources.memory().open(payer.member(), payer.name());
+    account.onRevoked(this::memoryRevoked);
+    return account;
+  }
+
+  private void memoryRevoked() {
+    try {
+      loop.runOnContext(
+          _ -> {
+            if (isReplyWritten && !isReplyGone) {
+              client.drop();
+            } else {
+              interrupt(Refusal.outOfMemory());
+            }
+          });
+    } catch (RejectedExecutionException _) {
+      // The server has closed, and its connections with it.
+    }
+  }
+
+  private void interrupt(Refusal why) {
+    if (interruption == null) {
+      interruption = why;
+      stop.accept(why);
+    }
+  }
+
+  private void hungUp() {
+    interrupt(Refusal.invalid("the request was cut short; send it again"));
+    replyIsGone();
+  }
+
+  private void replyIsGone() {
+    isReplyGone = true;
+    endIfDone();
+  }
+
+  private void endIfDone() {
+    if (isServed && isReplyGone) {
+      cleanups.forEach(Runnable::run);
+      cleanups.clear();
+      memory.close();
+      client.ended(this);
+    }
+  }
+
   private void drained() {
-    if (isAccepted) {
+    if (!requester.isStranger()) {
       client.awaitProgress();
     }
   }

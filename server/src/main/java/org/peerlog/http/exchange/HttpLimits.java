@@ -6,14 +6,9 @@ import java.time.Duration;
  * What clients may take of a node.
  *
  * @param bodyBytes for one body that is not CSV
- * @param backlogBytes for answers that their clients have not read yet, all together
+ * @param threads event loops; as many more threads parse and plan large requests
  * @param uploads CSV uploads under way at once; others wait their turn
  * @param patience with a client that should be sending or reading, and is not
  */
 public record HttpLimits(
-    int threads,
-    int connections,
-    int bodyBytes,
-    long backlogBytes,
-    int uploads,
-    Duration patience) {}
+    int threads, int connections, int bodyBytes, int uploads, Duration patience) {}

@@ -15,6 +15,7 @@ import org.peerlog.access.UnauthenticatedException;
 import org.peerlog.language.error.Diagnostic;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.Span;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.ConflictException;
 import org.peerlog.store.StoreFailedException;
@@ -61,15 +62,27 @@ public final class Refusal extends RuntimeException {
   }
 
   static Refusal tooLarge(int limitBytes) {
-    return new Refusal(
-        413,
-        "too_large",
+    return tooLarge(
         "the body is over " + limitBytes + " bytes; split it, or send facts as CSV, of any size");
   }
 
+  public static Refusal tooLarge(@Nullable String message) {
+    return new Refusal(413, "too_large", message);
+  }
+
+  public static Refusal outOfMemory() {
+    return busy(
+        "this node's memory is full, and this token's requests hold too much of it",
+        Duration.ofSeconds(1));
+  }
+
   public static Refusal busy(Duration retryAfter) {
+    return busy("too much is being asked", retryAfter);
+  }
+
+  private static Refusal busy(String why, Duration retryAfter) {
     long seconds = Math.max(1, Math.ceilDiv(retryAfter.toMillis(), 1000));
-    return new Refusal(429, "busy", "too much is being asked; try again in " + seconds + " s")
+    return new Refusal(429, "busy", why + "; try again in " + seconds + " s")
         .header("Retry-After", Long.toString(seconds))
         .with("retry_after_ms", retryAfter.toMillis());
   }
@@ -84,6 +97,11 @@ public final class Refusal extends RuntimeException {
       case CompletionException e when e.getCause() != null -> of(requireNonNull(e.getCause()));
       case InvalidException e -> of(e.diagnostic());
       case UnauthenticatedException e -> unauthenticated(e.getMessage());
+      case MemoryLimitException e ->
+          e.isTooLargeAlone()
+              ? tooLarge(e.getMessage() + "; split it into smaller ones")
+              : outOfMemory();
+      case DeadlineException e -> tooLarge(e.getMessage());
       case ConflictException e ->
           new Refusal(409, "conflict", e.getMessage()).with("version", e.newest());
       case UnavailableException _, UnreadableException _, StoreFailedException _ ->

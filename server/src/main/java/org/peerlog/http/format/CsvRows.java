@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.memory.Fuel;
 import org.peerlog.value.Date;
 import org.peerlog.value.Int;
 import org.peerlog.value.Numeric;
@@ -31,10 +32,20 @@ public final class CsvRows {
 
   private final CsvScanner scanner;
   private final List<Declaration.Column> columns;
+  private final int chunkDivisor;
   private boolean isPastHeader;
 
   /** Reads nothing yet, and never closes the stream. */
   public CsvRows(InputStream in, List<Declaration.Column> columns) {
+    this(in, columns, 1);
+  }
+
+  /**
+   * @param indexes the relation's number of them. A row is saved once in each, so more make the
+   *     chunks smaller.
+   */
+  public CsvRows(InputStream in, List<Declaration.Column> columns, int indexes) {
+    this.chunkDivisor = Math.ceilDiv(indexes, 2);
     this.scanner = new CsvScanner(in);
     this.columns = columns;
   }
@@ -54,7 +65,9 @@ public final class CsvRows {
         columns.isEmpty() || (columns.size() == 1 && columns.getFirst().type() == Type.TEXT);
     var chunk = new ArrayList<Value[]>();
     long bytes = 0;
-    while (chunk.size() < CHUNK_ROWS && bytes < CHUNK_BYTES && scanner.nextRow()) {
+    while (chunk.size() < CHUNK_ROWS / chunkDivisor
+        && bytes < CHUNK_BYTES / chunkDivisor
+        && scanner.nextRow()) {
       if (blankIsRow || !scanner.skipBlankLine()) {
         chunk.add(readRow());
         bytes += scanner.rowBytes() + 8L * columns.size();
@@ -83,6 +96,7 @@ public final class CsvRows {
   }
 
   private Value[] readRow() throws IOException {
+    Fuel.spend(0, JsonValues.ROW_BYTES + (long) JsonValues.VALUE_BYTES * columns.size());
     var row = new Value[columns.size()];
     boolean hasMore = row.length > 0 || !scanner.skipBlankLine();
     for (int i = 0; i < row.length; i++) {
@@ -129,6 +143,7 @@ public final class CsvRows {
   }
 
   private Value text() {
+    Fuel.spend(0, scanner.length());
     byte[] utf8 = Arrays.copyOf(scanner.field(), scanner.length());
     if (!Utf8.isValid(utf8)) {
       throw Utf8.malformed(scanner.place());

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import org.peerlog.language.error.Diagnostic;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.Span;
+import org.peerlog.memory.Fuel;
 
 /**
  * Splits bytes into the fields of RFC 4180, and refuses whatever is not that. A line may end with
@@ -41,6 +42,9 @@ final class CsvScanner {
       limit = in.readNBytes(buffer, 0, BYTE_ORDER_MARK.length);
       position =
           Arrays.equals(buffer, 0, limit, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? limit : 0;
+    }
+    if (field.length > buffer.length) {
+      field = new byte[buffer.length]; // Its fuel was paid with an earlier row.
     }
     rowLine = line;
     rowBytes = 0;
@@ -136,6 +140,7 @@ final class CsvScanner {
           "the row is over " + MAX_ROW_BYTES + " bytes", "look for a quote that is never closed");
     }
     if (length == field.length) {
+      Fuel.spend(0, 2L * length);
       field = Arrays.copyOf(field, 2 * length);
     }
     field[length++] = (byte) next;

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.Diagnostic;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.memory.Fuel;
 import org.peerlog.value.Date;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Text;
@@ -23,6 +24,10 @@ import org.peerlog.value.Value;
  */
 final class JsonInput {
   private static final int MAX_QUOTED_CHARS = 60;
+
+  /** An entry in a map, and another in the parser's set of names that it has seen. */
+  private static final int KEY_BYTES = 160;
+
   private static final String A_DATE = "a date such as {\"date\": \"2027-04-04\"}";
 
   // Names are not pooled: the pool is shared between requests, and its keys would be a client's.
@@ -78,6 +83,11 @@ final class JsonInput {
 
   /** As {@link #nextField}, for an object whose names are data, where null is a mistake. */
   @Nullable String nextKey() throws IOException {
+    Fuel.spend(4, KEY_BYTES);
+    return nextName();
+  }
+
+  private @Nullable String nextName() throws IOException {
     String name = parser.nextFieldName();
     if (name != null) {
       parser.nextToken();
@@ -121,7 +131,7 @@ final class JsonInput {
   /** A date as a bare string, or as answers give it. */
   Date date() throws IOException {
     boolean isWrapped = parser.currentToken() == JsonToken.START_OBJECT;
-    if (isWrapped && !"date".equals(nextKey())) {
+    if (isWrapped && !"date".equals(nextName())) {
       throw mustBe(A_DATE);
     }
     Date date =
@@ -129,7 +139,7 @@ final class JsonInput {
     if (date == null) {
       throw mustBe(Type.DATE.description());
     }
-    if (isWrapped && nextKey() != null) {
+    if (isWrapped && nextName() != null) {
       throw unknownField();
     }
     return date;
@@ -137,8 +147,10 @@ final class JsonInput {
 
   Value[] row() throws IOException {
     expect(JsonToken.START_ARRAY, "a row, which is an array of values");
+    Fuel.spend(1, JsonValues.ROW_BYTES);
     var row = new ArrayList<Value>(4);
     while (nextElement()) {
+      Fuel.spend(1, JsonValues.VALUE_BYTES);
       row.add(value());
     }
     return row.toArray(Value.NONE);

@@ -20,6 +20,9 @@ public final class Utf8 {
    * @throws InvalidException with the place of the first byte that is not UTF-8
    */
   public static String decode(byte[] bytes) {
+    if (isAscii(bytes)) {
+      return new String(bytes, UTF_8);
+    }
     var text = CharBuffer.allocate(bytes.length);
     if (UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes), text, true).isError()) {
       String before = text.flip().toString();
@@ -46,11 +49,15 @@ public final class Utf8 {
   }
 
   static boolean isValid(byte[] bytes) {
+    return isAscii(bytes) || Arrays.equals(bytes, new String(bytes, UTF_8).getBytes(UTF_8));
+  }
+
+  private static boolean isAscii(byte[] bytes) {
     int seen = 0;
     for (byte next : bytes) {
       seen |= next;
     }
-    return seen >= 0 || Arrays.equals(bytes, new String(bytes, UTF_8).getBytes(UTF_8));
+    return seen >= 0;
   }
 
   static boolean isWhole(String text) {

@@ -30,6 +30,7 @@ public final class BackupRoute {
       throw Refusal.unavailable(
           "this copy is already being backed up; try again when that is done");
     }
+    exchange.onInterrupt(_ -> exchange.client().drop());
     return exchange
         .inBackground(
             () -> {

@@ -17,6 +17,8 @@ public final class DisclosureRoute {
   private static final int DEFAULT_PAGE = 100;
   private static final int MAX_PAGE = 10_000;
 
+  private static final long LINE_BYTES = 2048;
+
   private final DisclosureLog disclosures;
 
   public DisclosureRoute(DisclosureLog disclosures) {
@@ -27,6 +29,7 @@ public final class DisclosureRoute {
     Exchange exchange = call.exchange();
     long before = parameter(exchange, "before", Long.MAX_VALUE, Long.MAX_VALUE);
     int limit = (int) parameter(exchange, "limit", DEFAULT_PAGE, MAX_PAGE);
+    exchange.memory().reserve(LINE_BYTES * limit);
     return exchange
         .inBackground(() -> describe(disclosures.read(call.peer(), before, limit)))
         .compose(exchange::reply);

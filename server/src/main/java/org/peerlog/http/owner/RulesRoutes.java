@@ -6,21 +6,32 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.Json;
+import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.memory.Fuel;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.entry.Preparer;
 import org.peerlog.value.Text;
 
 /** What an owner can learn of its rules and relations without changing them. */
 public final class RulesRoutes {
+  /** Both copies keep a program for as long as it is installed, outside any request's account. */
+  private static final long MOST_PROGRAM_BYTES = 8 << 20;
+
+  /**
+   * A description of the relations takes at most about this much for each character of the rules.
+   */
+  private static final long DESCRIPTION_EXPANSION = 64;
+
   private final Bodies bodies;
 
   public RulesRoutes(Bodies bodies) {
@@ -35,6 +46,7 @@ public final class RulesRoutes {
   public Future<?> relations(Call call) {
     Exchange exchange = call.exchange();
     Snapshot latest = call.latest();
+    exchange.memory().reserve(DESCRIPTION_EXPANSION * latest.program().source().length());
     return exchange
         .inBackground(call.copy()::relationSizes)
         .map(sizes -> describe(latest.program(), sizes).put("version", latest.version()))
@@ -47,12 +59,30 @@ public final class RulesRoutes {
     return bodies.read(
         exchange,
         Utf8::decode,
-        source ->
-            exchange.inBackground(() -> check(source, call.latest())).compose(exchange::reply));
+        source -> exchange.compute(() -> check(source, call.latest())).compose(exchange::reply));
+  }
+
+  /** Reads rules that are to be installed, and refuses them if they would take too much memory. */
+  static Program parse(String source) {
+    var kept = new AtomicLong();
+    Fuel.Payer limit =
+        (_, bytes) -> {
+          if (kept.addAndGet(bytes) > MOST_PROGRAM_BYTES) {
+            throw Refusal.tooLarge(
+                "once read, these rules would take over %d MiB; keep facts in a declared relation"
+                    .formatted(MOST_PROGRAM_BYTES >> 20));
+          }
+        };
+    return Fuel.observedBy(
+        limit,
+        () -> {
+          Fuel.spend(0, 2L * source.length());
+          return Program.parse(source);
+        });
   }
 
   private static ObjectNode check(String source, Snapshot latest) {
-    Program proposed = Program.parse(source);
+    Program proposed = parse(source);
     Preparer.rehearse(proposed, latest);
     return describe(proposed, Map.of());
   }

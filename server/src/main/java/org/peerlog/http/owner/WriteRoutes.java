@@ -1,17 +1,14 @@
 package org.peerlog.http.owner;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.peerlog.http.exchange.Bodies;
-import org.peerlog.http.exchange.BodyStream;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
-import org.peerlog.http.format.CsvRows;
 import org.peerlog.http.format.FactsRequest;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.language.ast.Declaration;
@@ -21,19 +18,31 @@ import org.peerlog.store.Write;
 /** An owner's changes of rules and facts. Each is answered once it is on both disks. */
 public final class WriteRoutes {
   private final Bodies bodies;
-  private final Semaphore uploads;
+  private final FairSemaphore uploads;
 
   public WriteRoutes(Bodies bodies, HttpLimits limits) {
     this.bodies = bodies;
-    this.uploads = new Semaphore(limits.uploads(), true);
+    this.uploads = new FairSemaphore(limits.uploads());
   }
 
   public Future<?> putRules(Call call) {
-    return bodies.read(call.exchange(), Utf8::decode, rules -> save(call, new Write.Rules(rules)));
+    return bodies.read(
+        call.exchange(),
+        Utf8::decode,
+        rules ->
+            call.exchange()
+                .compute(() -> RulesRoutes.parse(rules))
+                .compose(_ -> save(call, new Write.Rules(rules))));
   }
 
   public Future<?> changeFacts(Call call) {
-    return bodies.read(call.exchange(), FactsRequest::read, facts -> save(call, facts));
+    Function<byte[], Write> read =
+        body -> {
+          Write.Facts facts = FactsRequest.read(body);
+          call.exchange().memory().reserve(facts.bytesToSave(call.latest().program()));
+          return facts;
+        };
+    return bodies.read(call.exchange(), read, facts -> save(call, facts));
   }
 
   public Future<?> loadCsv(Call call) {
@@ -46,21 +55,13 @@ public final class WriteRoutes {
               name + " is not a stored relation; declare it in the rules, with .decl")
           .with("rows", 0);
     }
-    var body = new BodyStream(exchange);
-    Callable<ObjectNode> load =
-        () -> {
-          uploads.acquire();
-          try {
-            return new CsvLoad(call.copy(), name).run(new CsvRows(body, declaration.columns()));
-          } finally {
-            uploads.release();
-          }
-        };
-    return exchange.inBackground(load).compose(exchange::reply);
+    var load = new CsvLoad(call, name, declaration, uploads.permitFor(exchange));
+    return exchange.interruptibly(load::run).compose(exchange::reply);
   }
 
   private static Future<?> save(Call call, Write write) {
     Exchange exchange = call.exchange();
+    // Nothing stops a write now: a refusal would say that it has not happened.
     return exchange
         .await(call.copy().write(write))
         .compose(

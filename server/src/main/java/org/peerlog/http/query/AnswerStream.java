@@ -25,6 +25,8 @@ import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.value.Row;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.value.Value;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +50,12 @@ final class AnswerStream implements Queries.Client {
   /** How long after the deadline the engine has for its verdict, of the second that is promised. */
   private static final Duration GRACE = Duration.ofMillis(850);
 
+  /** After so many parts, other connections get a turn on the event loop. */
+  private static final int PARTS_IN_A_ROW = 4;
+
+  /** What may be left to send when an answer is cut short, or repeated in it at its deadline. */
+  private static final long MOST_LEFT_BYTES = 1 << 20;
+
   private static final long NO_TIMER = -1;
 
   private final Call call;
@@ -59,6 +67,8 @@ final class AnswerStream implements Queries.Client {
   private boolean isWakingSoon = true;
   private boolean isConfirmed;
   private boolean isOver;
+
+  private boolean isSendingSoon;
   private @Nullable Verdict verdict;
 
   // Confined to the event loop.
@@ -72,8 +82,7 @@ final class AnswerStream implements Queries.Client {
   private boolean isEnded;
 
   /** What all of a node's streams have in common. */
-  record Shared(
-      Backlog backlog, Duration patience, Timer complete, Timer incomplete, Counter cancelled) {}
+  record Shared(Duration patience, Timer complete, Timer incomplete, Counter cancelled) {}
 
   AnswerStream(Call call, QueryRequest request, List<String> columns, Shared shared) {
     this.call = call;
@@ -81,16 +90,14 @@ final class AnswerStream implements Queries.Client {
     this.shared = shared;
     this.response = call.exchange().response();
     this.vertx = call.exchange().loop().owner();
-    this.spool = new Spool(columns);
+    this.spool = new Spool(columns, call.exchange().memory());
   }
 
   /** Call it on the event loop. */
   void start(Queries.Admitted query) {
     admitted = query;
-    response.closeHandler(_ -> hungUp());
-    if (response.closed()) {
-      hungUp();
-    } else {
+    call.exchange().onInterrupt(this::interrupted);
+    if (!isEnded) {
       query.start(this);
       awaitEngine();
     }
@@ -117,8 +124,12 @@ final class AnswerStream implements Queries.Client {
     if (isOver) {
       return;
     }
-    if (spool.add(rows)) {
-      onLoop(this::send);
+    try {
+      if (spool.add(rows)) {
+        sendSoon();
+      }
+    } catch (MemoryLimitException e) {
+      outOfMemory(e);
     }
     if (spool.hasUncutRows() && !isWakingSoon) {
       isWakingSoon = true;
@@ -129,8 +140,12 @@ final class AnswerStream implements Queries.Client {
   @Override
   public synchronized void waiting(List<Wait> peers) {
     if (!isOver) {
-      spool.waiting(peers);
-      onLoop(this::send);
+      try {
+        spool.waiting(peers);
+        sendSoon();
+      } catch (MemoryLimitException e) {
+        outOfMemory(e);
+      }
     }
   }
 
@@ -164,11 +179,45 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  /** The node has no room for what this client has not read. Any thread may call. */
-  void evict() {
-    onLoop(
-        () ->
-            abandon(Missing.Reason.LIMIT, "the client fell too far behind in reading the answer"));
+  /** Only before the verdict, so that none of the engine's can follow the rows that are dropped. */
+  private synchronized void outOfMemory(MemoryLimitException cause) {
+    isOver = true;
+    isConfirmed |= cause.isTooLargeAlone(); // Asking again would not help, so it gets a verdict.
+    spool.discard();
+    onLoop(this::fellBehind);
+  }
+
+  private void fellBehind() {
+    abandon(
+        Missing.Reason.LIMIT,
+        "the answer came faster than the client read it, and filled its memory");
+  }
+
+  private void interrupted(Refusal why) {
+    if (isEnded) {
+      return;
+    }
+    if (response.closed()) {
+      cancel();
+      finish();
+      logEnd("the client hung up");
+    } else if (!response.headWritten()) {
+      cancel();
+      finish();
+      call.exchange().refuse(why);
+      logEnd("refused after it had begun, since " + why.getMessage());
+    } else if (call.exchange().memory().isRevoked()) {
+      fellBehind();
+    } else {
+      abandon(Missing.Reason.DENIED, String.valueOf(why.getMessage()));
+    }
+  }
+
+  private synchronized void sendSoon() {
+    if (!isSendingSoon) {
+      isSendingSoon = true;
+      onLoop(this::send);
+    }
   }
 
   private void linger() {
@@ -180,8 +229,12 @@ final class AnswerStream implements Queries.Client {
   private void flush() {
     synchronized (this) {
       isWakingSoon = false;
-      if (verdict == null) {
-        spool.cut();
+      try {
+        if (!isOver) {
+          spool.cut();
+        }
+      } catch (MemoryLimitException e) {
+        outOfMemory(e);
       }
     }
     send();
@@ -190,27 +243,32 @@ final class AnswerStream implements Queries.Client {
   /** Writes as much as the client has room for. */
   private void send() {
     boolean progressed = !isBehind;
-    while (!isEnded) {
+    for (int parts = 0; !isEnded; parts++) {
+      if (parts == PARTS_IN_A_ROW) {
+        await(true, true);
+        sendSoon();
+        return;
+      }
       Spool.Part part;
       Verdict reached;
-      long behind;
+      boolean hasMore;
       boolean isHeld;
       synchronized (this) {
+        isSendingSoon = false;
         isHeld = !isConfirmed;
         part = isHeld || response.writeQueueFull() ? null : spool.poll();
-        behind = spool.partsBytes();
+        hasMore = spool.unsentBytes() > 0;
         reached = verdict;
       }
       if (part != null) {
         write(part);
         progressed = true;
       } else if (isHeld) {
-        noteBehind(behind);
         return;
-      } else if (behind == 0 && reached != null) {
+      } else if (!hasMore && reached != null) {
         end(reached);
       } else {
-        await(behind, progressed);
+        await(hasMore, progressed);
         return;
       }
     }
@@ -224,19 +282,30 @@ final class AnswerStream implements Queries.Client {
           .drainHandler(_ -> onLoop(this::send));
     }
     rowsSent += part.rows();
-    response.write(wrap(part.lines()));
+    response.write(wrap(part.bytes()));
   }
 
   /** Waits for the client if it is behind, and otherwise for the engine; for neither for ever. */
-  private void await(long bytesBehind, boolean progressed) {
-    if (bytesBehind > 0 && progressed) {
+  private void await(boolean hasMore, boolean progressed) {
+    if (hasMore && isTooLongToSend()) {
+      abandon(Missing.Reason.DEADLINE, "the answer was too long to send by the deadline");
+    } else if (hasMore && progressed) {
       setTimer(
           shared.patience(),
           () -> abandon(Missing.Reason.LIMIT, "the client stopped reading the answer"));
-    } else if (bytesBehind == 0 && (isBehind || timer == NO_TIMER)) {
+    } else if (!hasMore && (isBehind || timer == NO_TIMER)) {
       awaitEngine();
     }
-    noteBehind(bytesBehind);
+    isBehind = hasMore;
+  }
+
+  /**
+   * A client may take its time over an answer that fits in memory. One that repeats long texts may
+   * be terabytes long, so it is cut at the deadline.
+   */
+  private synchronized boolean isTooLongToSend() {
+    return spool.repeatedBytes() > MOST_LEFT_BYTES
+        && call.exchange().sinceArrival().compareTo(request.deadline()) > 0;
   }
 
   private void awaitEngine() {
@@ -257,13 +326,19 @@ final class AnswerStream implements Queries.Client {
     if (isEnded) {
       return;
     }
+    cancel();
     boolean isHeld;
+    boolean isInHugeLine;
     synchronized (this) {
       isHeld = !isConfirmed;
+      isInHugeLine = spool.unsentBytes() > MOST_LEFT_BYTES;
     }
-    cancel();
     if (isHeld) {
       refuse(Queries.Busy.FOR_A_SECOND);
+    } else if (isInHugeLine) {
+      finish();
+      call.exchange().client().drop();
+      logEnd("cut off in a row, since " + detail);
     } else {
       end(unfinished(call, reason, detail, rowsSent));
     }
@@ -277,22 +352,12 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  private void hungUp() {
-    if (!isEnded) {
-      cancel();
-      finish();
-      logEnd("the client hung up");
-    }
-  }
-
   private void cancel() {
     boolean isRunning;
     synchronized (this) {
       isRunning = verdict == null;
       isOver = true;
-      if (response.headWritten()) { // Until then, the columns are in there, and nothing is behind.
-        spool.discard();
-      }
+      spool.discard();
     }
     if (isRunning) {
       requireNonNull(admitted).cancel();
@@ -305,7 +370,7 @@ final class AnswerStream implements Queries.Client {
     if (!response.headWritten()) {
       response.putHeader(HttpHeaders.CONTENT_TYPE, CONTENT_TYPE);
     }
-    ByteBuffer last;
+    List<ByteBuffer> last;
     synchronized (this) {
       while (spool.poll() instanceof Spool.Part part) {
         write(part);
@@ -329,14 +394,6 @@ final class AnswerStream implements Queries.Client {
     isEnded = true;
     vertx.cancelTimer(lingerTimer);
     vertx.cancelTimer(timer);
-    noteBehind(0);
-  }
-
-  private void noteBehind(long bytes) {
-    if (isBehind || bytes > 0) {
-      isBehind = bytes > 0;
-      shared.backlog().update(this, bytes);
-    }
   }
 
   private void setTimer(Duration delay, Runnable action) {
@@ -374,7 +431,7 @@ final class AnswerStream implements Queries.Client {
     return new Verdict(List.of(missing), Map.of(), stats, Map.of());
   }
 
-  static Buffer wrap(ByteBuffer lines) {
-    return BufferInternal.buffer(Unpooled.wrappedBuffer(lines));
+  static Buffer wrap(List<ByteBuffer> lines) {
+    return BufferInternal.buffer(Unpooled.wrappedBuffer(lines.toArray(ByteBuffer[]::new)));
   }
 }

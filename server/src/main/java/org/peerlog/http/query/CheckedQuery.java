@@ -1,15 +1,27 @@
 package org.peerlog.http.query;
 
+import io.vertx.core.Future;
 import java.util.List;
+import java.util.function.Predicate;
+import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Term;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.compiler.Planner;
 
 /** What came of reading a request's query by its origin's rules, at the version that it names. */
 sealed interface CheckedQuery {
+  /** A query of up to this many characters takes about a millisecond to read, at the most. */
+  int SHORT_CHARACTERS = 1024;
+
+  static boolean isShort(QueryRequest request) {
+    return request.query().length() <= SHORT_CHARACTERS;
+  }
+
   /**
    * @param current the latest rules, whose exports apply even to an old version
    */
@@ -22,11 +34,36 @@ sealed interface CheckedQuery {
           .after(call.exchange().sinceArrival());
     }
 
+    /**
+     * Plans the query, or one that was made from it, before the engine needs it. A short one is
+     * left to the engine, which is quicker than going to another thread.
+     */
+    Future<?> prepare(Call call, Question question) {
+      if (isShort(request)) {
+        return Future.succeededFuture();
+      }
+      Planner planner = Planner.of(program);
+      Evidence evidence = question.wantsProof() ? Evidence.DIRECT : Evidence.NONE;
+      Predicate<String> mayRead = Planner.readableAt(call.peer().name(), current, call.isOwner());
+      call.exchange().onEnd(() -> planner.forget(question.query()));
+      return call.exchange()
+          .compute(
+              request.deadline(),
+              () -> {
+                planner.prepare(question.query(), evidence, current, mayRead);
+                return planner;
+              });
+    }
+
     List<String> columns() {
       return query.columns().stream().map(Term.Variable::name).toList();
     }
   }
 
-  /** Without that version's rules, the query has no meaning. */
-  record Gone(QueryRequest request, String detail) implements CheckedQuery {}
+  /**
+   * The query never ran: without its version's rules it has no meaning, or it was too long to read
+   * by its deadline.
+   */
+  record Unread(QueryRequest request, Missing.Reason reason, String detail)
+      implements CheckedQuery {}
 }

@@ -1,5 +1,6 @@
 package org.peerlog.http.query;
 
+import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,12 +15,15 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.ProofJson;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Ordering;
 import org.peerlog.language.ast.Term;
+import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
@@ -29,15 +33,18 @@ import org.peerlog.value.Value;
 final class Prover {
   private final Queries queries;
 
-  /** Completes once nobody wants the proof. */
-  private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
+  private final Call call;
+  private final CheckedQuery.Sound checked;
 
-  Prover(Queries queries) {
+  Prover(Queries queries, Call call, CheckedQuery.Sound checked) {
     this.queries = queries;
+    this.call = call;
+    this.checked = checked;
   }
 
   /** Fails with a {@link Refusal} if the row is not in the answer, or if that can't be told. */
-  CompletableFuture<Value> prove(Question question, Value[] row) {
+  Future<Value> prove(Value[] row) {
+    Question question = checked.askedIn(call);
     Query query = question.query();
     if (row.length != query.columns().size()) {
       throw Refusal.invalid(
@@ -52,12 +59,17 @@ final class Prover {
         question, found -> Arrays.equals(found, row), (pinned, _) -> proveTrue(pinned, row));
   }
 
-  private CompletableFuture<Value> proveTrue(Question question, Value[] row) {
+  private Future<Value> proveTrue(Question question, Value[] row) {
     Query query = question.query();
     Query ground = query.filledIn(List.of(row));
     List<Term.Variable> hidden = hiddenVariables(query);
     if (hidden.isEmpty()) {
       return proofOf(question.about(ground, question.asOf(), true));
+    }
+    if (hidden.size() > LanguageLimits.ANSWER_COLUMNS) {
+      throw Refusal.invalid(
+          "a query with more than %d variables that start with _ can't be proved; move some of its atoms into rules"
+              .formatted(LanguageLimits.ANSWER_COLUMNS));
     }
     // A proof of a call with free columns would prove every answer of it. So first find values for
     // them, the cheap way.
@@ -70,13 +82,13 @@ final class Prover {
   }
 
   /** Finds a row, and goes on with the question at that answer's versions, in the time left. */
-  private CompletableFuture<Value> findThen(
+  private Future<Value> findThen(
       Question question,
       Predicate<Value[]> isWanted,
-      BiFunction<Question, Value[], CompletableFuture<Value>> next) {
+      BiFunction<Question, Value[], Future<Value>> next) {
     long started = System.nanoTime();
     return firstRow(question, isWanted)
-        .thenCompose(
+        .compose(
             found -> {
               Map<String, Long> versions = new HashMap<>(question.asOf());
               versions.putAll(found.versions);
@@ -100,25 +112,24 @@ final class Prover {
     }
   }
 
-  /** Frees the work at all peers. Any thread may call. */
-  void cancel() {
-    abandoned.complete(null);
-  }
-
   private record Found(Value[] row, Map<String, Long> versions) {}
 
-  private CompletableFuture<Value> proofOf(Question question) {
-    return firstRow(question, _ -> true).thenApply(found -> found.row[0]);
+  private Future<Value> proofOf(Question question) {
+    return firstRow(question, _ -> true).map(found -> found.row[0]);
   }
 
   /** A row is true whatever the verdict, so a proof need not wait for one. */
-  private CompletableFuture<Found> firstRow(Question question, Predicate<Value[]> isWanted) {
+  private Future<Found> firstRow(Question question, Predicate<Value[]> isWanted) {
+    Exchange exchange = call.exchange();
+    Duration asked = exchange.sinceArrival();
     var result = new CompletableFuture<Found>();
     int width = question.answerWidth();
-    return queries
-        .admit(question)
-        .toCompletableFuture()
-        .thenCompose(
+    return checked
+        .prepare(call, question)
+        .compose(
+            _ ->
+                exchange.await(queries.admit(question.after(exchange.sinceArrival().minus(asked)))))
+        .compose(
             admission -> {
               if (admission instanceof Queries.Busy(Duration retryAfter)) {
                 throw Refusal.busy(retryAfter);
@@ -166,13 +177,12 @@ final class Prover {
                       }
                     }
                   });
-              var _ =
-                  abandoned.thenRun(
-                      () -> {
-                        query.cancel();
-                        result.completeExceptionally(Refusal.unavailable("the client hung up"));
-                      });
-              return result;
+              exchange.onInterrupt(
+                  why -> {
+                    query.cancel();
+                    result.completeExceptionally(why);
+                  });
+              return exchange.await(result);
             });
   }
 

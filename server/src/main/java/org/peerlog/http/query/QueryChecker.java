@@ -4,8 +4,10 @@ import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Missing;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.DeadlineException;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.QueryRequest;
@@ -21,6 +23,12 @@ final class QueryChecker {
 
   private static final long PIN_RETRY_MILLIS = 5;
 
+  /** A short query is parsed without fuel, and is then at most this many times larger. */
+  private static final long SHORT_EXPANSION = 64;
+
+  /** The parser's passing copies of a text take up to this many bytes for each character. */
+  private static final long COPIES_WHILE_PARSING = 8;
+
   private final Bodies bodies;
 
   /**
@@ -32,12 +40,8 @@ final class QueryChecker {
     this.bodies = bodies;
   }
 
-  /** The body counts against the budget until {@code use} is done with it. */
   Future<?> check(Call call, Function<CheckedQuery, Future<?>> use) {
-    return bodies.read(
-        call.exchange(),
-        body -> attempt(call, QueryRequest.read(body)),
-        first -> persist(call, first, use));
+    return bodies.read(call.exchange(), QueryRequest::read, request -> persist(call, request, use));
   }
 
   /** For a route with no verdict in which to say that the version is gone. */
@@ -47,7 +51,9 @@ final class QueryChecker {
         checked ->
             switch (checked) {
               case CheckedQuery.Sound sound -> use.apply(sound);
-              case CheckedQuery.Gone gone ->
+              case CheckedQuery.Unread late when late.reason() == Missing.Reason.DEADLINE ->
+                  throw Refusal.tooLarge(late.detail());
+              case CheckedQuery.Unread gone ->
                   throw Refusal.invalid(
                       "as_of names a version of %s that can't be read: %s"
                           .formatted(call.peer().name(), gone.detail()));
@@ -66,12 +72,44 @@ final class QueryChecker {
                       request.query(), snapshot.program(), call.isOwner(), request.parameters()),
                   snapshot.program(),
                   snapshot.currentProgram());
-          case Reading.VersionGone(String detail) -> new CheckedQuery.Gone(request, detail);
+          case Reading.VersionGone(String detail) ->
+              new CheckedQuery.Unread(request, Missing.Reason.VERSION_GONE, detail);
           case Reading.Unavailable _ -> null;
         });
   }
 
-  private static Future<?> persist(Call call, Attempt last, Function<CheckedQuery, Future<?>> use) {
+  private static Future<?> persist(
+      Call call, QueryRequest request, Function<CheckedQuery, Future<?>> use) {
+    return read(call, request).compose(attempt -> proceed(call, attempt, use));
+  }
+
+  private static Future<Attempt> read(Call call, QueryRequest request) {
+    Exchange exchange = call.exchange();
+    if (CheckedQuery.isShort(request)) {
+      exchange.memory().reserve(SHORT_EXPANSION * request.query().length());
+      return Future.succeededFuture(attempt(call, request));
+    }
+    return exchange.compute(
+        request.deadline(),
+        () -> {
+          long copies = COPIES_WHILE_PARSING * request.query().length();
+          exchange.memory().reserve(copies);
+          try {
+            return attempt(call, request);
+          } catch (DeadlineException e) {
+            return new Attempt(request, late(request, e));
+          } finally {
+            exchange.memory().release(copies);
+          }
+        });
+  }
+
+  static CheckedQuery.Unread late(QueryRequest request, DeadlineException cause) {
+    return new CheckedQuery.Unread(
+        request, Missing.Reason.DEADLINE, String.valueOf(cause.getMessage()));
+  }
+
+  private static Future<?> proceed(Call call, Attempt last, Function<CheckedQuery, Future<?>> use) {
     if (last.checked != null) {
       return use.apply(last.checked);
     }
@@ -83,7 +121,6 @@ final class QueryChecker {
         .loop()
         .owner()
         .timer(PIN_RETRY_MILLIS)
-        .compose(_ -> exchange.inBackground(() -> attempt(call, last.request)))
-        .compose(next -> persist(call, next, use));
+        .compose(_ -> persist(call, last.request, use));
   }
 }

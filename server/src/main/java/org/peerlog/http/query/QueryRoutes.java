@@ -9,11 +9,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.DeadlineException;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
@@ -33,7 +33,6 @@ public final class QueryRoutes {
     this.checker = new QueryChecker(bodies);
     this.streams =
         new AnswerStream.Shared(
-            new Backlog(limits.backlogBytes(), metrics),
             limits.patience(),
             answers(metrics, "complete"),
             answers(metrics, "incomplete"),
@@ -45,8 +44,17 @@ public final class QueryRoutes {
         call,
         checked ->
             switch (checked) {
-              case CheckedQuery.Sound sound -> run(call, sound);
-              case CheckedQuery.Gone gone -> versionGone(call, gone);
+              case CheckedQuery.Sound sound ->
+                  sound
+                      .prepare(call, sound.askedIn(call))
+                      .compose(
+                          _ -> run(call, sound).mapEmpty(),
+                          failure ->
+                              failure instanceof DeadlineException late
+                                  ? neverRan(call, QueryChecker.late(sound.request(), late))
+                                      .mapEmpty()
+                                  : Future.failedFuture(failure));
+              case CheckedQuery.Unread unread -> neverRan(call, unread);
             });
   }
 
@@ -59,6 +67,9 @@ public final class QueryRoutes {
   }
 
   private Future<?> run(Call call, CheckedQuery.Sound checked) {
+    if (call.exchange().memory().shouldHoldBack()) {
+      throw Refusal.outOfMemory();
+    }
     return call.exchange()
         .await(queries.admit(checked.askedIn(call)))
         .map(
@@ -80,19 +91,17 @@ public final class QueryRoutes {
           "the body has no row; add the one to prove, as in \"row\": [\"B-220\", \"rivet-co\"]");
     }
     Exchange exchange = call.exchange();
-    var prover = new Prover(queries);
-    if (exchange.response().closeHandler(_ -> prover.cancel()).closed()) {
-      prover.cancel();
-    }
-    return exchange
-        .await(prover.prove(checked.askedIn(call), row))
-        .compose(proof -> exchange.inBackground(() -> Buffer.buffer(Prover.toJson(proof))))
+    var prover = new Prover(queries, call, checked);
+    return prover
+        .prove(row)
+        .compose(proof -> exchange.compute(() -> Buffer.buffer(Prover.toJson(proof))))
         .compose(json -> exchange.reply("application/json", json));
   }
 
   private static Future<?> describe(Call call, CheckedQuery.Sound checked) {
     return call.exchange()
-        .inBackground(
+        .compute(
+            checked.request().deadline(),
             () ->
                 Explanation.of(
                     checked.query(),
@@ -108,12 +117,12 @@ public final class QueryRoutes {
             });
   }
 
-  private static Future<?> versionGone(Call call, CheckedQuery.Gone gone) {
-    Verdict verdict = AnswerStream.unfinished(call, Missing.Reason.VERSION_GONE, gone.detail(), 0);
+  private static Future<?> neverRan(Call call, CheckedQuery.Unread unread) {
+    Verdict verdict = AnswerStream.unfinished(call, unread.reason(), unread.detail(), 0);
     ByteBuffer lines =
         new AnswerLines(List.of())
-            .finish(verdict, gone.request().today(), null, gone.request().profile());
-    return call.exchange().reply(AnswerStream.CONTENT_TYPE, AnswerStream.wrap(lines));
+            .finish(verdict, unread.request().today(), null, unread.request().profile());
+    return call.exchange().reply(AnswerStream.CONTENT_TYPE, AnswerStream.wrap(List.of(lines)));
   }
 
   private static Timer answers(MeterRegistry metrics, String status) {

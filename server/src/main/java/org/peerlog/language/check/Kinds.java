@@ -17,6 +17,7 @@ import org.peerlog.language.ast.Term;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.KindErrors;
 import org.peerlog.language.error.Span;
+import org.peerlog.memory.Fuel;
 import org.peerlog.value.Kind;
 
 /**
@@ -116,6 +117,7 @@ public final class Kinds {
     }
 
     private void narrow(Literal literal) {
+      Fuel.spend(4, 0);
       switch (literal) {
         case Atom atom -> {
           int[] kinds = atom.peer() == null ? columnsOf(atom.relation()) : null;

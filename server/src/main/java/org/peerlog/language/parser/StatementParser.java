@@ -62,7 +62,7 @@ public final class StatementParser extends DatalogParser {
           here(), LanguageLimits.TOKENS, "tokens in this statement", "split it up");
     }
     Token token = getCurrentToken();
-    long length = token.getStopIndex() - token.getStartIndex();
+    long length = (long) token.getStopIndex() - token.getStartIndex();
     Fuel.spend(TOKEN_STEPS + length / 16, TOKEN_BYTES + 2 * length);
     return super.consume();
   }

@@ -35,7 +35,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private static final int FIRST_QUERIES_PER_THREAD = 2;
 
   private final List<Worker> workers = new ArrayList<>();
-  private final MemoryBudget memory;
+
   private final FrameQuota quota;
   private final OneWayDelay transit = new OneWayDelay();
   private final Counter malformed;
@@ -44,11 +44,11 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private final Admissions admissions;
 
   /**
-   * @param memoryBytes for the tables of all queries together
+   * @param memory shared with the rest of the node
    * @param cacheBytes for the {@link ExpansionCache}
    * @param fewNodes see {@link EngineLimits#fewNodes}
    */
-  public record Settings(int threads, long memoryBytes, long cacheBytes, int fewNodes) {}
+  public record Settings(int threads, MemoryBudget memory, long cacheBytes, int fewNodes) {}
 
   public Workers(
       int node,
@@ -58,8 +58,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       Disclosures disclosures,
       Settings settings,
       MeterRegistry metrics) {
-    memory = new MemoryBudget(settings.memoryBytes());
-    quota = new FrameQuota(Math.max(2L * Links.MAX_FRAME_BYTES, settings.memoryBytes() / 2));
+    MemoryBudget memory = settings.memory();
+    quota = new FrameQuota(Math.max(2L * Links.MAX_FRAME_BYTES, memory.limitBytes() / 2));
 
     var context =
         new SiteContext(
@@ -79,7 +79,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             FIRST_QUERIES_PER_THREAD * settings.threads(),
             (query, event) -> workerOf(query).submit(event),
             Worker::clockMillis,
-            this::hasMemory,
+            () -> !memory.isCrowded(),
             metrics);
     malformed = Counter.builder("peerlog.query.frames.malformed").register(metrics);
     bundles =
@@ -92,12 +92,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     Gauge.builder("peerlog.query.sites", () -> total(Engine.Footprint::sites))
         .description("Queries with tables on this node")
         .register(metrics);
-    Gauge.builder("peerlog.query.memory", memory::heldBytes).baseUnit("bytes").register(metrics);
-    workers.forEach(Worker::start);
-  }
 
-  public MemoryBudget memory() {
-    return memory;
+    workers.forEach(Worker::start);
   }
 
   @Override
@@ -176,14 +172,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     if (worker.equals(workers.getFirst())) {
       admissions.tick(total(Engine.Footprint::sites));
     }
-  }
-
-  /**
-   * Leaves room for the running queries to grow. The largest is not counted, since it would be shed
-   * first.
-   */
-  private boolean hasMemory() {
-    return memory.heldBytesWithoutLargest() < memory.limitBytes() / 3 * 2;
   }
 
   private long total(ToLongFunction<Engine.Footprint> measure) {

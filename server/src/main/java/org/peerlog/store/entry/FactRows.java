@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Relation;
+import org.peerlog.store.Write;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -89,6 +90,11 @@ public final class FactRows {
   /** The array that {@link #cells} reads. */
   public byte[] array() {
     return array;
+  }
+
+  /** See {@link Write#bytesToSave(long, long, int)}. */
+  public long bytesToSave(int indexes) {
+    return Write.bytesToSave(count, bytes(), indexes);
   }
 
   int bytes() {
