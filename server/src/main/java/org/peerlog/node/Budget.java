@@ -19,6 +19,7 @@ final class Budget {
   private static final long MOST_FOR_STORES_BYTES = 1 << 30;
 
   private static final long MOST_FOR_CACHE_BYTES = 2L << 30;
+
   /** An open connection may hold an unfinished header, and buffers that no request pays for. */
   private static final long HEAP_PER_CONNECTION_BYTES = 128 << 10;
 

@@ -3,13 +3,12 @@ package org.peerlog.value;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.security.SecureRandom;
 import java.util.SplittableRandom;
 
 /**
- * Hashes for tables whose keys a client chooses. They depend on the {@link SecretSeed}, so nobody can prepare keys that all fall in one slot and make a table quadratic. They
- * must never be saved or sent.
- 
+ * Hashes for tables whose keys a client chooses. They depend on the {@link SecretSeed}, so nobody
+ * can prepare keys that all fall in one slot and make a table quadratic. They must never be saved
+ * or sent.
  */
 public final class KeyedHash {
   private static final VarHandle WORDS =
@@ -19,7 +18,6 @@ public final class KeyedHash {
   private static final long MULTIPLIER;
 
   static {
-    
     var secret = new SplittableRandom(SecretSeed.VALUE);
     START = secret.nextLong();
     MULTIPLIER = secret.nextLong() | 1;

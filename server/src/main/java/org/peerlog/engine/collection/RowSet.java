@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
 import org.peerlog.value.SecretSeed;
@@ -24,6 +25,12 @@ public final class RowSet {
   // A row's location is one long: its chunk, then the offset of its tag there, then its length.
   private static final int OFFSET_BITS = 16;
   private static final int LENGTH_BITS = 28;
+
+  /** The top bit of a location's length is set if the row was shortened by {@link LongValues}. */
+  private static final long SHORTENED = 1L << (LENGTH_BITS - 1);
+
+  private static final int LONGEST_UNSHORTENED_BYTES = 1024;
+
   private static final int LARGEST_CHUNK_BYTES = 1 << OFFSET_BITS;
   private static final int FIRST_CHUNK_BYTES = 128;
 
@@ -34,6 +41,8 @@ public final class RowSet {
   private static final byte[][] NO_CHUNKS = {};
 
   private final MemoryAccount memory;
+  private final boolean sharesLongValues;
+  private @Nullable LongValues longValues;
 
   /** Open addressing. A slot holds a row's hash and then its number plus one, or 0 if free. */
   private long[] slots = NO_LONGS;
@@ -47,7 +56,20 @@ public final class RowSet {
   private int chunkUsed;
 
   public RowSet(MemoryAccount memory) {
+    this(memory, false);
+  }
+
+  private RowSet(MemoryAccount memory, boolean sharesLongValues) {
     this.memory = memory;
+    this.sharesLongValues = sharesLongValues;
+  }
+
+  /**
+   * A set that keeps a long value once, however many rows have it. For such a row, {@link #row}
+   * makes a copy that no account pays for, so callers must not keep many of those.
+   */
+  public static RowSet sharingLongValues(MemoryAccount memory) {
+    return new RowSet(memory, true);
   }
 
   /** Whether {@link #add} gave this result for a row that was not there before. */
@@ -78,7 +100,10 @@ public final class RowSet {
     if (slots[slot] != 0) {
       return ~((int) slots[slot] - 1);
     }
-    locations[size] = append(tag, row);
+    locations[size] =
+        sharesLongValues && row.length() > LONGEST_UNSHORTENED_BYTES
+            ? append(tag, longValues().shorten(row)) | SHORTENED
+            : append(tag, row);
     slots[slot] = (long) hash << Integer.SIZE | ++size;
     return size - 1;
   }
@@ -89,13 +114,24 @@ public final class RowSet {
   }
 
   public Row row(int number) {
-    long location = locations[number];
-    int from = offsetOf(location) + Long.BYTES;
-    return new Row(chunkOf(location), from, from + lengthOf(location));
+    return rowAt(locations[number]);
   }
 
   public int size() {
     return size;
+  }
+
+  private Row rowAt(long location) {
+    int from = offsetOf(location) + Long.BYTES;
+    var stored = new Row(chunkOf(location), from, from + lengthOf(location));
+    return (location & SHORTENED) == 0 ? stored : longValues().restore(stored);
+  }
+
+  private LongValues longValues() {
+    if (longValues == null) {
+      longValues = new LongValues(memory);
+    }
+    return longValues;
   }
 
   private static int hash(long tag, Row key) {
@@ -116,9 +152,14 @@ public final class RowSet {
   private boolean holds(long location, long tag, Row key) {
     byte[] bytes = chunkOf(location);
     int offset = offsetOf(location);
-    return (long) TAGS.get(bytes, offset) == tag
-        && key.length() <= lengthOf(location)
-        && key.isAt(bytes, offset + Long.BYTES);
+    if ((long) TAGS.get(bytes, offset) != tag) {
+      return false;
+    }
+    if ((location & SHORTENED) != 0) {
+      Row row = rowAt(location);
+      return key.length() <= row.length() && key.isAt(row.bytes(), row.from());
+    }
+    return key.length() <= lengthOf(location) && key.isAt(bytes, offset + Long.BYTES);
   }
 
   private long append(long tag, Row row) {
@@ -172,6 +213,6 @@ public final class RowSet {
   }
 
   private static int lengthOf(long location) {
-    return (int) location & ((1 << LENGTH_BITS) - 1);
+    return (int) (location & (SHORTENED - 1));
   }
 }

@@ -46,7 +46,7 @@ final class ProofSteps {
     if (bytes > MAX_PROOF_BYTES) {
       throw MemoryLimitException.tooLarge();
     }
-    
+
     return Proof.of(new Proof.Claim(step.by(), peer, step.relation(), arguments), premises);
   }
 

@@ -36,7 +36,7 @@ final class ResultCollector {
   }
 
   ResultCollector(MemoryAccount memory) {
-    this.rows = new RowSet(memory);
+    this.rows = RowSet.sharingLongValues(memory);
   }
 
   /** Returns false if the report rests on another version of some peer than earlier ones did. */

@@ -71,7 +71,7 @@ final class CallGraph {
     this.level = level;
     agenda = context.agenda;
     memory = context.memory;
-    answers = new RowSet(memory);
+    answers = RowSet.sharingLongValues(memory);
     answersByVertex = new Chains(memory);
   }
 

@@ -44,7 +44,7 @@ abstract class CallTable implements Inbox {
     this.level = level;
     context.memory.reserve(TABLE_BYTES);
     parked = new Supplementary(caller);
-    answers = new RowSet(context.memory);
+    answers = RowSet.sharingLongValues(context.memory);
     seeds = new RowSet(context.memory);
   }
 

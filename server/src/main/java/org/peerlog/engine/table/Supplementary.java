@@ -22,7 +22,7 @@ final class Supplementary {
 
   Supplementary(CallingGoal caller) {
     this.caller = caller;
-    frames = new RowSet(caller.context().memory);
+    frames = RowSet.sharingLongValues(caller.context().memory);
     byKey = new Chains(caller.context().memory);
   }
 

@@ -120,12 +120,14 @@ public final class AnswerLines {
     return isPlain(text.utf8()) ? 0 : 2L * text.utf8().length + 2 * JsonValues.quotedLength(text);
   }
 
-  private static boolean isPlain(byte[] utf8) {return isPlain(utf8, 0, utf8.length);}
+  private static boolean isPlain(byte[] utf8) {
+    return isPlain(utf8, 0, utf8.length);
+  }
 
-/** Whether the text is ASCII that JSON takes as it is. */
-private static boolean isPlain(byte[] utf8, int from, int to) {
-for (int at = from; at < to; at++) {
-if (utf8[at] < ' ' || utf8[at] == '"' || utf8[at] == '\\') {
+  /** Whether the text is ASCII that JSON takes as it is. */
+  private static boolean isPlain(byte[] utf8, int from, int to) {
+    for (int at = from; at < to; at++) {
+      if (utf8[at] < ' ' || utf8[at] == '"' || utf8[at] == '\\') {
         return false;
       }
     }

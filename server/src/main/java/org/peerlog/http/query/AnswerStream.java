@@ -24,9 +24,8 @@ import org.peerlog.engine.api.Wait;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.QueryRequest;
-import org.peerlog.value.Row;
 import org.peerlog.memory.MemoryLimitException;
-import org.peerlog.value.Value;
+import org.peerlog.value.Row;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

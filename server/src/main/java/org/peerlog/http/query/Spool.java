@@ -16,7 +16,6 @@ import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.Date;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
-import org.peerlog.value.Value;
 
 /**
  * The lines of one answer that have not been sent. The engine is never made to wait for a client,
@@ -82,7 +81,7 @@ final class Spool {
   boolean add(List<Row> rows) {
     boolean filled = false;
     for (Row row : rows) {
-lines.row(row);
+      lines.row(row);
       uncutRows++;
       if (uncutBytes + lines.size() >= PART_BYTES) {
         memory.reserve(isStreaming ? 0 : STREAMING_BYTES);

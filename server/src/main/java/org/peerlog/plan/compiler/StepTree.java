@@ -88,8 +88,9 @@ final class StepTree {
                 .forEach(live::set);
           }
           boolean once = later.get(placed.slotsBefore(), placed.slotsAfter()).isEmpty();
-          Fuel.spend(STEP_STEPS + live.cardinality() / 8, (long) Integer.BYTES * live.cardinality());
-// The first slots are the same in every frame, and need not be kept.
+          Fuel.spend(
+              STEP_STEPS + live.cardinality() / 8, (long) Integer.BYTES * live.cardinality());
+          // The first slots are the same in every frame, and need not be kept.
           int[] kept = live.stream().filter(slot -> slot >= Plan.BINDING_SLOT).toArray();
           branches.add(new Branch(step, next, refuted, kept, once, callSite));
           if (calls) {
