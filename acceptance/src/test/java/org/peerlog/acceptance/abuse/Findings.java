@@ -1,0 +1,61 @@
+package org.peerlog.acceptance.abuse;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What came of a run's attacks, and what went wrong. Safe for many threads. */
+final class Findings {
+  private static final int MOST_FAULTS = 50;
+
+  private final Map<String, Map<String, Integer>> outcomes = new TreeMap<>();
+  private final Map<String, Duration> overruns = new TreeMap<>();
+  private final List<String> underWay = new ArrayList<>();
+  private final List<String> faults = new ArrayList<>();
+
+  synchronized void began(String kind) {
+    underWay.add(kind);
+  }
+
+  synchronized void ended(String kind) {
+    underWay.remove(kind);
+  }
+
+  synchronized void count(String kind, String outcome) {
+    outcomes.computeIfAbsent(kind, _ -> new TreeMap<>()).merge(outcome, 1, Integer::sum);
+  }
+
+  /** A reply ended so long after its deadline. */
+  synchronized void overran(String kind, Duration time) {
+    if (time.compareTo(overruns.getOrDefault(kind, Duration.ofSeconds(1))) > 0) {
+      overruns.put(kind, time);
+    }
+  }
+
+  synchronized void fault(String what) {
+    if (faults.size() < MOST_FAULTS) {
+      faults.add("%s (during %s)".formatted(what, underWay));
+    }
+  }
+
+  synchronized List<String> faults() {
+    return List.copyOf(faults);
+  }
+
+  @Override
+  public synchronized String toString() {
+    var text = new StringBuilder();
+    outcomes.forEach(
+        (kind, counts) -> {
+          text.append("  %-22s%s".formatted(kind, counts));
+          if (overruns.get(kind) instanceof Duration time) {
+            text.append("; one ended %d ms after its deadline".formatted(time.toMillis()));
+          }
+          text.append('\n');
+        });
+    faults.forEach(fault -> text.append("FAULT: ").append(fault).append('\n'));
+    return text.toString();
+  }
+}
