@@ -57,7 +57,8 @@ final class Gate {
         .map(
             caller -> {
               exchange.authenticated(peer.id(), caller.name(), tokenCheck);
-              return authorise(new Call(exchange, asRequested(exchange, caller), copy), route, secret);
+              return authorise(
+                  new Call(exchange, asRequested(exchange, caller), copy), route, secret);
             });
   }
 
@@ -98,7 +99,7 @@ final class Gate {
   }
 
   private Call authorise(Call call, ApiRoute route, String secret) {
-    
+
     if (!call.caller().role().includes(route.role())) {
       throw Refusal.forbidden("only the peer's owner may do this; use an owner's token");
     }

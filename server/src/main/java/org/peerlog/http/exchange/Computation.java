@@ -43,7 +43,7 @@ final class Computation implements Fuel.Payer {
   public void pay(long moreSteps, long bytes) {
     bytesLeft -= bytes;
     if (bytesLeft < 0) {
-      throw MemoryLimitException.tooLargeAlone();
+      throw MemoryLimitException.tooLarge();
     }
     exchange.memory().reserve(bytes);
     steps += moreSteps;

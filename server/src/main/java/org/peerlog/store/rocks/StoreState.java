@@ -34,8 +34,8 @@ final class StoreState {
   private static final int ENTRY_OVERHEAD = 24;
 
   private static final int REPLAY_BYTES = 64 << 10;
-  
-/** Entries share an atomic write until saving them takes this much memory. */
+
+  /** Entries share an atomic write until saving them takes this much memory. */
   private static final long ATOMIC_WRITE_BYTES = 16 << 20;
 
   private final Database database;
@@ -96,14 +96,16 @@ final class StoreState {
   }
 
   /** Returns about how much memory it will take to save them. */
-private static long addEvents(FactWriter writer, Schema schema, Change change, long version) {
-long bytes = 0;
-for (FactRows rows : ((Change.Facts) change).parts()) {
-for (StoredIndex index : schema.indexes(rows.relation())) {writer.add(index, rows, version);}
-bytes += rows.bytesToSave(schema.indexes(rows.relation()).size());
-}
-return bytes;
-}
+  private static long addEvents(FactWriter writer, Schema schema, Change change, long version) {
+    long bytes = 0;
+    for (FactRows rows : ((Change.Facts) change).parts()) {
+      for (StoredIndex index : schema.indexes(rows.relation())) {
+        writer.add(index, rows, version);
+      }
+      bytes += rows.bytesToSave(schema.indexes(rows.relation()).size());
+    }
+    return bytes;
+  }
 
   Database database() {
     return database;
@@ -156,8 +158,12 @@ return bytes;
         appendRules(entries.get(to++), program);
       } else {
         var writer = new FactWriter(database, oldestVersion, entries.get(from).version());
-for (long bytes = 0; to < entries.size() && bytes < ATOMIC_WRITE_BYTES && changes.get(to) instanceof Change.Facts; to++) {
-bytes += addEvents(writer, catalog.newest(), changes.get(to), entries.get(to).version());
+        for (long bytes = 0;
+            to < entries.size()
+                && bytes < ATOMIC_WRITE_BYTES
+                && changes.get(to) instanceof Change.Facts;
+            to++) {
+          bytes += addEvents(writer, catalog.newest(), changes.get(to), entries.get(to).version());
         }
         appendFacts(entries.subList(from, to), writer, isDurable);
       }

@@ -29,9 +29,9 @@ public record Scan(
   private static final int MOST_EVENTS = 16 * Snapshot.PAGE_ROWS;
 
   /** Bounds the memory that a page takes where facts are large. */
-private static final int MOST_BYTES = 1 << 20;
+  private static final int MOST_BYTES = 1 << 20;
 
-/** Gives events in order, and then null. */
+  /** Gives events in order, and then null. */
   private interface Source<E extends Exception> {
     byte @Nullable [] next() throws E;
 
@@ -90,13 +90,14 @@ private static final int MOST_BYTES = 1 << 20;
   private <E extends Exception> Scan fill(Source<E> source, int mostFacts) throws E {
     List<byte[]> kept = new ArrayList<>();
     byte[] event = source.next();
-long bytes = 0;
-for (int facts = 0, seen = 0; event != null && facts < mostFacts && seen < MOST_EVENTS && bytes < MOST_BYTES; ) {
+    long bytes = 0;
+    for (int facts = 0, seen = 0;
+        event != null && facts < mostFacts && seen < MOST_EVENTS && bytes < MOST_BYTES; ) {
       int before = kept.size();
       for (byte[] fact = event;
           event != null && Events.sameFact(event, fact);
           event = source.next(), seen++) {
-bytes += event.length;
+        bytes += event.length;
         if (Events.version(Events.stamp(event)) <= through) {
           Events.keepIfNeeded(kept, event, floor);
         }
