@@ -18,7 +18,7 @@ Only the last was built. A killed process needs none of this: its kernel closes 
 
 | what could look like death | what we do |
 |---|---|
-| its workers are busy | Pings are answered on the I/O thread. |
+| its workers are busy | Pings are answered between their turns, or by a [standby thread](worker-threads.md#a-busy-node-must-still-answer-pings) during a long one. |
 | it owes hundreds of handshakes | Those run on another thread, and get five times the patience. A TCP connect gets no more than a ping, since the kernel answers it. |
 | its pong is behind its backlog | Any byte from it counts, even part of a TLS record. |
 | our ping is behind our backlog | The reader says `READING` every 250 ms while a one-way stream lasts. Our own progress in writing would not do: kernel buffers hide megabytes. |

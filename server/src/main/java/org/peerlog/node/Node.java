@@ -137,6 +137,7 @@ public final class Node implements AutoCloseable {
                 folder,
                 copies,
                 mesh.links(Lane.QUERY),
+                mesh,
                 disclosures,
                 budget.workers(),
                 metrics));

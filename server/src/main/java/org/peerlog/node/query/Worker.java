@@ -5,67 +5,58 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.node.admission.Admissions;
+import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Links;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One thread, and the engine that it alone touches. */
-final class Worker implements EngineHost {
+/**
+ * One engine, and the events that wait for it. It works in turns, most of them on the thread that
+ * read its frames: see {@link Jobs}.
+ */
+final class Worker implements EngineHost, Jobs.Job {
   private static final Logger log = LoggerFactory.getLogger(Worker.class);
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Admissions.TICK_MILLIS);
 
-  /** While there is more to do, frames gather for this long and share their writes. */
-  private static final long FLUSH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  /** The frames that all queries send to one node during a turn share one write. */
+  private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** A flood of frames must not keep deadlines from being noticed. */
   private static final int MAX_EVENTS_IN_A_ROW = 1 << 16;
-
-  /** Rules run on the stack, one frame or so for each literal. */
-  private static final long STACK_BYTES = 32L << 20;
 
   private final Links links;
   private final Engine engine;
   private final Consumer<Worker> afterTick;
   private final Queue<Consumer<Engine>> events = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean asleep = new AtomicBoolean();
-  private final Thread thread;
+  private final Jobs.Waker waker;
   private volatile boolean running = true;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
+  private long nextTick = System.nanoTime();
 
   /**
-   * @param afterTick runs on this worker's thread
+   * @param afterTick runs during this worker's turn
    */
-  Worker(int number, SiteContext context, Links links, Consumer<Worker> afterTick) {
+  Worker(int number, SiteContext context, Links links, Jobs jobs, Consumer<Worker> afterTick) {
     this.links = links;
     this.afterTick = afterTick;
     this.engine = new Engine(context, this);
-    this.thread =
-        Thread.ofPlatform()
-            .name("query-" + number)
-            .stackSize(STACK_BYTES)
-            .daemon()
-            .uncaughtExceptionHandler(Worker::stopNode)
-            .unstarted(this::run);
+    this.waker = jobs.add("query-" + number, this);
   }
 
   void start() {
-    thread.start();
+    waker.wake();
   }
 
   void submit(Consumer<Engine> event) {
     events.add(event);
-    if (asleep.get() && asleep.compareAndSet(true, false)) {
-      LockSupport.unpark(thread);
-    }
+    waker.wake();
   }
 
   /** As of the last tick. */
@@ -73,47 +64,47 @@ final class Worker implements EngineHost {
     return footprint;
   }
 
-  void stop() throws InterruptedException {
+  /** Waits for a turn that is under way, since the stores that it reads are closed next. */
+  void stop() {
     running = false;
-    LockSupport.unpark(thread);
-    thread.join();
+    synchronized (this) {
+      events.clear();
+    }
   }
 
-  private void run() {
-    long nextTick = System.nanoTime();
-    long nextFlush = nextTick;
-    while (running) {
+  @Override
+  public synchronized long runTurn() {
+    try {
+      return running ? work() : System.nanoTime() + TICK_NANOS;
+    } catch (Throwable error) {
+      // Otherwise the node would answer pings but not queries, and so never be failed over.
+      log.error("A query worker died, so this node stops and its partners take over", error);
+      Runtime.getRuntime().halt(1);
+      throw error;
+    }
+  }
+
+  private long work() {
+    long start = System.nanoTime();
+    long now;
+    boolean isIdle;
+    do {
       for (int taken = 0;
           taken < MAX_EVENTS_IN_A_ROW && events.poll() instanceof Consumer<Engine> event;
           taken++) {
         guarded(event);
       }
       guarded(Engine::work);
-      long now = System.nanoTime();
+      now = System.nanoTime();
       if (now - nextTick >= 0) {
         nextTick = now + TICK_NANOS;
         footprint = engine.footprint();
         afterTick.accept(this);
       }
-      boolean idle = !engine.hasWork() && events.isEmpty();
-      if (idle || now - nextFlush >= 0) {
-        links.flush();
-        nextFlush = now + FLUSH_NANOS;
-      }
-      if (idle) {
-        long wakesAt = TimeUnit.MILLISECONDS.toNanos(engine.wakesAt());
-        sleep(Math.min(nextTick, wakesAt) - now);
-        nextFlush = System.nanoTime() + FLUSH_NANOS;
-      }
-    }
-  }
-
-  private void sleep(long nanos) {
-    asleep.set(true);
-    if (events.isEmpty()) {
-      LockSupport.parkNanos(nanos);
-    }
-    asleep.set(false);
+      isIdle = !engine.hasWork() && events.isEmpty();
+    } while (!isIdle && now - start < TURN_NANOS);
+    links.flush();
+    return isIdle ? Math.min(nextTick, TimeUnit.MILLISECONDS.toNanos(engine.wakesAt())) : now;
   }
 
   private void guarded(Consumer<Engine> event) {
@@ -173,11 +164,5 @@ final class Worker implements EngineHost {
           case INTERNAL_ERROR -> "it met a bug at peer";
         },
         fault.subject());
-  }
-
-  /** A node with a dead worker would answer pings but not queries, and so never be failed over. */
-  private static void stopNode(Thread worker, Throwable error) {
-    log.error("{} died, so this node stops and its partners take over", worker.getName(), error);
-    Runtime.getRuntime().halt(1);
   }
 }

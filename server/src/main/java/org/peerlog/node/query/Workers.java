@@ -21,6 +21,7 @@ import org.peerlog.engine.wire.Codec;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.admission.Admissions;
 import org.peerlog.plan.compiler.Planner;
+import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.SecretSeed;
@@ -55,6 +56,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       Supplier<Directory> directory,
       Snapshots snapshots,
       Links links,
+      Jobs jobs,
       Disclosures disclosures,
       Settings settings,
       MeterRegistry metrics) {
@@ -72,7 +74,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             memory,
             new ExpansionCache(settings.cacheBytes(), SecretSeed.VALUE));
     for (int i = 0; i < settings.threads(); i++) {
-      workers.add(new Worker(i, context, links, this::afterTick));
+      workers.add(new Worker(i, context, links, jobs, this::afterTick));
     }
     admissions =
         new Admissions(
@@ -150,13 +152,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void close() {
-    try {
-      for (Worker worker : workers) {
-        worker.stop();
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
+    workers.forEach(Worker::stop);
   }
 
   private void drop(int node, MalformedException why) {

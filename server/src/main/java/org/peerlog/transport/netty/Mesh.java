@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
+import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.netty.handshake.Candidate;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * This node's links to all others. Make it, give each lane its listener, and start it. While it
  * runs, it also keeps the node's directory and certificate up to date.
  */
-public final class Mesh implements AutoCloseable {
+public final class Mesh implements Jobs, AutoCloseable {
   private static final int CORES_FOR_EACH_THREAD = 4;
   private static final int MOST_THREADS = 4;
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
@@ -44,6 +46,7 @@ public final class Mesh implements AutoCloseable {
   private final List<Flusher> flushers;
   private final Map<Lane, LaneLinks> lanes = new EnumMap<>(Lane.class);
   private final Handshaker handshaker;
+  private final AtomicInteger jobs = new AtomicInteger();
 
   public Mesh(NodeFolder folder, MeterRegistry registry) {
     this(folder, registry, Stack.choose(folder.get(Settings.LINKS_NATIVE)));
@@ -68,6 +71,11 @@ public final class Mesh implements AutoCloseable {
   /** May be used at once; what is sent waits for {@link #start}. */
   public Links links(Lane lane) {
     return lane(lane);
+  }
+
+  @Override
+  public Waker add(String name, Job job) {
+    return flushers.get(jobs.getAndIncrement() % flushers.size()).thread().add(name, job);
   }
 
   /** Before {@link #start}. */

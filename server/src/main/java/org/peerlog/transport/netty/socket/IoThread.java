@@ -5,14 +5,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import org.peerlog.transport.Jobs;
 
 /** An event loop that ticks only while somebody is waiting for something: at rest, it sleeps. */
 // Netty logs a task that fails, so nobody needs the futures of tasks.
@@ -20,28 +18,23 @@ import java.util.concurrent.RejectedExecutionException;
 public final class IoThread implements Executor {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
-  /** Netty's default lets tasks keep sockets, and so pings, waiting for a whole second. */
-  private static final long TASK_QUANTUM_MILLIS = 2;
-
   public interface Watched {
     /** Returns whether it wants another tick. */
     boolean tick(long now);
   }
 
-  private final EventLoop loop;
+  private final JobLoop loop;
   private final WakingClock clock = new WakingClock(System::nanoTime, 2 * TICK_NANOS);
   private final Set<Watched> watched = new LinkedHashSet<>();
   private boolean ticking;
 
   public IoThread(String name, IoHandlerFactory handlers) {
-    loop =
-        new SingleThreadIoEventLoop(
-            null,
-            new DefaultThreadFactory(name, /* daemon= */ true),
-            handlers,
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+    loop = new JobLoop(name, handlers);
+  }
+
+  /** From any thread. See {@link Jobs#add}. */
+  public Jobs.Waker add(String name, Jobs.Job job) {
+    return loop.add(name, job);
   }
 
   public EventLoop loop() {
