@@ -40,6 +40,9 @@ final class Liveness {
 
   private boolean hasPonged;
 
+  /** Unlike the least pong, it is known before the first ping, and follows a change of route. */
+  private long kernelRoundTrip;
+
   Liveness(long suspicion, long patience, long now) {
     this.suspicion = suspicion;
     this.patience = patience;
@@ -75,6 +78,10 @@ final class Liveness {
     unansweredBytes = 0;
   }
 
+  void kernelMeasured(long roundTripNow) {
+    kernelRoundTrip = Math.min(roundTripNow, suspicion);
+  }
+
   void ponged(long now) {
     if (state == State.PINGED) {
       state = State.RESTING;
@@ -89,9 +96,11 @@ final class Liveness {
     isUnheard = true;
   }
 
+  /** One round trip is for the ping, and one is for sending a lost packet again. */
   boolean isSuspect(long now) {
     return state == State.PINGED
-        && (isUnheard ? now - stateSince : silence(now)) >= suspicion + 2 * roundTrip;
+        && (isUnheard ? now - stateSince : silence(now))
+            >= suspicion + 2 * Math.max(roundTrip, kernelRoundTrip);
   }
 
   Step step(long now) {

@@ -19,8 +19,11 @@ final class Predialler {
   private static final long SHORTEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** Slow handshakes, here or there, then slow the round down. */
-  private static final int AT_ONCE = 2;
+  /**
+   * A dial takes over three round trips, so at 40 ms this many are needed to keep up with the gap.
+   * Handshakes that are slower than that, here or there, slow the round down.
+   */
+  private static final int AT_ONCE = 8;
 
   private final NodeFolder folder;
   private final LaneLinks lane;

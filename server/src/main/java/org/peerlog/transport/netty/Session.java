@@ -100,6 +100,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
       case PING -> {
         // Cleared first: the ping then follows every frame sent before a probe that it answers.
         probed.set(false);
+        liveness.kernelMeasured(connection.roundTripNanos());
         lane.metrics().pings().increment();
         send(Frame.PING);
         yield true;

@@ -42,6 +42,16 @@ class LivenessTest {
   }
 
   @Test
+  void aRouteThatHasGrownLongerIsAllowedForAtOnce() {
+    ping(1000);
+    liveness.ponged(1001);
+    ping(2000);
+    liveness.kernelMeasured(45);
+    assertThat(liveness.isSuspect(2339)).isFalse();
+    assertThat(liveness.isSuspect(2340)).isTrue();
+  }
+
+  @Test
   void stallsInARowDoNotPassForDistance() {
     ping(1000);
     liveness.ponged(1000);

@@ -26,8 +26,8 @@ import org.peerlog.config.Settings;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.transport.netty.socket.Connection;
 import org.peerlog.transport.netty.socket.IoThread;
-import org.peerlog.transport.netty.socket.KeepAlive;
 import org.peerlog.transport.netty.socket.Stack;
+import org.peerlog.transport.netty.socket.TcpOptions;
 import org.peerlog.transport.netty.socket.Tls;
 import org.peerlog.trust.TrustException;
 import org.slf4j.Logger;
@@ -148,8 +148,7 @@ public final class Handshaker {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        KeepAlive.enable(channel.config());
+        TcpOptions.apply(channel.config());
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         // The greeting keeps the time, by a clock that leaves out our own pauses.
         channel.config().setConnectTimeoutMillis(0);

@@ -2,8 +2,10 @@ package org.peerlog.transport.netty.socket;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -49,6 +51,18 @@ public final class Connection {
 
   public Channel channel() {
     return channel;
+  }
+
+  /**
+   * The kernel's smoothed estimate, or 0 if it can't be had. The other end's kernel acknowledges
+   * packets however busy or paused its process is, so this measures distance alone.
+   */
+  public long roundTripNanos() {
+    try {
+      return channel instanceof EpollSocketChannel socket ? 1000 * socket.tcpInfo().rtt() : 0;
+    } catch (ChannelException closed) {
+      return 0;
+    }
   }
 
   public void allowFrames(int bytes) {
