@@ -12,7 +12,7 @@ give each node a namespace and an address. Choosing packets by port is less code
 
 ## Lone packets
 
-`LossTrial` (commit TRIAL; removed since, with its QUIC library) opens 300 TLS connections, and sends 300 bytes on each twice a second, at
+`LossTrial` (commit 8672c47; removed since, with its QUIC library) opens 300 TLS connections, and sends 300 bytes on each twice a second, at
 random times, for 30 s: 18,000 messages, of which about 90 are lost. The network has 40 ms round trips, 10 ms of jitter, and 0.5% loss each way, on
 Linux 7.3. A message that is not lost takes 23 ms. The 99.75th percentile is therefore the typical lost one. Each row is one run, and five ran at once
 on a busy machine, so the CPU figures (both ends, acknowledgements included) are rough: the first two rows do the same work.
