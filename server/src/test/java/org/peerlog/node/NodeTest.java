@@ -27,6 +27,7 @@ import org.peerlog.access.Issuer;
 import org.peerlog.client.Changes;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
 import org.peerlog.client.RefusedException;
 import org.peerlog.config.ConfigException;
 import org.peerlog.membership.ClusterInit;
@@ -87,6 +88,32 @@ class NodeTest {
     }
     eventually(
         () -> disclosedBySmelt().equals(Set.of("acme dana alloy 1", "acme jwt:dana alloy 1")));
+  }
+
+  @Test
+  void anAbsentRowIsNotFoundWhateverItsValuesWouldCall() throws IOException {
+    start(0, "data");
+    start(1, "data");
+    awaitServing();
+    PeerClient acme = cluster.owner("acme");
+    PeerClient smelt = cluster.owner("smelt");
+    smelt.installRules(
+        ".decl made(part: text, maker: text). status(al, ok). .export made, status.");
+    smelt.write(new Changes().add("made", "al", "smelt"));
+
+    // Once the row gives Maker a value, the first atom can be called first.
+    Query query = Query.of("?- status@Maker(Part, Status), made@smelt(Part, Maker).");
+    assertThat(acme.why(query, List.of("smelt", "al", "ok")).by()).isEqualTo("query");
+    for (Object maker : List.of("nobody", "No Such Name", 7, "acme")) {
+      assertThatThrownBy(() -> acme.why(query, List.of(maker, "al", "ok")), "%s", maker)
+          .isInstanceOfSatisfying(
+              RefusedException.class, e -> assertThat(e.status()).isEqualTo(404));
+    }
+
+    // Now the answer itself is incomplete, so nobody can say that the row is absent.
+    smelt.write(new Changes().add("made", "al", "nobody"));
+    assertThatThrownBy(() -> acme.why(query, List.of("nobody", "al", "ok")))
+        .hasMessageContaining("unknown_peer");
   }
 
   @Test

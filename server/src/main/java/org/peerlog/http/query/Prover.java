@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +53,29 @@ final class Prover {
               .formatted(row.length, query.columns().size()));
     }
     if (query.ordering() == null || query.ordering().limit() == Ordering.NO_LIMIT) {
-      return proveTrue(question, row);
+      long started = System.nanoTime();
+      return proveTrue(question, row)
+          .exceptionallyCompose(
+              failure ->
+                  mayBeTheRowsFault(failure)
+                      ? proveIfFound(
+                          question.after(Duration.ofNanos(System.nanoTime() - started)), row)
+                      : CompletableFuture.failedFuture(failure));
     }
     // A row that is true may still be beyond the limit, and so not in the answer.
+    return proveIfFound(question, row);
+  }
+
+  /**
+   * A row that is not in the answer may name a peer that does not exist, or cause another error
+   * that the query itself never meets. Only the whole answer can tell.
+   */
+  private static boolean mayBeTheRowsFault(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof Refusal refusal && (refusal.status() == 400 || refusal.status() == 403);
+  }
+
+  private CompletableFuture<Value> proveIfFound(Question question, Value[] row) {
     return findThen(
         question, found -> Arrays.equals(found, row), (pinned, _) -> proveTrue(pinned, row));
   }
