@@ -4,12 +4,13 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
-import de.siegmar.fastcsv.writer.QuoteStrategies;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.peerlog.client.Values;
 import org.peerlog.client.Verdict;
 
@@ -18,6 +19,27 @@ public enum Format {
   TABLE,
   CSV,
   JSON;
+
+  /** The console's {@code csv.js} has the same rule. */
+  private static final Pattern LOOKS_LIKE_A_FORMULA =
+      Pattern.compile("[\\t\\r\\n]|\\s*[=+\\-@＝＋－＠]", Pattern.UNICODE_CHARACTER_CLASS);
+
+  /**
+   * Unquoted, a row of one empty text would be a blank line, which readers skip. And some
+   * spreadsheets start a new cell, which may be a formula, after a semicolon or a tab.
+   */
+  private static final QuoteStrategy QUOTING =
+      new QuoteStrategy() {
+        @Override
+        public boolean quoteValue(int line, int field, String value) {
+          return value.contains(";") || value.contains("\t");
+        }
+
+        @Override
+        public boolean quoteEmpty(int line, int field) {
+          return true;
+        }
+      };
 
   /** A table for a person, CSV for a pipe. */
   public static Format suitable() {
@@ -46,15 +68,18 @@ public enum Format {
 
   private static void printCsv(PrintWriter out, List<String> columns, List<List<Object>> rows)
       throws IOException {
-    // Unquoted, a row of one empty text would be a blank line, which readers skip.
     CsvWriter csv =
-        CsvWriter.builder()
-            .lineDelimiter(LineDelimiter.LF)
-            .quoteStrategy(QuoteStrategies.EMPTY)
-            .build(out);
+        CsvWriter.builder().lineDelimiter(LineDelimiter.LF).quoteStrategy(QUOTING).build(out);
     csv.writeRecord(columns);
-    rows.forEach(row -> csv.writeRecord(row.stream().map(Values::format).toList()));
+    rows.forEach(row -> csv.writeRecord(row.stream().map(Format::cell).toList()));
     csv.flush();
+  }
+
+  /** Text that a spreadsheet would run gets a leading apostrophe. JSON keeps it exact. */
+  private static String cell(Object value) {
+    return value instanceof String text && LOOKS_LIKE_A_FORMULA.matcher(text).lookingAt()
+        ? "'" + text
+        : Values.format(value);
   }
 
   private static void printJson(

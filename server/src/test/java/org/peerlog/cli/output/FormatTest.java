@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerlog.client.Verdict;
 
@@ -26,10 +27,31 @@ class FormatTest {
   }
 
   @Test
-  void csvKeepsEveryValueExactly() throws IOException {
+  void csvKeepsOrdinaryValuesExactly() throws IOException {
     assertThat(print(Format.CSV, COLUMNS, List.of(List.of("a,\"b\"\n", 1L))))
         .isEqualTo("Part,N\n\"a,\"\"b\"\"\n\",1\n");
     assertThat(print(Format.CSV, List.of("X"), List.of(List.of("")))).isEqualTo("X\n\"\"\n");
+  }
+
+  @Test
+  void csvGivesASpreadsheetNoFormula() throws IOException {
+    List<List<Object>> rows =
+        Stream.<Object>of(
+                "=HYPERLINK(A1)", " +1", "-A1", "@SUM(A1)", "＝A1", "\tx", "a;=A1", "a=b", -5L)
+            .map(List::of)
+            .toList();
+    assertThat(print(Format.CSV, List.of("X"), rows).lines())
+        .containsExactly(
+            "X",
+            "'=HYPERLINK(A1)",
+            "' +1",
+            "'-A1",
+            "'@SUM(A1)",
+            "'＝A1",
+            "\"'\tx\"",
+            "\"a;=A1\"",
+            "a=b",
+            "-5");
   }
 
   @Test
