@@ -100,6 +100,9 @@ public final class IdentityProvider {
       if (name == null || name.length() > MAX_NAME_CHARS || expires == null) {
         throw new BadJWTException("it needs an expiry and a short " + nameClaim);
       }
+      if (name.chars().anyMatch(Character::isISOControl)) {
+        throw new BadJWTException("its " + nameClaim + " has a control character");
+      }
       // The prefix keeps a provider's user apart from a named token, in the disclosure log.
       var caller = new Caller("jwt:" + name, Role.AUDITOR);
       verified.put(Token.hash(jwt), new Verified(caller, expires.toInstant().toEpochMilli()));

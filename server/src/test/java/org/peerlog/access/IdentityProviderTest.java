@@ -50,6 +50,10 @@ class IdentityProviderTest {
             "another audience", issuer.sign(goodClaims().audience("payroll")),
             "another issuer", issuer.sign(goodClaims().issuer("https://id.smelt.example")),
             "garbage", "a.b.c");
+    assertThatThrownBy(
+            () -> provider.verify(issuer.sign(goodClaims().subject("dana\nINFO forged"))))
+        .isInstanceOf(UnauthenticatedException.class)
+        .hasMessageNotContaining("forged");
     refused.forEach(
         (why, jwt) -> {
           assertThatThrownBy(() -> provider.verify(jwt), why)
