@@ -55,12 +55,12 @@ final class Prover {
     if (query.ordering() == null || query.ordering().limit() == Ordering.NO_LIMIT) {
       long started = System.nanoTime();
       return proveTrue(question, row)
-          .exceptionallyCompose(
+          .recover(
               failure ->
                   mayBeTheRowsFault(failure)
                       ? proveIfFound(
                           question.after(Duration.ofNanos(System.nanoTime() - started)), row)
-                      : CompletableFuture.failedFuture(failure));
+                      : Future.failedFuture(failure));
     }
     // A row that is true may still be beyond the limit, and so not in the answer.
     return proveIfFound(question, row);
@@ -75,7 +75,7 @@ final class Prover {
     return cause instanceof Refusal refusal && (refusal.status() == 400 || refusal.status() == 403);
   }
 
-  private CompletableFuture<Value> proveIfFound(Question question, Value[] row) {
+  private Future<Value> proveIfFound(Question question, Value[] row) {
     return findThen(
         question, found -> Arrays.equals(found, row), (pinned, _) -> proveTrue(pinned, row));
   }
