@@ -48,9 +48,9 @@ final class Gate {
           "this copy of %s is waiting for its partner; ask the other copy, or try again shortly"
               .formatted(peer.name()));
     }
-    // A JWT can't be revoked, and the request that it began may outlast it.
+    // A JWT or an owner's proof can't be revoked, and the request that it began may outlast it.
     Runnable tokenCheck =
-        IdentityProvider.looksLikeJwt(secret)
+        IdentityProvider.looksLikeJwt(secret) || OwnerProof.looksLikeOne(secret)
             ? () -> {}
             : () -> keyring.identify(secret, access.clock().millis());
     return identify(exchange, peer, keyring, secret)
@@ -99,7 +99,6 @@ final class Gate {
   }
 
   private Call authorise(Call call, ApiRoute route, String secret) {
-
     if (!call.caller().role().includes(route.role())) {
       throw Refusal.forbidden("only the peer's owner may do this; use an owner's token");
     }
