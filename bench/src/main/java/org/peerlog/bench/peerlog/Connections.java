@@ -49,7 +49,7 @@ final class Connections implements AutoCloseable {
   }
 
   /** A JSON request. */
-  record Post(URI node, String path, String token, byte[] json) {}
+  record Request(HttpMethod method, URI node, String path, String token, byte[] json) {}
 
   private static final int CHUNK_BYTES = 1 << 16;
 
@@ -66,19 +66,22 @@ final class Connections implements AutoCloseable {
   }
 
   /** Blocks until the response has ended, and returns its status. */
-  int send(Post post, Duration timeout, Body body) throws IOException {
+  int send(Request request, Duration timeout, Body body) throws IOException {
     long end = System.nanoTime() + timeout.toNanos();
-    SimpleChannelPool pool = pools.computeIfAbsent(post.node, this::pool);
+    SimpleChannelPool pool = pools.computeIfAbsent(request.node, this::pool);
     Channel channel = acquire(pool);
-    var request =
+    var message =
         new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, HttpMethod.POST, post.path, Unpooled.wrappedBuffer(post.json));
-    request
+            HttpVersion.HTTP_1_1,
+            request.method,
+            request.path,
+            Unpooled.wrappedBuffer(request.json));
+    message
         .headers()
-        .set(HttpHeaderNames.HOST, post.node.getAuthority())
-        .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + post.token)
+        .set(HttpHeaderNames.HOST, request.node.getAuthority())
+        .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + request.token)
         .set(HttpHeaderNames.CONTENT_TYPE, "application/json")
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, post.json.length);
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, request.json.length);
     var response = new Response(body);
     channel
         .eventLoop()
@@ -86,7 +89,7 @@ final class Connections implements AutoCloseable {
             () -> {
               channel.pipeline().addLast(response);
               var _ =
-                  channel.writeAndFlush(request).addListener(sent -> response.fail(sent.cause()));
+                  channel.writeAndFlush(message).addListener(sent -> response.fail(sent.cause()));
             });
     boolean reusable = false;
     try {

@@ -5,10 +5,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
-import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
-import org.peerlog.client.Answer;
 import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
 import org.peerlog.keelworks.Facts;
@@ -22,11 +19,8 @@ import org.peerlog.keelworks.Relation;
 public final class Loader {
   private Loader() {}
 
-  /** Returns the number of facts sent, which is 0 if the peer was loaded already. */
+  /** Returns the number of facts sent. */
   public static long load(Keelworks world, int peer, PeerClient owner) throws IOException {
-    if (owner.status().version() > 0 && loadedVersion(owner).isPresent()) {
-      return 0;
-    }
     long version = owner.installRules(world.practice(peer).rules());
     long rows = 0;
     for (Relation relation : Facts.relations(world, peer)) {
@@ -43,12 +37,6 @@ public final class Loader {
     }
     owner.write(new Changes().add("loaded", version + 1).ifVersion(version));
     return rows;
-  }
-
-  static OptionalLong loadedVersion(PeerClient owner) throws IOException {
-    Answer answer = owner.ask("?- loaded(Version).");
-    answer.requireComplete();
-    return answer.rows().stream().map(List::getFirst).mapToLong(value -> (Long) value).max();
   }
 
   private static InputStream csv(Keelworks world, int peer, Relation relation, AtomicLong rows) {

@@ -61,7 +61,8 @@ public final class PeerlogDeployment implements Deployment {
 
   @Override
   public long load(@Nullable String node) throws IOException {
-    try (Cluster cluster = Cluster.read(folder)) {
+    try (Cluster cluster = Cluster.read(folder);
+        var connections = new Connections(PeerlogTarget.tls(cluster, folder))) {
       Cluster.Node only = node == null ? null : cluster.node(node);
       List<String> names = world.peers();
       return Parallel.sum(
@@ -70,7 +71,10 @@ public final class PeerlogDeployment implements Deployment {
               .boxed()
               .toList(),
           PEERS_LOADING_AT_ONCE,
-          peer -> Loader.load(world, peer, cluster.owner(names.get(peer))));
+          peer ->
+              new Versions(connections).loaded(cluster.peer(names.get(peer))).isPresent()
+                  ? 0
+                  : Loader.load(world, peer, cluster.owner(names.get(peer))));
     }
   }
 

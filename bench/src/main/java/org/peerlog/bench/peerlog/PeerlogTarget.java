@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -41,6 +42,7 @@ public final class PeerlogTarget implements Target {
   private final Keelworks world;
   private final Cluster cluster;
   private final Connections connections;
+  private final Versions versions;
   private final List<Cluster.Peer> peers;
   private final Map<String, Integer> numbers = new HashMap<>();
   private final long[] loadedVersions;
@@ -49,6 +51,7 @@ public final class PeerlogTarget implements Target {
     this.world = world;
     cluster = Cluster.read(folder);
     connections = new Connections(tls(cluster, folder));
+    versions = new Versions(connections);
     peers = world.peers().stream().map(cluster::peer).toList();
     world.peers().forEach(name -> numbers.put(name, numbers.size()));
     loadedVersions = new long[peers.size()];
@@ -58,7 +61,8 @@ public final class PeerlogTarget implements Target {
         peer -> {
           String name = peers.get(peer).name();
           loadedVersions[peer] =
-              Loader.loadedVersion(cluster.owner(name))
+              versions
+                  .loaded(peers.get(peer))
                   .orElseThrow(() -> new IOException(name + " is not loaded; run `bench load`"));
           return 1;
         });
@@ -93,8 +97,7 @@ public final class PeerlogTarget implements Target {
   @Override
   public int writesTaken(int peer) throws IOException {
     Cluster.Peer at = peers.get(peer);
-    var primary = cluster.client(at.name(), at.ownerToken(), List.of(at.primary()));
-    int taken = (int) (primary.status().version() - loadedVersions[peer]);
+    int taken = (int) (versions.latest(at) - loadedVersions[peer]);
     if (taken < 0) {
       throw new IOException(at.name() + " is still catching up");
     }
@@ -174,11 +177,15 @@ public final class PeerlogTarget implements Target {
     return new Reply.Complete(answer.digest(), taken, work);
   }
 
-  private static Connections.Post post(
+  private static Connections.Request post(
       Cluster.Node node, Cluster.Peer peer, String path, String token, Map<String, ?> body)
       throws IOException {
-    return new Connections.Post(
-        node.url(), "/v1/peers/" + peer.name() + path, token, Json.MAPPER.writeValueAsBytes(body));
+    return new Connections.Request(
+        HttpMethod.POST,
+        node.url(),
+        "/v1/peers/" + peer.name() + path,
+        token,
+        Json.MAPPER.writeValueAsBytes(body));
   }
 
   private static Map<String, List<List<Object>>> byRelation(List<Writes.Fact> facts) {
@@ -186,7 +193,7 @@ public final class PeerlogTarget implements Target {
         .collect(groupingBy(fact -> fact.relation().id(), mapping(Writes.Fact::values, toList())));
   }
 
-  private static @Nullable SslContext tls(Cluster cluster, Path folder) throws IOException {
+  static @Nullable SslContext tls(Cluster cluster, Path folder) throws IOException {
     if (cluster.nodes().stream().noneMatch(node -> "https".equals(node.url().getScheme()))) {
       return null;
     }

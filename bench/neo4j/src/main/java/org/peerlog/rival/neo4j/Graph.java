@@ -96,10 +96,6 @@ final class Graph {
 
   void audit(String subject, Duration deadline, Rows rows) throws IOException {
     try (Transaction transaction = database.beginTx(deadline.toMillis(), TimeUnit.MILLISECONDS)) {
-      if (Boolean.getBoolean("bench.walk")) {
-        walk(transaction, subject, rows);
-        return;
-      }
       transaction
           .execute(AUDIT, Map.of("subject", subject, "accepted", accepted))
           .accept(
@@ -113,32 +109,6 @@ final class Graph {
                 rows.accept(cells.getBytes(US_ASCII));
                 return true;
               });
-    }
-  }
-
-  private void walk(Transaction transaction, String subject, Rows rows) throws IOException {
-    var seen = new java.util.HashSet<Node>();
-    var queue = new java.util.ArrayDeque<Node>();
-    queue.add(transaction.findNode(PART, "id", subject));
-    while (queue.poll() instanceof Node next) {
-      try (var edges = next.getRelationships(Direction.OUTGOING, USES)) {
-        for (Relationship edge : edges) {
-          Node p = edge.getEndNode();
-          if (seen.add(p)) {
-            queue.add(p);
-            var all = p.getAllProperties();
-            boolean ok =
-                (((Number) all.getOrDefault("expires", 0)).intValue() >= 20270101
-                        && java.util.Arrays.asList((String[]) accepted.get(all.get("maker")))
-                            .contains(all.get("standard")))
-                    || ((Number) all.getOrDefault("approval", 0)).intValue() >= 20270101
-                    || ((Number) all.getOrDefault("waiver", 0)).intValue() >= 20270101;
-            rows.accept(
-                (all.get("id") + "," + all.get("maker") + (ok ? ",certified" : ",uncertified"))
-                    .getBytes(US_ASCII));
-          }
-        }
-      }
     }
   }
 

@@ -1,0 +1,58 @@
+package org.peerlog.bench.peerlog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.peerlog.bench.report.Json;
+import org.peerlog.client.Cluster;
+
+/**
+ * Asks a peer's primary for its versions. The Java client is not used, since it sends a read-only
+ * form of its token, which the older nodes that the benchmark must also measure do not know.
+ */
+record Versions(Connections connections) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(35);
+
+  long latest(Cluster.Peer peer) throws IOException {
+    return send(peer, HttpMethod.GET, "/status", new byte[0]).getFirst().path("version").asLong();
+  }
+
+  /** The version at which the initial load ended, if it has. */
+  OptionalLong loaded(Cluster.Peer peer) throws IOException {
+    if (latest(peer) == 0) {
+      return OptionalLong.empty();
+    }
+    byte[] query = Json.MAPPER.writeValueAsBytes(Map.of("query", "?- loaded(Version)."));
+    List<JsonNode> lines = send(peer, HttpMethod.POST, "/query", query);
+    if (!lines.getLast().path("status").asText().equals("complete")) {
+      throw new IOException(peer.name() + " could not say if it is loaded: " + lines.getLast());
+    }
+    return lines.stream()
+        .flatMap(line -> line.path("rows").valueStream())
+        .mapToLong(row -> row.path(0).asLong())
+        .max();
+  }
+
+  private List<JsonNode> send(Cluster.Peer peer, HttpMethod method, String path, byte[] json)
+      throws IOException {
+    var request =
+        new Connections.Request(
+            method,
+            peer.primary().url(),
+            "/v1/peers/" + peer.name() + path,
+            peer.ownerToken(),
+            json);
+    var body = new ByteArrayOutputStream();
+    int status =
+        connections.send(request, TIMEOUT, bytes -> bytes.readBytes(body, bytes.readableBytes()));
+    if (status != 200) {
+      throw new IOException("%s answered %s with HTTP %s".formatted(peer.name(), path, status));
+    }
+    return Json.MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(body.toByteArray()).readAll();
+  }
+}
