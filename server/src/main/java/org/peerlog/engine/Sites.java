@@ -211,7 +211,7 @@ final class Sites {
     long spent = site.fuelSpent();
     try {
       Fuel.runPaidBy(
-          new PlanningFuel(requireNonNull(slot.memory), site::spendFuel),
+          new SliceFuel(requireNonNull(slot.memory), site::spendFuel),
           () -> site.work(sink, now, Math.max(0, slot.deadline - now)));
     } catch (FaultException e) {
       giveUp(slot, e.kind(), e.subject());

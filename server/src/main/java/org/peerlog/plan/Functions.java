@@ -7,6 +7,7 @@ import java.util.function.IntUnaryOperator;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.error.KindErrors;
+import org.peerlog.memory.Fuel;
 import org.peerlog.value.Date;
 import org.peerlog.value.Int;
 import org.peerlog.value.Kind;
@@ -22,11 +23,17 @@ final class Functions {
   /** A rule can double a text at every step, so {@code concat} needs a limit. */
   private static final int MAX_CONCAT_BYTES = 64 << 10;
 
+  /** Looking at each character costs as much as copying this many bytes. */
+  private static final long SEARCH_COST = 16;
+
   private static final int NEXT_LINE = 0x85;
 
   private Functions() {}
 
   static boolean compare(Literal.Comparison.Operator operator, Value left, Value right) {
+    if (left instanceof Text text) {
+      Fuel.spendOnBytes(text.utf8().length);
+    }
     return switch (operator) {
       case EQUAL -> left.equals(right);
       case NOT_EQUAL -> !left.equals(right);
@@ -48,6 +55,7 @@ final class Functions {
 
   /** By Knuth, Morris and Pratt. The JDK's search takes quadratic time on texts chosen for it. */
   private static boolean contains(byte[] text, byte[] piece) {
+    Fuel.spendOnBytes(SEARCH_COST * ((long) text.length + piece.length));
     if (piece.length > text.length) {
       return false;
     }
@@ -150,6 +158,9 @@ final class Functions {
    * @param second ignored by a function of one argument
    */
   static Value apply(Expression.Function function, Value first, Value second) {
+    if (first instanceof Text text) {
+      Fuel.spendOnBytes(SEARCH_COST * text.utf8().length);
+    }
     return switch (function) {
       case RATIO -> ratio(number(function, first), number(function, second));
       case LOWER -> mapCodePoints(text(function, first), Character::toLowerCase);

@@ -107,16 +107,16 @@ record AbuseRun(
                       || line.contains("OutOfMemory")
                       || line.contains("StackOverflow"))
           .limit(3)
-          .forEach(line -> findings.fault(node.name() + " logged: " + line));
+          .forEach(line -> findings.faultOfNode(node.name() + " logged: " + line));
     }
     if (!process.isRunning()) {
-      findings.fault(node.name() + " died");
+      findings.faultOfNode(node.name() + " died");
       return;
     }
     Instant limit = Instant.now().plus(SETTLING);
     for (double held = heldBytes(node); held > 0; held = heldBytes(node)) {
       if (Instant.now().isAfter(limit)) {
-        findings.fault(
+        findings.faultOfNode(
             "%s still holds %.0f bytes for requests that are over".formatted(node.name(), held));
         return;
       }

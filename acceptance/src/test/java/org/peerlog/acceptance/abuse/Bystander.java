@@ -57,7 +57,9 @@ final class Bystander {
         threads.execute(
             () -> {
               audit(auditors.get(number % auditors.size()), findings);
-              times.add(Duration.ofNanos(System.nanoTime() - due));
+              Duration taken = Duration.ofNanos(System.nanoTime() - due);
+              times.add(taken);
+              findings.audited(taken);
               if (number % AUDITS_PER_WRITE == 0) {
                 write(number, findings);
               }

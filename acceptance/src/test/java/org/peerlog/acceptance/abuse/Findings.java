@@ -12,6 +12,7 @@ final class Findings {
 
   private final Map<String, Map<String, Integer>> outcomes = new TreeMap<>();
   private final Map<String, Duration> overruns = new TreeMap<>();
+  private final Map<String, List<Duration>> auditsDuring = new TreeMap<>();
   private final List<String> underWay = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
 
@@ -21,6 +22,11 @@ final class Findings {
 
   synchronized void ended(String kind) {
     underWay.remove(kind);
+  }
+
+  /** An audit by the well-behaved client has just ended. */
+  synchronized void audited(Duration time) {
+    underWay.forEach(kind -> auditsDuring.computeIfAbsent(kind, _ -> new ArrayList<>()).add(time));
   }
 
   synchronized void count(String kind, String outcome) {
@@ -40,6 +46,11 @@ final class Findings {
     }
   }
 
+  /** What was found at a node after the run, which is never left out. */
+  synchronized void faultOfNode(String what) {
+    faults.addFirst(what);
+  }
+
   synchronized List<String> faults() {
     return List.copyOf(faults);
   }
@@ -52,6 +63,11 @@ final class Findings {
           text.append("  %-22s%s".formatted(kind, counts));
           if (overruns.get(kind) instanceof Duration time) {
             text.append("; one ended %d ms after its deadline".formatted(time.toMillis()));
+          }
+          if (auditsDuring.get(kind) instanceof List<Duration> times) {
+            text.append(
+                "%n  %-22smeanwhile, %s"
+                    .formatted("", new Bystander.Times(times.stream().sorted().toList())));
           }
           text.append('\n');
         });

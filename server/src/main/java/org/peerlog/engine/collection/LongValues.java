@@ -1,5 +1,6 @@
 package org.peerlog.engine.collection;
 
+import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -41,6 +42,7 @@ final class LongValues {
     for (ByteReader in = shortened.reader(); in.remaining() > 0; ) {
       length += next(in).length();
     }
+    Fuel.spendOnBytes(length);
     var out = new ByteWriter(length);
     for (ByteReader in = shortened.reader(); in.remaining() > 0; ) {
       out.putRaw(next(in));

@@ -6,6 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
 import org.peerlog.value.SecretSeed;
@@ -135,6 +136,7 @@ public final class RowSet {
   }
 
   private static int hash(long tag, Row key) {
+    Fuel.spendOnBytes(key.length());
     return (int) key.hash(HashCommon.mix(SecretSeed.VALUE + tag));
   }
 

@@ -113,9 +113,11 @@ public final class Evaluator {
     var limits = peer.query.limits;
     int fuel = plan.isSelfContained() ? limits.inlineFuel() : limits.sliceFuel();
     var builder = new ExpansionBuilder(plan, usage, fuel, workspace.emptyEffects());
+    workspace.usage = usage;
     try {
       work.accept(new Interpreter(peer, usage), builder);
     } finally {
+      workspace.usage = null;
       workspace.dropLargeBuffer();
       usage.releaseMemory();
     }

@@ -232,6 +232,7 @@ final class Interpreter {
   private Page counted(Step.Lookup lookup, Page page, boolean isFirst, Output out) {
     usage.fuel += LOOKUP_FUEL;
     usage.factsRead += page.rows();
+    usage.allocate(Usage.longTextBytes(page.cells()));
     usage.noteOwnRead(out.plan(), lookup.index().relation(), isFirst ? 1 : 0, page.rows());
     return page;
   }

@@ -7,6 +7,19 @@ import org.peerlog.value.Value;
 
 /** A loop of the interpreter that ran out of fuel, with its own copy of the rule's variables. */
 public sealed interface Paused {
+  /** A reference to a value, and the value apart from a long text. */
+  long VALUE_BYTES = 48;
+
+  Value[] frame();
+
+  /** About what it holds while it waits. */
+  default long memoryBytes() {
+    Value[] cells = this instanceof InJoin join ? join.page().cells() : Value.NONE;
+    return VALUE_BYTES * (cells.length + (long) frame().length)
+        + Usage.longTextBytes(cells)
+        + Usage.longTextBytes(frame());
+  }
+
   /** A join that has yet to read the page from this row on, and the pages after it. */
   record InJoin(Branch branch, Match match, boolean negated, Page page, int row, Value[] frame)
       implements Paused {}

@@ -3,10 +3,12 @@ package org.peerlog.engine.evaluation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.plan.Plan;
 import org.peerlog.store.Snapshot;
+import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /** What the making of one expansion has used so far: fuel, memory and facts. */
@@ -21,6 +23,8 @@ final class Usage {
 
   /** So much comes out of the worker's own memory, so that most expansions reserve nothing. */
   private static final long UNRESERVED_BYTES = 64 << 10;
+
+  private static final int LONGEST_SHORT_TEXT = 256;
 
   int fuel;
   int factsRead;
@@ -60,6 +64,17 @@ final class Usage {
   Value made(Value value) {
     allocate(value.mostEncodedBytes());
     return value;
+  }
+
+  /** Short values are paid for by the row. */
+  static long longTextBytes(@Nullable Value[] values) {
+    long total = 0;
+    for (Value value : values) {
+      if (value instanceof Text text && text.utf8().length > LONGEST_SHORT_TEXT) {
+        total += text.utf8().length;
+      }
+    }
+    return total;
   }
 
   void allocate(long more) {

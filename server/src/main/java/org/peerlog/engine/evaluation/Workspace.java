@@ -1,5 +1,6 @@
 package org.peerlog.engine.evaluation;
 
+import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteWriter;
 
 /** What all the evaluations of one worker share. Confined to that worker. */
@@ -13,6 +14,9 @@ public final class Workspace {
 
   /** A cache entry that is being read or written. */
   final ByteWriter entry = new ByteWriter(256);
+
+  /** That of the expansion being made, if one is. */
+  @Nullable Usage usage;
 
   private final long[] expected = new long[PREFETCH_GROUP];
   private int expectedCount;
@@ -42,6 +46,14 @@ public final class Workspace {
       prefetched = cache.prefetch(expected, expectedCount);
     }
     expectedCount = 0;
+  }
+
+  /** Counts fuel against the expansion being made, so that it pauses. False if there is none. */
+  public boolean spendInExpansion(int fuel) {
+    if (usage != null) {
+      usage.fuel += fuel;
+    }
+    return usage != null;
   }
 
   ByteWriter emptyEffects() {

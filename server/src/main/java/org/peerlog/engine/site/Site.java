@@ -43,6 +43,7 @@ public final class Site {
   private final Directory directory;
   private final EngineLimits limits;
   private final MemoryAccount memory;
+  private final Workspace workspace;
   private final Agenda agenda;
   private final Outbox outbox;
   private final Reporter reporter;
@@ -74,6 +75,7 @@ public final class Site {
       long id) {
     this.terms = terms;
     this.memory = memory;
+    this.workspace = workspace;
     query = first.query();
     node = context.node();
     limits = context.limits();
@@ -179,7 +181,9 @@ public final class Site {
 
   /** For work that was done on its behalf during a slice. */
   public void spendFuel(int fuel) {
-    agenda.spend(fuel);
+    if (!workspace.spendInExpansion(fuel)) {
+      agenda.spend(fuel);
+    }
   }
 
   public long fuelSpent() {

@@ -102,7 +102,7 @@ final class AwaitTable extends CallTable {
       send(header, seed, arguments);
     } else if (isNewFrame && outcomes.get(seed) instanceof Outcome outcome) {
       int newest = parked.newest(seed);
-      parked.resumeLater(newest, parked.older(newest), outcome.point, outcome.value);
+      parked.resumeLater(newest, parked.older(newest), outcome.point, outcome::value);
     }
   }
 
@@ -147,8 +147,9 @@ final class AwaitTable extends CallTable {
   }
 
   private void conclude(int seed, Outcome outcome) {
+    context.memory.reserve(outcome.value.length());
     outcomes.set(seed, outcome);
-    parked.resumeLater(parked.newest(seed), Chains.END, outcome.point, outcome.value);
+    parked.resumeLater(parked.newest(seed), Chains.END, outcome.point, outcome::value);
   }
 
   /** Decodes each value only when the fold asks for it, so that they are never all in memory. */

@@ -110,7 +110,15 @@ public class GoalTable implements Subgoal.Owner {
       }
       // The innermost loop comes first, and is resumed first, so that few are paused at once.
       for (Paused rest : expansion.paused().reversed()) {
-        context.agenda.addFirst(level, () -> apply(evaluator.resume(rest), subgoal));
+        long bytes = rest.memoryBytes();
+        context.memory.reserve(bytes);
+        context.agenda.addFirst(
+            level,
+            () -> {
+              Expansion resumed = evaluator.resume(rest);
+              context.memory.release(bytes);
+              apply(resumed, subgoal);
+            });
       }
     }
   }

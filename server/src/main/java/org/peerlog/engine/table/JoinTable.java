@@ -72,10 +72,9 @@ final class JoinTable extends CallTable {
 
   @Override
   void answered(int seed, int answer) {
-    Row row = answers.row(answer);
-    int key = keyOf(seed, row);
+    int key = keyOf(seed, answers.row(answer));
     answersByKey.add(key);
-    parked.resumeLater(parked.newest(key), Chains.END, onward, row);
+    parked.resumeLater(parked.newest(key), Chains.END, onward, () -> answers.row(answer));
   }
 
   /** Both frames and answers start with the probes. */
@@ -110,7 +109,7 @@ final class JoinTable extends CallTable {
       return new QueryRows(both.width(), projection);
     }
     var rest = new ResumePoint(onward.live(), both, second.next());
-    var seen = new RowSet(context.memory);
+    var seen = RowSet.sharingLongValues(context.memory);
     return new Inbox() {
       @Override
       public int width() {
@@ -121,7 +120,7 @@ final class JoinTable extends CallTable {
       public void answer(long tag, Row answer) {
         int added = seen.add(0, answer);
         if (RowSet.isNew(added)) { // The first call of a query has one frame.
-          parked.resumeLater(0, Chains.END, rest, seen.row(added));
+          parked.resumeLater(0, Chains.END, rest, () -> seen.row(added));
         }
       }
     };

@@ -2,6 +2,7 @@ package org.peerlog.engine.table;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.evaluation.ResumePoint;
@@ -55,7 +56,7 @@ final class Supplementary {
   /**
    * Puts it on the agenda to resume the frames from {@code newest} back to just before {@code end}.
    */
-  void resumeLater(int newest, int end, ResumePoint point, Row answer) {
+  void resumeLater(int newest, int end, ResumePoint point, Supplier<Row> answer) {
     if (newest == end) {
       return;
     }
@@ -63,9 +64,10 @@ final class Supplementary {
     agenda.add(
         caller.level(),
         () -> {
+          Row row = answer.get(); // Only now, since it may be a large copy.
           int frame = newest;
           do {
-            resume(frame, point, answer);
+            resume(frame, point, row);
             frame = older(frame);
           } while (frame != end && agenda.hasFuel());
           resumeLater(frame, end, point, answer);

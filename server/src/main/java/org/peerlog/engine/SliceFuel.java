@@ -6,12 +6,13 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
 
 /**
- * Pays for the plans that a site makes in one slice. A plan can't be paused half-way, so much
- * planning ends the slice as soon as may be, and far too much ends the query as too big. Large
- * queries never meet that, since they are planned before they reach the engine.
+ * Pays for the work in one of a site's slices that the engine does not count by itself: making
+ * plans, and handling long texts. Such work can't be paused half-way, so much of it ends the slice
+ * as soon as may be, and far too much ends the query as too big. A large query's own text is
+ * planned before it reaches the engine.
  */
-final class PlanningFuel implements Fuel.Payer {
-  /** Ordinary plans are made once and shared, so the query that happens to be first goes free. */
+final class SliceFuel implements Fuel.Payer {
+  /** Ordinary plans are made once and shared, so a small amount is not held against the query. */
   private static final long FREE_STEPS = 16_384;
 
   private static final long MOST_STEPS = 2_000_000;
@@ -23,7 +24,7 @@ final class PlanningFuel implements Fuel.Payer {
   /**
    * @param slice takes fuel from the site's slice
    */
-  PlanningFuel(MemoryAccount memory, IntConsumer slice) {
+  SliceFuel(MemoryAccount memory, IntConsumer slice) {
     this.memory = memory;
     this.slice = slice;
   }
