@@ -10,10 +10,18 @@ package org.peerlog.plan;
  *     relation has to keep
  * @param once whether nothing later reads what this step binds, so that one match is as good as
  *     many
+ * @param distinct for a lookup, whether nothing reads any column that it binds except the index's
+ *     next after the key, so that one fact for each value of that column is as good as all
  * @param callSite numbers the plan's calls from 0; unused for other steps
  */
 public record Branch(
-    Step step, Branch[] next, Branch[] refuted, int[] live, boolean once, int callSite) {
+    Step step,
+    Branch[] next,
+    Branch[] refuted,
+    int[] live,
+    boolean once,
+    boolean distinct,
+    int callSite) {
   /** Shared, so that a look at it costs no wait for memory. */
   public static final Branch[] NONE = {};
 }

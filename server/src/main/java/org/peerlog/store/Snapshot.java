@@ -32,6 +32,17 @@ public interface Snapshot {
   Page read(Index index, Value[] key);
 
   /**
+   * Like {@link #read}, for a caller that wants only the values of the index's next column after
+   * the key. Of the facts that share such a value, all but one may be left out. This is a <i>skip
+   * scan</i>: it finds the two suppliers of a rivet without reading the rivet's 10,000 uses.
+   *
+   * @param key has at least one column, and fewer than the index
+   */
+  default Page readDistinct(Index index, Value[] key) {
+    return read(index, key);
+  }
+
+  /**
    * A fingerprint of what a {@link #read} depends on: the relation, the index's leading column and
    * its value; or the whole relation, if the key is empty.
    */

@@ -131,17 +131,29 @@ final class History {
 
     @Override
     public Page read(Index index, Value[] key) {
+      return page(matching(index, key));
+    }
+
+    private List<List<Value>> matching(Index index, Value[] key) {
       if (!program().indexes().get(index.ordinal()).equals(index)) {
         throw new AssertionError(index + " is not an index of version " + version);
       }
-      return page(
-          state.facts().getOrDefault(index.relation(), List.of()).stream()
-              .filter(
-                  row ->
-                      IntStream.range(0, key.length)
-                          .allMatch(i -> key[i].equals(row.get(index.columns().get(i)))))
-              .sorted((a, b) -> Arrays.compare(inOrder(index, a), inOrder(index, b)))
-              .toList());
+      return state.facts().getOrDefault(index.relation(), List.of()).stream()
+          .filter(
+              row ->
+                  IntStream.range(0, key.length)
+                      .allMatch(i -> key[i].equals(row.get(index.columns().get(i)))))
+          .sorted((a, b) -> Arrays.compare(inOrder(index, a), inOrder(index, b)))
+          .toList();
+    }
+
+    /** Leaves out all that it may, and keeps the last fact where a store would keep the first. */
+    @Override
+    public Page readDistinct(Index index, Value[] key) {
+      Map<Value, List<Value>> chosen = new LinkedHashMap<>();
+      matching(index, key)
+          .forEach(row -> chosen.put(row.get(index.columns().get(key.length)), row));
+      return page(List.copyOf(chosen.values()));
     }
 
     private static Value[] inOrder(Index index, List<Value> row) {

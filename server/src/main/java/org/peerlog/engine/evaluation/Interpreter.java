@@ -67,7 +67,14 @@ final class Interpreter {
     if (step instanceof Step.Emit emit) {
       out.answer(emit.answer(), frame);
     } else if (step instanceof Step.Lookup lookup) {
-      join(branch, lookup.match(), lookup.negated(), read(lookup, frame, out), 0, frame, out);
+      join(
+          branch,
+          lookup.match(),
+          lookup.negated(),
+          read(lookup, branch.distinct(), frame, out),
+          0,
+          frame,
+          out);
     } else if (step instanceof Step.Forward forward) {
       out.call(branch, forward.target(), frame);
     } else if (step instanceof Step.Call call) {
@@ -223,10 +230,10 @@ final class Interpreter {
     return answers;
   }
 
-  private Page read(Step.Lookup lookup, Value[] frame, Output out) {
+  private Page read(Step.Lookup lookup, boolean distinct, Value[] frame, Output out) {
     Value[] key = lookup.key().in(frame);
     usage.dependOn(lookup.index(), key);
-    return counted(lookup, peer.read(lookup.index(), key), true, out);
+    return counted(lookup, peer.read(lookup.index(), key, distinct), true, out);
   }
 
   private Page counted(Step.Lookup lookup, Page page, boolean isFirst, Output out) {

@@ -94,9 +94,9 @@ public final class PeerContext {
     return inlineResults;
   }
 
-  Page read(Index index, Value[] key) {
+  Page read(Index index, Value[] key, boolean distinct) {
     try {
-      return snapshot.read(index, key);
+      return distinct ? snapshot.readDistinct(index, key) : snapshot.read(index, key);
     } catch (UnreadableException _) {
       throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, id);
     }

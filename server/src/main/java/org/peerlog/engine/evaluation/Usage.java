@@ -48,7 +48,10 @@ final class Usage {
 
   void dependOn(Index index, Value[] key) {
     if (isRepeatable) {
-      lookups.add(Snapshot.keyHash(index, key));
+      int keyHash = Snapshot.keyHash(index, key);
+      if (!lookups.contains(keyHash)) {
+        lookups.add(keyHash);
+      }
       isRepeatable = lookups.size() <= MOST_LOOKUPS;
     }
   }

@@ -92,7 +92,15 @@ final class StepTree {
               STEP_STEPS + live.cardinality() / 8, (long) Integer.BYTES * live.cardinality());
           // The first slots are the same in every frame, and need not be kept.
           int[] kept = live.stream().filter(slot -> slot >= Plan.BINDING_SLOT).toArray();
-          branches.add(new Branch(step, next, refuted, kept, once, callSite));
+          branches.add(
+              new Branch(
+                  step,
+                  next,
+                  refuted,
+                  kept,
+                  once,
+                  step instanceof Step.Lookup lookup && isDistinct(lookup, later),
+                  callSite));
           if (calls) {
             this.calls.put(callSite, branches.getLast());
           }
@@ -103,6 +111,19 @@ final class StepTree {
               .forEach(read::set);
         });
     return branches.toArray(Branch.NONE);
+  }
+
+  /** See {@link Branch#distinct}. */
+  private static boolean isDistinct(Step.Lookup lookup, BitSet readLater) {
+    List<Integer> columns = lookup.index().columns();
+    int key = lookup.key().size();
+    return key > 0
+        && key + 1 < columns.size()
+        && lookup.match().comparedColumns().allMatch(columns.subList(0, key)::contains)
+        && columns.stream()
+            .skip(key + 1)
+            .flatMapToInt(column -> lookup.match().columns().get(column).slots())
+            .noneMatch(readLater::get);
   }
 
   private static boolean readsFacts(Step step) {

@@ -65,11 +65,20 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public Page read(Index index, Value[] key) {
+    return read(index, key, /* distinct= */ false);
+  }
+
+  @Override
+  public Page readDistinct(Index index, Value[] key) {
+    return read(index, key, /* distinct= */ true);
+  }
+
+  private Page read(Index index, Value[] key, boolean distinct) {
     StoredIndex stored = schema.index(index.ordinal());
-    Page page = key.length == 0 ? null : readHashIndex(stored, key);
+    Page page = key.length == 0 ? null : readHashIndex(stored, key, distinct);
     if (page == null) {
       byte[] prefix = Events.prefix(stored.id(), key);
-      return scan(stored, Snapshot.keyHash(index, key), prefix, prefix);
+      return scan(stored, Snapshot.keyHash(index, key), prefix, prefix, distinct);
     }
     try {
       state.checkReadable(version);
@@ -80,7 +89,7 @@ final class RocksSnapshot implements Snapshot {
   }
 
   /** Null if no hash index can say. */
-  private @Nullable Page readHashIndex(StoredIndex index, Value[] key) {
+  private @Nullable Page readHashIndex(StoredIndex index, Value[] key, boolean distinct) {
     HashIndex file = state.hashIndexes().fileOf(index);
     if (file == null) {
       return null;
@@ -93,22 +102,23 @@ final class RocksSnapshot implements Snapshot {
     }
     try {
       lastRecord = record != null ? record : file.find(key[0], valueHash);
-      return lastRecord.read(index, key);
+      return lastRecord.read(index, key, distinct);
     } catch (IOException e) {
       state.hashIndexes().failed(file, e);
       return null;
     }
   }
 
-  private Page scan(StoredIndex index, int keyHash, byte[] prefix, byte[] from) {
+  private Page scan(StoredIndex index, int keyHash, byte[] prefix, byte[] from, boolean distinct) {
     try {
       ScanCache.Facts facts = state.scans().read(index, keyHash, prefix, from, version);
       state.checkReadable(version);
+      facts = distinct ? facts.distinctAfter(prefix) : facts;
       byte[] resume = facts.resume();
       return new Page(
           Scan.cells(facts.events(), index),
           facts.events().size(),
-          resume == null ? null : () -> scan(index, keyHash, prefix, resume));
+          resume == null ? null : () -> scan(index, keyHash, prefix, resume, distinct));
     } catch (StoreFailedException e) {
       throw e.asUnreadable();
     }

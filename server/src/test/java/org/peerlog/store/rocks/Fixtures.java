@@ -82,11 +82,13 @@ final class Fixtures {
   }
 
   static List<List<Value>> read(Snapshot snapshot, Index index, Value[] key) {
+    return rowsOf(snapshot.read(index, key), index);
+  }
+
+  static List<List<Value>> rowsOf(Page first, Index index) {
     List<List<Value>> rows = new ArrayList<>();
     int arity = index.columns().size();
-    for (Page page = snapshot.read(index, key);
-        page != null;
-        page = page.rest() == null ? null : page.rest().get()) {
+    for (Page page = first; page != null; page = page.rest() == null ? null : page.rest().get()) {
       if (page.rows() > Snapshot.PAGE_ROWS) {
         throw new AssertionError("a page of " + page.rows() + " rows");
       }

@@ -34,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.language.ast.Index;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
@@ -100,6 +101,36 @@ class HashIndexTest {
       }
       writeNext(store);
       IntStream.range(0, KEYS).forEach(key -> check(early, key));
+    }
+  }
+
+  /** The large key is always scanned, and the small one is read from the file once there is one. */
+  @Test
+  void aSkipScanGivesOneFactForEachNextValue(@TempDir Path folder) {
+    List<Value> makers =
+        Stream.of("", "a", "ab", "b", "x".repeat(254)).<Value>map(Value::of).toList();
+    List<Value[]> facts = new ArrayList<>();
+    for (Value maker : makers) {
+      IntStream.range(0, maker.toString().equals("ab") ? 1 : 3000)
+          .forEach(n -> facts.add(new Value[] {Value.of("large"), maker, Value.of(n)}));
+      IntStream.range(0, 3)
+          .forEach(n -> facts.add(new Value[] {Value.of("small"), maker, Value.of(n)}));
+    }
+    IntStream.range(0, KEYS).forEach(n -> facts.add(Fixtures.row("other " + n, "a", n)));
+    try (RocksStores stores = stores(32 << 20)) {
+      Store store = stores.open(folder);
+      Fixtures.install(store, ".decl r(key: text, maker: text, n: int).");
+      Fixtures.write(store, Fixtures.add("r", facts));
+      for (int round = 0; round < 2; round++) {
+        Snapshot snapshot = Fixtures.latest(store);
+        Index index = Fixtures.indexes(snapshot, "r").getFirst();
+        for (String key : List.of("large", "small")) {
+          assertThat(Fixtures.rowsOf(snapshot.readDistinct(index, Fixtures.row(key)), index))
+              .map(fact -> fact.get(1))
+              .containsExactlyInAnyOrderElementsOf(makers);
+        }
+        awaitFile(store);
+      }
     }
   }
 

@@ -247,6 +247,13 @@ class ModelTest {
                   "%s%s at %d has %d facts, and %d were found",
                   index, List.of(key), version, matching.size(), found.size())
               .isTrue();
+          if (bound > 0 && bound < shape.length()) {
+            int next = index.columns().get(bound);
+            List<List<Value>> some = Fixtures.rowsOf(snapshot.readDistinct(index, key), index);
+            assertThat(new HashSet<>(matching).containsAll(some)).isTrue();
+            assertThat(some.stream().map(fact -> fact.get(next)).distinct().count())
+                .isEqualTo(matching.stream().map(fact -> fact.get(next)).distinct().count());
+          }
         }
       }
     }

@@ -19,7 +19,7 @@ final class EventCursor {
   private byte @Nullable [] key;
 
   /**
-   * @param from the prefix itself, or a fact that starts with it
+   * @param from the prefix itself, or some bytes that start with it
    */
   EventCursor(RocksIterator iterator, StoredIndex index, byte[] prefix, byte[] from)
       throws RocksDBException {

@@ -128,18 +128,27 @@ public final class Holdings {
     }
   }
 
-  /** The facts of a holding that match a key; null if they must be scanned. */
-  public static @Nullable Page read(ByteReader in, StoredIndex index, Value[] key) {
+  /**
+   * The facts of a holding that match a key; null if they must be scanned.
+   *
+   * @param distinct whether to skip a fact that has the same next column as the one before
+   */
+  public static @Nullable Page read(
+      ByteReader in, StoredIndex index, Value[] key, boolean distinct) {
     int count = in.getInt();
     if (count == LARGE) {
       return null;
     }
     byte[] wanted = key.length > 1 ? Events.encodeRest(key) : null;
     var cells = new Value[count * index.arity()];
+    byte[] seen = null;
     int rows = 0;
     for (int i = 0; i < count; i++) {
-      if (wanted == null || in.isAt(wanted)) {
+      if ((wanted == null || in.isAt(wanted)) && (seen == null || !in.isAt(seen))) {
         index.readRow(key[0], in, cells, rows++);
+        if (distinct && i + 1 < count) {
+          seen = Events.encodeRest(index.keyOf(cells, rows - 1, key.length + 1));
+        }
       } else {
         index.skipRest(in);
       }

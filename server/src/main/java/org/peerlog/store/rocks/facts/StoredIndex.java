@@ -84,6 +84,13 @@ public final class StoredIndex {
     }
   }
 
+  /** The first so many columns, in this index's order, of a row that {@link #readRow} has read. */
+  Value[] keyOf(Value[] cells, int row, int width) {
+    var key = new Value[width];
+    Arrays.setAll(key, i -> cells[row * columns.length + columns[i]]);
+    return key;
+  }
+
   void skipRest(ByteReader rests) {
     for (int i = 1; i < columns.length; i++) {
       rests.skipValue();

@@ -61,13 +61,13 @@ public final class HashIndex implements AutoCloseable {
     }
 
     /** The facts that match a key; null if they were too many to be put in the file. */
-    public @Nullable Page read(StoredIndex index, Value[] key) {
+    public @Nullable Page read(StoredIndex index, Value[] key, boolean distinct) {
       int tag = HashIndexLayout.tag(index, lead);
       for (var in = new ByteReader(bin, from, to); in.remaining() > 0; ) {
         boolean isWanted = in.getInt() == tag;
         int length = in.getInt();
         if (isWanted) {
-          return Holdings.read(in, index, key);
+          return Holdings.read(in, index, key, distinct);
         }
         in.skip(length);
       }

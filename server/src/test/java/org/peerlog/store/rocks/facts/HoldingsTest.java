@@ -55,7 +55,7 @@ class HoldingsTest {
         version,
         (lead, holding) -> {
           var in = new ByteReader(holding.toArray());
-          Page page = requireNonNull(Holdings.read(in, index, new Value[] {lead}));
+          Page page = requireNonNull(Holdings.read(in, index, new Value[] {lead}, false));
           for (int row = 0; row < page.rows(); row++) {
             facts.add(page.cells()[2 * row] + " " + page.cells()[2 * row + 1]);
           }
