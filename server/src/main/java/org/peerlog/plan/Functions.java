@@ -165,6 +165,7 @@ final class Functions {
       case RATIO -> ratio(number(function, first), number(function, second));
       case LOWER -> mapCodePoints(text(function, first), Character::toLowerCase);
       case UPPER -> mapCodePoints(text(function, first), Character::toUpperCase);
+      case TEXT -> first instanceof Text ? first : Value.of(first.toString());
       case TRIM -> trim(text(function, first).toString());
       case CONCAT -> concat(text(function, first).utf8(), text(function, second).utf8());
     };

@@ -33,6 +33,7 @@ class ValuesTest {
           min { V : any(V) }                         | 1.5
           max { V : any(V), V != "1" }               | 2027-01-01
           upper("é-1")                               | É-1
+          concat(text(2027-04-04), concat(text(-0.50), text(x))) | 2027-04-04-0.5x
           concat(trim("\\u00a0 a b\\t"), lower("/X")) | a b/x
           """)
   void anExpressionIsExact(String expression, String result) {

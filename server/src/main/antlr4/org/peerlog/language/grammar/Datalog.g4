@@ -60,7 +60,7 @@ ASC    : 'asc' ;
 DESC   : 'desc' ;
 LIMIT  : 'limit' ;
 
-FUNCTION : 'ratio' | 'lower' | 'upper' | 'trim' | 'concat' ;
+FUNCTION : 'ratio' | 'lower' | 'upper' | 'trim' | 'concat' | 'text' ;
 TEST     : 'starts_with' | 'contains' ;
 
 IF          : ':-' ;

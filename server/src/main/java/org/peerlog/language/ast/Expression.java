@@ -16,13 +16,17 @@ public sealed interface Expression
     DIVIDE
   }
 
-  /** A built-in function. Its arguments and its result are all of one kind. */
+  /**
+   * A built-in function. Its arguments and its result are all of one kind, except that {@code text}
+   * takes any value.
+   */
   enum Function {
     RATIO(Kind.NUMBER, 2),
     LOWER(Kind.TEXT, 1),
     UPPER(Kind.TEXT, 1),
     TRIM(Kind.TEXT, 1),
-    CONCAT(Kind.TEXT, 2);
+    CONCAT(Kind.TEXT, 2),
+    TEXT(Kind.TEXT, 1);
 
     private final Kind kind;
     private final int arity;

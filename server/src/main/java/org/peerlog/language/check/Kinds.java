@@ -223,7 +223,9 @@ public final class Kinds {
         case Expression.Call(var function, var arguments, var span) -> {
           for (Expression argument : arguments) {
             checkCalls(argument);
-            checkArgument(function, function.kind(), kindsOf(argument), span);
+            if (function != Expression.Function.TEXT) {
+              checkArgument(function, function.kind(), kindsOf(argument), span);
+            }
           }
         }
       }

@@ -133,7 +133,7 @@ final class SyntaxErrors extends DefaultErrorStrategy {
       case TODAY -> "`today` is reserved for the date of the query; choose another name";
       case OPEN ->
           previous != null && previous.getType() == NAME && expected.contains(PLUS)
-              ? "the functions are `ratio`, `lower`, `upper`, `trim` and `concat`"
+              ? "the functions are `ratio`, `lower`, `upper`, `trim`, `concat` and `text`"
               : null;
       case STRAY -> strayHint(found.getText());
       case SELF ->
