@@ -20,7 +20,8 @@ const VIEWS = [
   { id: "disclosures", title: "Disclosures", make: disclosuresView, forOwner: true },
 ];
 
-function showConsole(client, caller) {
+function showConsole(client, status) {
+  const { caller } = status;
   const views = VIEWS.filter((view) => !view.forOwner || caller.role === "owner").map((view) => ({
     ...view,
     link: h("a", { href: `#view=${view.id}` }, view.title),
@@ -46,7 +47,7 @@ function showConsole(client, caller) {
   function route() {
     const current = views.find((view) => view.id === address().get("view")) ?? views[0];
     if (!current.made) {
-      current.made = current.make(client);
+      current.made = current.make(client, status);
       main.append(current.made.element);
     }
     for (const view of views) {
@@ -73,7 +74,7 @@ async function start() {
   if (!session) return document.body.replaceChildren(signInView(address().get("peer")));
   const client = new Client(session);
   try {
-    showConsole(client, (await client.get("/status")).caller);
+    showConsole(client, await client.get("/status"));
   } catch (error) {
     document.body.replaceChildren(signInView(session.peer, problem("Could not sign in", error)));
   }

@@ -1,6 +1,7 @@
 import { compareValues, isNumber } from "../api/values.js";
 import { button, fill, h } from "../ui/dom.js";
 import { count, number, visible } from "../ui/text.js";
+import { flagLabel, flagTest } from "./flag.js";
 import { Grid } from "./grid.js";
 import { RowOrder } from "./row-order.js";
 
@@ -26,12 +27,12 @@ export class Table {
 
   /**
    * @param rows an array that may grow; call `catchUp` when it has
-   * @param flag `{column, equals, label}`: which rows stand out
+   * @param flag which rows stand out; see flag.js
    * @param open hears which row the user chose
    */
   constructor(label, columns, rows, { flag, open } = {}) {
     const flagColumn = columns.indexOf(flag?.column);
-    this.#isFlagged = (row) => flagColumn >= 0 && row[flagColumn] === flag.equals;
+    this.#isFlagged = flagTest(flag, columns);
     this.#rows = rows;
     this.#order = new RowOrder(rows);
     this.#headers = columns.length
@@ -44,6 +45,9 @@ export class Table {
         )
       : [h("div", { role: "columnheader" }, h("span.unseen", {}, "Result"))];
     this.#grid = new Grid(label, this.#headers, (row) => this.#drawRow(row, flagColumn), open);
+    // The flagged column gives the reason for a finding, which takes more room than a name.
+    const widths = columns.map((_, column) => `minmax(0, ${column === flagColumn ? 2.2 : 1}fr)`);
+    if (flagColumn >= 0) this.#grid.element.style.setProperty("--widths", widths.join(" "));
     this.element = h(
       "section.card.table",
       {},
@@ -52,7 +56,7 @@ export class Table {
         {},
         this.#search,
         flagColumn >= 0 &&
-          h("label.check", {}, this.#onlyFlagged, `Only ${flag.label ?? flag.equals}`),
+          h("label.check", {}, this.#onlyFlagged, `Only ${flagLabel(flag)}`),
         this.#chip,
       ),
       this.#grid.element,

@@ -7,6 +7,10 @@ import { count, duration, number, sentence, visible, words } from "../ui/text.js
 const STATES = {
   running: ["working", "Running"],
   complete: ["good", "Complete"],
+  // A whole answer is good news only if it has rows, and none of them needs attention.
+  findings: ["alert", "Complete, with findings"],
+  partly: ["warning", "Complete, but not every part has a total"],
+  empty: ["plain", "Complete"],
   incomplete: ["warning", "Incomplete"],
   busy: ["warning", "Busy"],
   cancelled: ["plain", "Cancelled"],
@@ -17,7 +21,7 @@ const STATES = {
 const REASONS = {
   unreachable: "could not be reached",
   deadline: "did not finish before the deadline",
-  unknown_peer: "is not a member",
+  unknown_peer: "is not a member; if it is an outside supplier, its buyer should list it as one",
   unknown_relation: "has no such relation",
   denied: "does not allow this question",
   not_stratified: "has a rule that depends on its own negation or aggregate",
@@ -85,10 +89,14 @@ export class VerdictBanner {
     fill(this.#progress, `${count(rows.length, "row")} so far, ${duration(Date.now() - askedAt)}`);
   }
 
-  /** @param finding what stands out among the rows, if anything does */
-  show(finding) {
+  /**
+   * @param finding what stands out among the rows, if anything does
+   * @param outcome for a complete answer that is no pass: `findings`, `partly` or `empty`
+   * @param noun what one of the answer's rows is called, if the table shows something else
+   */
+  show({ finding, outcome, noun = "row" } = {}) {
     const { state, verdict } = this.answer;
-    const [tone, title] = STATES[state];
+    const [tone, title] = STATES[state === "complete" && outcome ? outcome : state];
     const hadFocus = this.#actions.contains(document.activeElement);
     this.element.className = `verdict ${tone}`;
     fill(this.#sign, sign(tone));
@@ -96,7 +104,7 @@ export class VerdictBanner {
       this.#message,
       h("h2", {}, title),
       finding,
-      h("p", {}, h("b", {}, `${visible(this.subject)}. `), this.#explanation()),
+      h("p", {}, h("b", {}, `${visible(this.subject)}. `), this.#explanation(noun)),
       state === "running" && this.#waits,
       state === "incomplete" && missingList(verdict.missing),
     );
@@ -115,7 +123,7 @@ export class VerdictBanner {
     return this.answer.error?.code === "invalid";
   }
 
-  #explanation() {
+  #explanation(noun) {
     const { state, rows, verdict, error } = this.answer;
     const notAnAnswer = rows.length
       ? ` The ${count(rows.length, "row")} that arrived cannot be taken for the answer.`
@@ -125,7 +133,7 @@ export class VerdictBanner {
         return "This is not the whole answer yet.";
       case "complete": {
         const { peers, facts_read, elapsed_ms } = verdict.stats;
-        return `${count(rows.length, "row")} from ${count(peers, "peer")} in ${duration(elapsed_ms)}, reading ${count(facts_read, "fact")}. Nothing is missing.`;
+        return `${count(rows.length, noun)} from ${count(peers, "peer")} in ${duration(elapsed_ms)}, reading ${count(facts_read, "fact")}. No ${noun} is missing.`;
       }
       case "incomplete":
         return rows.length

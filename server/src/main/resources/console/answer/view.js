@@ -4,8 +4,10 @@ import { toCsv } from "../record/csv.js";
 import { download } from "../record/download.js";
 import { recordText, toRecord } from "../record/record.js";
 import { button, h } from "../ui/dom.js";
-import { number, visible } from "../ui/text.js";
+import { count, number, visible } from "../ui/text.js";
+import { flagLabel } from "./flag.js";
 import { Table } from "./table.js";
+import { totals, TOTALS_COLUMNS, TOTALS_FLAG } from "./totals.js";
 import { VerdictBanner } from "./verdict.js";
 
 const REDRAW_MILLIS = 100;
@@ -18,17 +20,18 @@ export class AnswerView {
   #inquiry;
   #banner;
   #table;
+  #totals;
   #picture;
   #proof;
   #disposed = false;
 
-  /** @param inquiry `{name, title, flag, phrases, evidence, picture}`: how to present the rows */
+  /** @param inquiry how to present the rows; see saved-query.js */
   constructor(client, answer, inquiry, askAgain) {
     this.#client = client;
     this.#answer = answer;
     this.#inquiry = inquiry;
     this.#banner = new VerdictBanner(answer, inquiry.title, askAgain, [
-      button("Export CSV", () => download(inquiry.name, answer, "csv", toCsv(answer))),
+      button("Export CSV", () => download(inquiry.name, answer, "csv", this.#csv())),
       button("Export audit record", async () =>
         download(inquiry.name, answer, "json", recordText(await toRecord(answer))),
       ),
@@ -53,7 +56,7 @@ export class AnswerView {
   #catchUp() {
     const { columns, rows } = this.#answer;
     this.#banner.showProgress();
-    if (columns && !this.#table) {
+    if (columns && !this.#table && !this.#inquiry.totals) {
       this.#table = new Table("Answer", columns, rows, {
         flag: this.#inquiry.flag,
         open: (row) => this.#explain(row),
@@ -67,7 +70,9 @@ export class AnswerView {
     this.#catchUp();
     const { verdict, rows, columns } = this.#answer;
     const { picture } = this.#inquiry;
-    this.#banner.show(verdict && this.#finding());
+    if (!verdict) this.#banner.show();
+    else if (this.#inquiry.totals) this.#banner.show({ ...this.#addUp(), noun: "bill line" });
+    else this.#banner.show(this.#summary());
     if (
       verdict &&
       rows.length &&
@@ -81,21 +86,50 @@ export class AnswerView {
     }
   }
 
-  /** "None" is a claim about the whole answer, and of an empty one it would only mislead. */
-  #finding() {
-    const { flag } = this.#inquiry;
-    if (!this.#answer.columns.length) return h("strong", {}, `the query is ${this.#answer.truth}`);
-    if (!flag || !this.#answer.columns.includes(flag.column)) return null;
-    const label = flag.label ?? flag.equals;
-    const flagged = this.#table.flagged;
+  /** The sum of some of the lines would be a wrong number, so an incomplete answer gives none. */
+  #addUp() {
+    const { item, group } = this.#inquiry.totals;
     const complete = this.#answer.state === "complete";
-    if (flagged)
-      return h("strong.flag", {}, `${complete ? "" : "at least "}${number(flagged)} ${label}`);
-    if (!complete) return null;
-    return h(
-      "strong",
-      {},
-      this.#answer.rows.length ? `none ${label}` : "nothing found: check what you typed",
+    this.#totals = complete ? totals(item, group, this.#answer.rows) : [];
+    if (!complete) return { finding: h("strong", {}, "no totals: a missing line could change any") };
+    this.#table = new Table("Answer", TOTALS_COLUMNS, this.#totals, { flag: TOTALS_FLAG });
+    this.#panes.append(this.#table.element);
+    const lacking = this.#table.flagged;
+    if (lacking) {
+      const text = `${count(lacking, "part")} on a loop or inside one`;
+      return { finding: h("strong.flag", {}, text), outcome: "partly" };
+    }
+    return this.#totals.length
+      ? { finding: h("strong", {}, `totals for ${count(this.#totals.length, "part")}`) }
+      : this.#nothingFound();
+  }
+
+  /** "None" is a claim about the whole answer, and of an empty one it would only mislead. */
+  #summary() {
+    const { flag } = this.#inquiry;
+    const { columns, rows, state, truth } = this.#answer;
+    if (!columns.length) return { finding: h("strong", {}, `the query is ${truth}`) };
+    const complete = state === "complete";
+    const hasFlag = columns.includes(flag?.column);
+    const flagged = this.#table.flagged;
+    if (flagged) {
+      const text = `${complete ? "" : "at least "}${number(flagged)} ${flagLabel(flag)}`;
+      return { finding: h("strong.flag", {}, text), outcome: "findings" };
+    }
+    if (!complete) return {};
+    if (!rows.length && (hasFlag || this.#inquiry.isForm)) return this.#nothingFound();
+    return hasFlag ? { finding: h("strong", {}, "no findings") } : {};
+  }
+
+  #nothingFound() {
+    const text = this.#inquiry.empty ?? "nothing found: check what you typed";
+    return { finding: h("strong", {}, text), outcome: "empty" };
+  }
+
+  #csv() {
+    const { state, verdict } = this.#answer;
+    return toCsv(
+      this.#totals ? { state, verdict, columns: TOTALS_COLUMNS, rows: this.#totals } : this.#answer,
     );
   }
 

@@ -5,7 +5,7 @@ import { AnswerView } from "../answer/view.js";
 import { address, setAddress } from "../api/session.js";
 import { Editor } from "../editor/editor.js";
 import { button, field, fill, form, h } from "../ui/dom.js";
-import { problem } from "../ui/notice.js";
+import { notice, problem } from "../ui/notice.js";
 import { inquiry } from "./saved-query.js";
 
 const DEADLINES = [
@@ -16,7 +16,7 @@ const DEADLINES = [
 ];
 const DEFAULT_DEADLINE_MILLIS = 30_000;
 
-export function askView(client) {
+export function askView(client, status) {
   const choices = h("div.choices", { role: "group", "aria-label": "Questions" });
   const question = h("div");
   const result = h(
@@ -37,6 +37,8 @@ export function askView(client) {
   );
   const deadlineField = field("Deadline", deadline);
   let current;
+  /** The first form's, so that an audit typed by hand shows its findings too. */
+  let usualFlag;
 
   function ask(asked) {
     current?.dispose();
@@ -60,7 +62,7 @@ export function askView(client) {
       const query = editor.text;
       editor.clearError();
       setAddress({ peer: client.peer });
-      const { error } = await ask({ name: "query", title: "Your query", query });
+      const { error } = await ask({ name: "query", title: "Your query", query, flag: usualFlag });
       if (error && editor.text === query) editor.showError(error);
     }
     const element = form(
@@ -88,15 +90,23 @@ export function askView(client) {
     );
     const values = () =>
       Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()]));
+    function withInquiry(use) {
+      inquiry(saved, values(), client).then(use, (error) => {
+        current?.dispose();
+        fill(result, problem("Could not ask", error));
+      });
+    }
     function submit() {
       setAddress({ peer: client.peer, ask: saved.id, ...values() });
-      ask(inquiry(saved, values(), client.peer));
+      withInquiry(ask);
     }
     function edit() {
       if (!element.reportValidity()) return;
-      free.editor.text = inquiry(saved, values(), client.peer).query;
-      choose(free);
-      free.choice.focus();
+      withInquiry(({ query }) => {
+        free.editor.text = query;
+        choose(free);
+        free.choice.focus();
+      });
     }
     const element = form(
       "form.question",
@@ -110,6 +120,7 @@ export function askView(client) {
 
   function offer(savedQueries) {
     const link = address();
+    usualFlag = savedQueries[0]?.flag;
     const questions = [...savedQueries.map((saved) => savedQuestion(saved, link)), free];
     for (const each of questions) each.choice = button(each.title, () => choose(each));
     fill(
@@ -134,8 +145,17 @@ export function askView(client) {
       "div.view.fills",
       {},
       h("h1.unseen", {}, "Ask"),
+      status.version === 0 && status.state === "serving" && newPeerNotice(client.peer),
       h("section.card", {}, choices, question),
       result,
     ),
   };
+}
+
+function newPeerNotice(peer) {
+  return notice(
+    "plain",
+    `${peer} had no rules or facts when you signed in.`,
+    "Its owner can run “peerlog load part.csv bom.csv certificate.csv”, which also installs the standard rules that these forms need.",
+  );
 }

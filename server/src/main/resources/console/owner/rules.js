@@ -33,8 +33,25 @@ export function rulesView(client) {
   function load() {
     attempt("Could not read the rules", async () => {
       installed = await fetchInstalled();
+      if (!installed) return offerStandardRules();
       if (editor.text !== installed) editor.text = installed;
     });
+  }
+
+  async function offerStandardRules() {
+    editor.text = "";
+    const start = () =>
+      attempt("Could not read the standard rules", async () => {
+        const response = await fetch("/standard-rules.dl");
+        if (!response.ok) throw new Error(`The node answered with HTTP status ${response.status}.`);
+        editor.text = await response.text();
+        return notice("plain", "These are the standard rules.", "Install them to use the forms.");
+      });
+    return notice(
+      "plain",
+      "This peer has no rules yet.",
+      button("Start from the standard rules", start, { class: "link" }),
+    );
   }
 
   function check() {

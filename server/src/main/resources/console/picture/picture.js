@@ -1,4 +1,5 @@
 import { Answer } from "../answer/answer.js";
+import { flagLabel, flagTest } from "../answer/flag.js";
 import { button, fill, h } from "../ui/dom.js";
 import { count, number, visible } from "../ui/text.js";
 import { elements } from "./elements.js";
@@ -27,21 +28,20 @@ export class Picture {
 
   /** @param onSelect hears which group the user chose, or null for all */
   constructor(client, answer, { picture, flag }, onSelect) {
-    const [item, group, flagged] = [picture.item, picture.group, flag?.column].map((name) =>
-      answer.columns.indexOf(name),
-    );
+    const [item, group] = [picture.item, picture.group].map((name) => answer.columns.indexOf(name));
+    const isFlagged = flagTest(flag, answer.columns);
     this.#columns = { item, group };
     this.#onSelect = onSelect;
     this.#graph = new SupplyGraph(
       answer.rows.map((row) => ({
         item: row[item],
         group: row[group],
-        flagged: flagged >= 0 && row[flagged] === flag.equals,
+        flagged: isFlagged(row),
       })),
       picture.root,
     );
     this.#names = [...this.#graph.groups.keys()].sort();
-    const label = flag?.label ?? flag?.equals;
+    const label = flagLabel(flag);
     // The menu does for the keyboard and for screen readers what the boxes do for the mouse.
     this.#menu = h(
       "select",

@@ -1,3 +1,4 @@
+import { flagTest } from "../answer/flag.js";
 import { button, fill, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
 import { visible } from "../ui/text.js";
@@ -15,7 +16,7 @@ export class ProofPanel {
   constructor(client, answer, row, { phrases, flag, evidence: followUp }, path, close) {
     const value = (name, i) =>
       h(
-        name === flag?.column && row[i] === flag.equals ? "strong.flag" : "strong",
+        name === flag?.column && flagTest(flag, answer.columns)(row) ? "strong.flag" : "strong",
         {},
         visible(row[i]),
       );

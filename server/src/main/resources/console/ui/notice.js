@@ -3,7 +3,7 @@
 import { h } from "./dom.js";
 import { sentence } from "./text.js";
 
-const SIGNS = { good: "✓", warning: "!", bad: "✕", plain: "i", working: "" };
+const SIGNS = { good: "✓", warning: "!", bad: "✕", alert: "▲", plain: "i", working: "" };
 
 export function sign(tone) {
   return h("span.sign", { "aria-hidden": "true" }, SIGNS[tone]);

@@ -27,7 +27,16 @@ class DemoIT {
     Process second = null;
     try {
       assertThat(printed)
-          .contains("HONEYCOMB", "uncertified", "Complete", port + "/#peer=acme&token=", "--stop");
+          .contains(
+              "expired on",
+              "standard not accepted",
+              "no certificate",
+              "not listed by its maker",
+              "bought from non-member",
+              "FINDINGS: 9 rows",
+              "Complete",
+              port + "/#peer=acme&token=",
+              "--stop");
       Launcher.run("cluster", "status", folder).expect(0);
       List<Long> first = pids(folder);
 

@@ -132,6 +132,11 @@ public final class PeerClient {
         status.path("version").asLong());
   }
 
+  /** The names of all the consortium's peers. */
+  public List<String> members() throws IOException {
+    return get("/members").path("members").valueStream().map(JsonNode::asText).toList();
+  }
+
   public String rules() throws IOException {
     return new String(copies.read(Call.get("/rules", CALL_TIMEOUT)), UTF_8);
   }

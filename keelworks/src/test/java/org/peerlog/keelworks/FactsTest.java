@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -85,11 +86,11 @@ class FactsTest {
 
   @Test
   void theDemoHasADozenMembersAndHundredsOfParts() {
-    List<Demo.Member> members = Demo.members();
+    List<Demo.Member> members = Demo.members(LocalDate.of(2027, 1, 4));
     assertThat(members).hasSize(12);
     assertThat(members.stream().mapToLong(m -> m.facts().getOrDefault("part", "").lines().count()))
         .allMatch(lines -> lines > 1);
-    assertThat(members.getFirst().facts().get("bom")).contains("FRAME-24,B-220,rivet-co\n");
+    assertThat(members.getFirst().facts().get("bom")).contains("FRAME-24,B-220,rivet-co,120\n");
   }
 
   private static String line(Writes.Fact fact) {

@@ -69,6 +69,7 @@ final class Routes {
             new ApiRoute(POST, "/why", AUDITOR, CURRENT_TOKENS, queries::why),
             new ApiRoute(POST, "/explain", AUDITOR, CURRENT_TOKENS, queries::explain),
             new ApiRoute(GET, "/status", AUDITOR, NOTHING, status::status),
+            new ApiRoute(GET, "/members", AUDITOR, CURRENT_TOKENS, status::members),
             new ApiRoute(GET, "/saved-queries", AUDITOR, CURRENT_TOKENS, this::savedQueries),
             new ApiRoute(POST, "/facts", OWNER, PRIMARY, writes::changeFacts),
             new ApiRoute(POST, "/facts/:relation", OWNER, PRIMARY, writes::loadCsv),
@@ -104,6 +105,9 @@ final class Routes {
     router.get("/healthz").handler(open(this::health));
     router.get("/metrics").handler(open(this::metrics));
     router.get("/openapi.json").handler(open(exchange -> files.serve(exchange, "openapi.json")));
+    router
+        .get("/standard-rules.dl")
+        .handler(open(exchange -> files.serve(exchange, "org/peerlog/client/standard.dl")));
     router.get("/").handler(open(exchange -> files.serve(exchange, "console/index.html")));
     router.get("/console/*").handler(folder(""));
     router.get("/webjars/*").handler(folder("META-INF/resources/"));

@@ -1,9 +1,14 @@
 package org.peerlog.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,11 +30,14 @@ final class ClientSettings {
 
   private ClientSettings() {}
 
-  /** The node only passes them on: what they mean is between the operator and the console. */
+  /**
+   * The operator's saved queries, or else the forms that go with the standard rules. The node only
+   * passes them on: the console and the command line give them their meaning.
+   */
   static String savedQueries(NodeFolder folder) {
     Path file = folder.root().resolve(SAVED_QUERIES);
     if (Files.notExists(file)) {
-      return "{\"queries\": []}";
+      return standardQueries();
     }
     String text = TextFiles.read(file);
     try {
@@ -73,6 +81,15 @@ final class ClientSettings {
       }
     }
     return providers;
+  }
+
+  private static String standardQueries() {
+    try (InputStream in =
+        requireNonNull(ClientSettings.class.getResourceAsStream("/standard/" + SAVED_QUERIES))) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static boolean isSavedQuery(JsonNode query) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.client.Changes;
 import org.peerlog.keelworks.demo.Demo;
 
@@ -21,18 +22,18 @@ class ConsoleAuditIT extends ConsoleFixture {
   @Test
   void theLinkSignsInAndRunsTheAudit() throws IOException {
     List<List<Object>> rows = rowsOf(Demo.AUDIT);
-    int uncertified = (int) rows.stream().filter(row -> row.contains("uncertified")).count();
+    int uncertified = (int) rows.stream().filter(row -> !row.contains("certified")).count();
     assertThat(uncertified).isPositive();
 
     console.open(asAuditor() + AUDIT_LINK);
 
-    console.awaitVerdict("Complete");
-    assertThat(console.verdict().locator(".flag")).hasText(uncertified + " uncertified");
+    console.awaitVerdict(FINDINGS);
+    assertThat(console.verdict().locator(".flag")).hasText(uncertified + " not certified");
     assertThat(console.tally()).hasText(rows.size() + " rows");
-    assertThat(console.rows().first()).containsText("uncertified");
+    assertThat(console.rows().first()).not().containsText("certified");
     assertThat(console.page().url()).doesNotContain("token");
     assertThat(console.page().locator("nav a")).hasText(new String[] {"Ask", "Compare"});
-    console.page().getByLabel("Only uncertified").check();
+    console.page().getByLabel("Only not certified").check();
     assertThat(console.rows()).hasCount(uncertified);
   }
 
@@ -52,7 +53,7 @@ class ConsoleAuditIT extends ConsoleFixture {
   @Test
   void theKeyboardAloneReachesTheChainAndTheExpiredCertificate() {
     console.open(asAuditor() + AUDIT_LINK);
-    console.awaitVerdict("Complete");
+    console.awaitVerdict(FINDINGS);
     Keyboard keyboard = console.page().keyboard();
 
     console.filter("honeycomb");
@@ -63,7 +64,7 @@ class ConsoleAuditIT extends ConsoleFixture {
 
     assertThat(console.find(".path li").first()).containsText("K-7731");
     assertThat(console.find(".path li").last()).containsText("HONEYCOMB");
-    assertThat(console.find(".evidence td")).hasText(new String[] {"AS9100", "20260930"});
+    assertThat(console.find(".evidence td")).hasText(new String[] {"AS9100", expiry});
   }
 
   @Test
@@ -78,6 +79,62 @@ class ConsoleAuditIT extends ConsoleFixture {
     assertThat(console.rows()).containsText(new String[] {"K-7731", "K-7740"});
     console.rows().first().click();
     assertThat(console.find(".path li").first()).containsText("B-220");
+  }
+
+  @Test
+  void onlyAnAuditWithRowsAndNoFindingsLooksLikeAPass() {
+    console.open(asAuditor() + AUDIT_LINK);
+    assertThat(console.verdict()).hasClass("verdict alert");
+    console.ask(Demo.AUDIT);
+    assertThat(console.verdict()).containsText("Your query");
+    console.awaitVerdict(FINDINGS);
+
+    console.button("Upstream sources").click();
+    console.page().getByLabel("Part number").fill("O-RING-0");
+    console.button("Ask").click();
+    assertThat(console.verdict()).hasClass("verdict plain");
+    console.page().getByLabel("Part number").fill("CARGO-HOOK");
+    console.button("Ask").click();
+    assertThat(console.verdict()).hasClass("verdict good");
+    assertThat(console.verdict()).containsText("no findings");
+  }
+
+  @Test
+  void certificatesThatExpireSoonAreListedWithThoseThatHave() {
+    console.open(asAuditor() + "&ask=expiring&part=K-7731&days=90");
+    console.awaitVerdict(FINDINGS);
+    assertThat(console.rows()).hasCount(5);
+    console.page().getByLabel("Within days").fill("30");
+    console.button("Ask").click();
+    assertThat(console.rows()).hasCount(3);
+  }
+
+  @Test
+  void totalsAgreeWithTheCommandLineAndALoopLeavesSomeWithout() throws Exception {
+    String printed =
+        Launcher.run(
+                "query",
+                "--cluster",
+                cluster.folder(),
+                "--at",
+                "acme",
+                "--form",
+                "quantities",
+                "K-7731")
+            .expect(3)
+            .out();
+    // 24 frames, 30 panels and 2 doors, and in each of two wings 28 ribs and 4 flaps.
+    int rivets = 24 * 120 + 30 * 300 + 2 * 80 + 2 * (28 * 20 + 4 * 60);
+    assertThat(printed)
+        .contains(
+            "B-220,rivet-co," + rivets + "\n",
+            "PRIMER-ZINC,polychem,8.864\n",
+            "TI-SPONGE,smelt,no total: BLADE-FORGING contains itself\n");
+
+    console.open(asAuditor() + "&ask=quantities&part=K-7731");
+    console.awaitVerdict("Complete, but not every part has a total");
+    String exported = Files.readString(console.export("CSV", downloads));
+    assertThat(exported.substring(1).lines()).containsExactlyElementsOf(printed.lines().toList());
   }
 
   @Test
@@ -124,7 +181,7 @@ class ConsoleAuditIT extends ConsoleFixture {
     assertThat(csv.getFirst()).isEqualTo("\uFEFFPart,Maker,Status");
     assertThat(csv.subList(1, csv.size())).containsExactlyInAnyOrderElementsOf(expected);
 
-    Object[] renewal = {"HONEYCOMB", "AS9100", 20300101L};
+    Object[] renewal = {"HONEYCOMB", "AS9100", "2999-01-01"};
     cluster.owner("carbonloom").write(new Changes().add("certificate", renewal));
     try {
       verify(record).expect(0);
@@ -137,7 +194,7 @@ class ConsoleAuditIT extends ConsoleFixture {
                 "− removed",
                 "HONEYCOMB",
                 "carbonloom",
-                "uncertified",
+                "expired on " + expiry,
                 "+ added",
                 "HONEYCOMB",
                 "carbonloom",
@@ -150,7 +207,7 @@ class ConsoleAuditIT extends ConsoleFixture {
     Path forged =
         Files.writeString(
             downloads.resolve("forged.json"),
-            Files.readString(record).replace("\"uncertified\"]", "\"certified\"]"));
+            Files.readString(record).replace("\"no certificate\"]", "\"certified\"]"));
     console.page().getByLabel("Later record").setInputFiles(forged);
     assertThat(console.find("[role=alert]")).containsText("does not match its digest");
     assertThat(console.rows()).hasCount(0);

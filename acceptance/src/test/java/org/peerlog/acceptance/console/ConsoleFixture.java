@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +24,7 @@ import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.StandardRules;
 import org.peerlog.keelworks.demo.Demo;
 
 /**
@@ -32,12 +35,15 @@ import org.peerlog.keelworks.demo.Demo;
 abstract class ConsoleFixture {
   static final String AUDIT_LINK = "&ask=upstream&part=K-7731";
 
+  static final String FINDINGS = "Complete, with findings";
+
+  /** When the demo's expired certificates ran out. */
+  static String expiry = "";
+
   /** Small, so that a test can use up a node's budget for request bodies. */
   static final int BODY_LIMIT_BYTES = 64 << 10;
 
   private static final int PATIENCE_MILLIS = 60_000;
-  private static final Path SAVED_QUERIES =
-      Launcher.ROOT.resolve("server/src/main/resources/demo/saved-queries.json");
 
   static LocalCluster cluster;
   private static Chromium chromium;
@@ -47,10 +53,11 @@ abstract class ConsoleFixture {
 
   @BeforeAll
   static void startConsortium(@TempDir Path scratch) throws IOException, InterruptedException {
-    List<Demo.Member> members = Demo.members();
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    expiry = today.minusDays(Demo.EXPIRED_DAYS_AGO).toString();
+    List<Demo.Member> members = Demo.members(today);
     cluster = LocalCluster.init(scratch, members.stream().map(Demo.Member::name).toList(), 4);
     for (LocalNode node : cluster.nodes()) {
-      Files.copy(SAVED_QUERIES, node.folder().resolve("saved-queries.json"));
       Files.writeString(
           node.folder().resolve("node.conf"), "\nhttp.body = " + BODY_LIMIT_BYTES + "\n", APPEND);
       node.start();
@@ -60,7 +67,7 @@ abstract class ConsoleFixture {
     cluster.awaitServing();
     for (Demo.Member member : members) {
       PeerClient owner = cluster.owner(member.name());
-      owner.installRules(member.rules());
+      owner.installRules(StandardRules.text());
       for (var facts : member.facts().entrySet()) {
         owner.load(
             facts.getKey(), () -> new ByteArrayInputStream(facts.getValue().getBytes(UTF_8)));

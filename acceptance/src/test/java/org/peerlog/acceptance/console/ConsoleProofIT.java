@@ -5,30 +5,34 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.peerlog.client.Changes;
+import org.peerlog.client.StandardRules;
 
 class ConsoleProofIT extends ConsoleFixture {
   @Test
   void oneClickProvesARowAtTheVersionsOfItsAnswer() throws IOException {
     console.open(asAuditor() + AUDIT_LINK);
-    console.awaitVerdict("Complete");
+    console.awaitVerdict(FINDINGS);
     // From here on, the row is no longer in the latest answer.
     cluster
         .owner("carbonloom")
-        .write(new Changes().add("certificate", "HONEYCOMB", "AS9100", 20300101L));
+        .write(new Changes().add("certificate", "HONEYCOMB", "AS9100", "2999-01-01"));
 
     console.find("[role=row]:has-text('HONEYCOMB')").click();
 
     assertThat(console.find(".proof .absence > .claim"))
-        .hasText("HONEYCOMB has no valid certificate or waiver");
+        .hasText("carbonloom can't certify HONEYCOMB");
     assertThat(console.find(".proof")).containsText("K-7731 contains HONEYCOMB from carbonloom");
 
-    assertThat(console.find(".evidence td")).hasText(new String[] {"AS9100", "20260930"});
+    assertThat(console.find(".evidence td")).hasText(new String[] {"AS9100", expiry});
   }
 
   @Test
-  void whatAPeerKeepsPrivateIsShownAsWithheld() {
+  void whatAPeerKeepsPrivateIsShownAsWithheld() throws IOException {
+    cluster
+        .owner("turbina")
+        .installRules(StandardRules.text().replace("certified, certificate_of, ", "certified, "));
     console.open(asAuditor() + AUDIT_LINK);
-    console.awaitVerdict("Complete");
+    console.awaitVerdict(FINDINGS);
     console.filter("COMBUSTOR");
     console.rows().click();
 

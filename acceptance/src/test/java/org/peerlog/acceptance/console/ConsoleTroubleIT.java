@@ -142,9 +142,9 @@ class ConsoleTroubleIT extends ConsoleFixture {
   void hostileTextIsOnlyEverText() throws Exception {
     String markup = "<img src=x onerror=alert(1)>";
     String maker = "<script>alert(2)</script>";
-    var changes = new Changes().add("bom", "TRAP", "X", maker);
+    var changes = new Changes().add("bom", "TRAP", "X", maker, 1);
     for (String part : List.of(markup, "=cmd|'/c calc'!A1", "B-\u202E022", "a,\"b\"\nc")) {
-      changes = changes.add("bom", "TRAP", part, "acme").add("part", part);
+      changes = changes.add("bom", "TRAP", part, "acme", 1).add("part", part);
     }
     cluster.owner(Demo.ORIGIN).write(changes);
 

@@ -6,8 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.EnumMap;
+import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,10 +14,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.peerlog.keelworks.Practice;
-import org.peerlog.keelworks.Relation;
+import java.util.stream.Stream;
 
-/** Twelve manufacturers and two airframes, K-7731 and K-7740, read from {@code bills.txt}. */
+/**
+ * Twelve manufacturers and two airframes, K-7731 and K-7740, read from {@code bills.txt}. The facts
+ * are for the standard rules, and an audit of K-7731 meets each kind of finding.
+ */
 public final class Demo {
   /** The peer that makes the airframes. */
   public static final String ORIGIN = "acme";
@@ -26,72 +27,80 @@ public final class Demo {
   public static final String AUDIT =
       "?- source@acme(\"K-7731\", Part, Maker), status@Maker(Part, Status).";
 
+  /** Every expired certificate ran out this long before the day of the demo. */
+  public static final int EXPIRED_DAYS_AGO = 96;
+
+  private static final int SOON_DAYS = 45;
+  private static final int VALID_DAYS = 900;
+
+  private static final Map<String, String> HEADERS =
+      Map.of(
+          "part", "id",
+          "bom", "assembly,part,supplier,quantity",
+          "certificate", "part,standard,expires",
+          "outside", "supplier");
+
   /**
    * One manufacturer.
    *
    * @param facts for each stored relation's name, its facts as CSV with a header
    */
-  public record Member(String name, String rules, Map<String, String> facts) {}
+  public record Member(String name, Map<String, String> facts) {}
 
-  private record Part(String name, String maker, char mark, List<String> components) {}
+  private record Part(String name, String maker, char mark, List<Component> components) {}
+
+  /**
+   * @param supplier empty for whoever lists the part
+   */
+  private record Component(String name, String supplier, String quantity) {}
+
+  /** By member, and then by relation. */
+  private final Map<String, Map<String, Set<String>>> rows = new LinkedHashMap<>();
 
   private Demo() {}
 
-  public static List<Member> members() {
+  /** All dates are reckoned from the given day, so the findings are the same on any day. */
+  public static List<Member> members(LocalDate today) {
     Map<String, Part> parts = readParts();
-    var rows = new LinkedHashMap<String, Map<Relation, Set<String>>>();
-    parts.values().forEach(part -> rows.put(part.maker, new EnumMap<>(Relation.class)));
+    var demo = new Demo();
+    parts.values().forEach(part -> demo.rows.putIfAbsent(part.maker, new LinkedHashMap<>()));
     for (Part part : parts.values()) {
-      add(rows, part.maker, Relation.PART, part.name);
-      if (part.name.startsWith("K-")) {
-        add(rows, part.maker, Relation.PRODUCT, part.name);
-      }
-      if (part.mark != '?') {
-        String expires = part.mark == '!' ? "20260930" : "20290630";
-        add(rows, part.maker, Relation.CERTIFICATE, part.name, "AS9100", expires);
-      }
-      for (String component : part.components) {
-        String supplier = requireNonNull(parts.get(component), component).maker;
-        if (!supplier.equals(part.maker)) {
-          add(rows, supplier, Relation.SOLD, component, part.maker);
-        }
-        if (supplier.equals(part.maker) && practice(part.maker).routing()) {
-          add(rows, part.maker, Relation.ROUTING, part.name, component);
-        } else {
-          add(rows, part.maker, Relation.BOM, part.name, component, supplier);
+      demo.add(part.maker, "part", part.name);
+      demo.certify(part, today);
+      for (Component component : part.components) {
+        String supplier =
+            component.supplier.isEmpty()
+                ? requireNonNull(parts.get(component.name), component.name).maker
+                : component.supplier;
+        demo.add(part.maker, "bom", part.name, component.name, supplier, component.quantity);
+        if (!demo.rows.containsKey(supplier)) {
+          demo.add(part.maker, "outside", supplier);
         }
       }
     }
-    add(rows, "polychem", Relation.WAIVER, "THERMAL-COATING", "20270930");
-    var members = new ArrayList<Member>();
-    rows.forEach((name, own) -> members.add(new Member(name, rules(name), csv(own))));
-    return List.copyOf(members);
+    return demo.rows.entrySet().stream()
+        .map(member -> new Member(member.getKey(), csv(member.getValue())))
+        .toList();
   }
 
-  /** Most members open their certificates to proofs; two keep them, so proofs show that too. */
-  private static String rules(String member) {
-    boolean secretive = member.equals("turbina") || member.equals("voltaire");
-    return practice(member).businessRules()
-        + (secretive ? "" : "\n.export part, bom, certified, certificate, accepted.\n");
+  private void certify(Part part, LocalDate today) {
+    int days = part.mark == '!' ? -EXPIRED_DAYS_AGO : part.mark == '~' ? SOON_DAYS : VALID_DAYS;
+    String standard = part.mark == '%' ? "ISO9001" : "AS9100";
+    if (part.mark != '?') {
+      add(part.maker, "certificate", part.name, standard, today.plusDays(days).toString());
+    }
   }
 
-  private static Practice practice(String member) {
-    boolean routing = member.equals("smelt") || member.equals("voltaire");
-    return new Practice(false, routing, List.of("AS9100"), member.equals("polychem"), null, false);
-  }
-
-  private static void add(
-      Map<String, Map<Relation, Set<String>>> rows, String peer, Relation to, String... values) {
-    requireNonNull(rows.get(peer))
-        .computeIfAbsent(to, _ -> new LinkedHashSet<>())
+  private void add(String member, String relation, String... values) {
+    requireNonNull(rows.get(member))
+        .computeIfAbsent(relation, _ -> new LinkedHashSet<>())
         .add(String.join(",", values));
   }
 
-  private static Map<String, String> csv(Map<Relation, Set<String>> relations) {
+  private static Map<String, String> csv(Map<String, Set<String>> relations) {
     var files = new LinkedHashMap<String, String>();
     relations.forEach(
-        (relation, rows) ->
-            files.put(relation.id(), relation.header() + "\n" + String.join("\n", rows) + "\n"));
+        (name, rows) -> files.put(name, HEADERS.get(name) + "\n" + String.join("\n", rows) + "\n"));
     return files;
   }
 
@@ -105,12 +114,22 @@ public final class Demo {
       }
       List<String> words = List.of(line.split(":? |:$", 0));
       String head = words.getFirst();
-      List<String> components = words.stream().skip(1).flatMap(w -> expand(w).stream()).toList();
-      for (String name : expand(head.replaceAll("[!?]$", ""))) {
+      List<Component> components = words.stream().skip(1).flatMap(Demo::components).toList();
+      for (String name : expand(head.replaceAll("[!?~%]$", ""))) {
         parts.put(name, new Part(name, maker, head.charAt(head.length() - 1), components));
       }
     }
     return parts;
+  }
+
+  private static Stream<Component> components(String word) {
+    String[] amount = word.split("=", 2);
+    String[] source = amount[0].split("@", 2);
+    return expand(source[0]).stream()
+        .map(
+            name ->
+                new Component(
+                    name, source.length > 1 ? source[1] : "", amount.length > 1 ? amount[1] : "1"));
   }
 
   private static List<String> expand(String word) {

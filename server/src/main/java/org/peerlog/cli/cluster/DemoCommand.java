@@ -75,7 +75,9 @@ public final class DemoCommand implements Callable<Integer> {
             .formatted(cluster.peers().size(), cluster.nodes().size(), folder));
     supervisor.up(stays ? Supervisor.Lifetime.TIED : Supervisor.Lifetime.DETACHED, PATIENCE);
     Screen.say(
-        "Loaded their rules and " + Screen.count(DemoConsortium.load(cluster), "fact") + ".");
+        "Loaded the standard rules and "
+            + Screen.count(DemoConsortium.load(cluster), "fact")
+            + ".");
     int code = audit(cluster);
     if (code != Exit.OK) {
       return code;
@@ -96,14 +98,16 @@ public final class DemoCommand implements Callable<Integer> {
     Answer answer = cluster.auditor(Demo.ORIGIN).ask(Demo.AUDIT);
     Verdict verdict = Verdicts.require(answer.outcome());
     List<List<Object>> rows = Rows.sorted(answer.rows());
-    List<List<Object>> uncertified =
-        rows.stream().filter(row -> row.contains("uncertified")).toList();
-    List<List<Object>> others = rows.stream().filter(row -> !row.contains("uncertified")).toList();
-    var shown = new ArrayList<>(uncertified);
+    List<List<Object>> findings =
+        rows.stream().filter(row -> !row.getLast().equals("certified")).toList();
+    List<List<Object>> others =
+        rows.stream().filter(row -> row.getLast().equals("certified")).toList();
+    var shown = new ArrayList<>(findings);
     shown.addAll(others.subList(0, Math.min(others.size(), 5)));
     Table.print(Screen.OUT, answer.columns(), shown);
     Screen.say("... and %d more, all certified.\n".formatted(rows.size() - shown.size()));
-    Screen.say(Verdicts.describe(verdict) + " Uncertified: " + uncertified.size() + ".");
+    Screen.say(Verdicts.describe(verdict));
+    Screen.say("FINDINGS: " + Screen.count(findings.size(), "row") + " not certified.");
     return verdict.isComplete() ? Exit.OK : Exit.INCOMPLETE;
   }
 
@@ -117,7 +121,8 @@ public final class DemoCommand implements Callable<Integer> {
 
           %s/#peer=%s&token=%s&ask=upstream&part=K-7731
 
-        Or ask your own questions:  ./peerlog shell --cluster %s --at %s\
+        Or use a form here:  ./peerlog query --cluster %s --at %s --form expiring K-7731 90
+        Or ask your own questions:  ./peerlog shell --cluster %4$s --at %5$s\
         """
             .formatted(
                 origin.primary().url(), origin.name(), origin.ownerToken(), folder, origin.name()));

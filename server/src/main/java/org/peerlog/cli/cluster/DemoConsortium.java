@@ -1,15 +1,15 @@
 package org.peerlog.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +19,7 @@ import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.StandardRules;
 import org.peerlog.keelworks.demo.Demo;
 import org.peerlog.membership.ClusterInit;
 
@@ -59,27 +60,20 @@ final class DemoConsortium {
       throw Failure.badInput(
           folder + " holds files that are not the demo's; name a new or empty folder with --dir");
     }
-    List<String> peers = Demo.members().stream().map(Demo.Member::name).toList();
+    List<String> peers = Demo.members(today()).stream().map(Demo.Member::name).toList();
     new ClusterInit(
             folder, peers, ClusterInit.loopback(NODES), basePort == null ? freePorts() : basePort)
         .run();
     Files.writeString(mark, "The next `peerlog demo` deletes all that is in this folder.\n");
-    Cluster cluster = Cluster.read(folder);
-    for (Cluster.Node node : cluster.nodes()) {
-      try (InputStream queries =
-          requireNonNull(getClass().getResourceAsStream("/demo/saved-queries.json"))) {
-        Files.write(node.folder().resolve("saved-queries.json"), queries.readAllBytes());
-      }
-    }
-    return cluster;
+    return Cluster.read(folder);
   }
 
   /** Returns the number of facts. */
   static long load(Cluster cluster) throws IOException {
     long facts = 0;
-    for (Demo.Member member : Demo.members()) {
+    for (Demo.Member member : Demo.members(today())) {
       PeerClient peer = cluster.owner(member.name());
-      peer.installRules(member.rules());
+      peer.installRules(StandardRules.text());
       for (var file : member.facts().entrySet()) {
         facts +=
             peer.load(
@@ -88,6 +82,10 @@ final class DemoConsortium {
       }
     }
     return facts;
+  }
+
+  private static LocalDate today() {
+    return LocalDate.now(ZoneOffset.UTC);
   }
 
   private boolean isEmptyFolder() throws IOException {

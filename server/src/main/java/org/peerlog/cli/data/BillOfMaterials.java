@@ -2,7 +2,9 @@ package org.peerlog.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.cyclonedx.exception.ParseException;
 import org.cyclonedx.model.Bom;
@@ -26,21 +29,37 @@ import org.peerlog.value.Names;
  * A CycloneDX document as one peer's facts: the parts that it makes, and what goes into them.
  *
  * <p>What goes into another company's part is for that company to say, so such links are counted
- * and left out.
+ * and left out. A company that is not a member can't be asked, so its links are kept.
  */
 final class BillOfMaterials {
+  /** From CycloneDX's own list of properties for hardware. */
+  private static final String QUANTITY = "cdx:device:quantity";
+
   private final String owner;
   private final Map<String, String> peersBySupplier;
   private final boolean withVersions;
   private final Set<String> ownNames = new LinkedHashSet<>();
   private final Map<String, Item> itemsByReference = new HashMap<>();
   private final Set<List<String>> parts = new LinkedHashSet<>();
-  private final Set<List<String>> links = new LinkedHashSet<>();
+  private final Map<List<String>, BigDecimal> quantities = new LinkedHashMap<>();
+  private final Set<List<String>> outside = new LinkedHashSet<>();
+  private final Predicate<String> isMember;
   private final Set<List<Item>> foreignLinks = new LinkedHashSet<>();
 
-  private record Item(String id, String maker) {}
+  /** The links of the document that is being read, each with what it adds to a quantity. */
+  private final Set<List<Item>> documentLinks = new LinkedHashSet<>();
 
-  BillOfMaterials(String owner, Map<String, String> peersBySupplier, boolean withVersions) {
+  private int components;
+
+  /** One component of a document. Two may name the same part, each with a quantity of its own. */
+  private record Item(String id, String maker, BigDecimal quantity, int number) {}
+
+  BillOfMaterials(
+      String owner,
+      Map<String, String> peersBySupplier,
+      boolean withVersions,
+      Predicate<String> isMember) {
+    this.isMember = isMember;
     this.owner = owner;
     this.peersBySupplier = peersBySupplier;
     this.withVersions = withVersions;
@@ -66,6 +85,7 @@ final class BillOfMaterials {
     }
     // Whatever is listed is in the product, even where the graph does not say how.
     listed.stream().filter(item -> !placed.contains(item)).forEach(item -> link(root, item));
+    addUpLinks();
   }
 
   /** Rows of {@code (id)}. */
@@ -75,7 +95,22 @@ final class BillOfMaterials {
 
   /** Rows of {@code (assembly, part, supplier)}. */
   Set<List<String>> links() {
-    return links;
+    return quantities.keySet();
+  }
+
+  /** Rows of {@code (assembly, part, supplier, quantity)}. */
+  List<List<String>> linksWithQuantities() {
+    return quantities.entrySet().stream()
+        .map(
+            line ->
+                Stream.concat(line.getKey().stream(), Stream.of(line.getValue().toPlainString()))
+                    .toList())
+        .toList();
+  }
+
+  /** Rows of {@code (supplier)}, for those that are not members. */
+  Set<List<String>> outside() {
+    return outside;
   }
 
   int foreignLinks() {
@@ -88,12 +123,15 @@ final class BillOfMaterials {
     }
     String version =
         withVersions && component.getVersion() != null ? "@" + component.getVersion() : "";
-    var item =
+    var found =
         new Item(
             component.getName() + version,
-            companyOf(component).map(this::peerFor).orElse(usualMaker));
+            companyOf(component).map(this::peerFor).orElse(usualMaker),
+            quantityOf(component),
+            components++);
     String reference = component.getBomRef();
-    if (reference != null && !itemsByReference.computeIfAbsent(reference, _ -> item).equals(item)) {
+    Item item = reference == null ? found : itemsByReference.computeIfAbsent(reference, _ -> found);
+    if (!item.id.equals(found.id) || !item.maker.equals(found.maker)) {
       throw Failure.badInput(
           "two components have the bom-ref '%s'; give each its own".formatted(reference));
     }
@@ -121,14 +159,47 @@ final class BillOfMaterials {
   }
 
   private void link(Item assembly, Item part) {
-    if (assembly.maker.equals(owner)) {
-      links.add(List.of(assembly.id, part.id, part.maker));
+    if (assembly.maker.equals(owner) || !isMember.test(assembly.maker)) {
+      documentLinks.add(List.of(assembly, part));
       if (part.maker.equals(owner)) {
         parts.add(List.of(part.id));
+      } else if (!isMember.test(part.maker)) {
+        outside.add(List.of(part.maker));
       }
     } else {
       foreignLinks.add(List.of(assembly, part));
     }
+  }
+
+  /**
+   * Components of one assembly that name the same part add up. An assembly that is described twice,
+   * in one document or in two, does not count twice.
+   */
+  private void addUpLinks() {
+    Map<Item, Map<List<String>, BigDecimal>> bills = new LinkedHashMap<>();
+    for (List<Item> link : documentLinks) {
+      Item assembly = link.getFirst();
+      Item part = link.getLast();
+      bills
+          .computeIfAbsent(assembly, _ -> new LinkedHashMap<>())
+          .merge(List.of(assembly.id, part.id, part.maker), part.quantity, BigDecimal::add);
+    }
+    bills.values().forEach(quantities::putAll);
+    documentLinks.clear();
+  }
+
+  private static BigDecimal quantityOf(Component component) {
+    String text =
+        orEmpty(component.getProperties()).stream()
+            .filter(property -> QUANTITY.equals(property.getName()))
+            .map(property -> String.valueOf(property.getValue()).strip())
+            .findFirst()
+            .orElse("1");
+    if (!text.matches("\\d{1,18}(\\.\\d{1,18})?")) {
+      throw Failure.badInput(
+          "the %s of '%s' is not a number: '%s'".formatted(QUANTITY, component.getName(), text));
+    }
+    return new BigDecimal(text);
   }
 
   private String peerFor(String company) {
@@ -136,12 +207,12 @@ final class BillOfMaterials {
         company.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9_]+", "-").replaceAll("^-|-$", "");
     String peer =
         peersBySupplier.getOrDefault(company, ownNames.contains(company) ? owner : simplified);
-    if (!Names.isValid(peer)) {
+    if (!Names.isValid(peer) && isMember.test(peer)) {
       throw Failure.badInput(
           "no peer's name can be made from the supplier '%s'; give one with --supplier '%s=PEER'"
               .formatted(company, company));
     }
-    return peer;
+    return peer.equals(owner) || isMember.test(peer) ? peer : company;
   }
 
   private static Optional<String> companyOf(Component component) {

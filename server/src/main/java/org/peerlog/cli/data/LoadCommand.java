@@ -58,6 +58,7 @@ public final class LoadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     files.forEach(this::checkUsable);
     PeerClient peer = target.connect();
+    NewPeer.prepare(peer, files.stream().map(this::relationOf).toList());
     for (Path file : files) {
       try {
         PeerClient.Loaded loaded = load(peer, file);

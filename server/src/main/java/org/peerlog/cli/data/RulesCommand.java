@@ -7,6 +7,7 @@ import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.StandardRules;
 import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
 import picocli.CommandLine.Command;
@@ -15,10 +16,20 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "rules",
-    description = "Get, check or install a peer's rules.",
+    description = "Get, check or install a peer's rules, or print the standard ones.",
     synopsisSubcommandLabel = "COMMAND")
 public final class RulesCommand {
   private static final String FILE = "The whole program, or - for standard input.";
+
+  @Command(
+      description = {
+        "Print the standard rules, the program that a member starts with.",
+        "`peerlog load` and `peerlog import` install them at a peer that has never been written to."
+            + " To do it yourself: peerlog rules standard | peerlog rules install -"
+      })
+  void standard() {
+    Screen.OUT.print(StandardRules.text());
+  }
 
   @Command(
       description = "Print the peer's program.",

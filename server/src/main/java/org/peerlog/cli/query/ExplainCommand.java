@@ -35,8 +35,8 @@ public final class ExplainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Source source = options.source();
     PeerClient peer = target.connect();
+    Source source = options.source(peer);
     Query query = options.query(source.text());
     printPlan(peer, source, query);
     return run ? printWork(peer, query) : Exit.OK;

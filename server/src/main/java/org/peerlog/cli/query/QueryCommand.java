@@ -3,11 +3,13 @@ package org.peerlog.cli.query;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.audit.AuditRecord;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
+import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Format;
 import org.peerlog.cli.output.Rows;
 import org.peerlog.cli.output.Screen;
@@ -57,8 +59,8 @@ public final class QueryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Source source = options.source();
     PeerClient peer = target.connect();
+    Source source = options.source(peer);
     Query query = options.query(source.text());
     Instant askedAt = Instant.now();
     Answer answer = source.send(_ -> peer.ask(query, Verdicts::reportWaiting));
@@ -66,7 +68,36 @@ public final class QueryCommand implements Callable<Integer> {
     if (record != null) {
       AuditRecord.of(peer.peer(), query, askedAt, answer).write(record);
     }
+    Form form = options.form;
+    if (form != null && form.totalsRoot() instanceof String product) {
+      return printTotals(product, peer.peer(), answer, verdict);
+    }
     format.print(Screen.OUT, answer.columns(), Rows.inOrder(answer), verdict);
-    return Verdicts.report(verdict);
+    int code = Verdicts.report(verdict);
+    if (form != null && form.findings(answer, verdict.isComplete()) instanceof String findings) {
+      Screen.note(Screen.harmless(findings));
+    }
+    return code;
+  }
+
+  /** The sum of some of the lines would be a wrong number, so an incomplete answer gives none. */
+  private int printTotals(String product, String maker, Answer lines, Verdict verdict)
+      throws IOException {
+    var totals =
+        new QuantityTotals(product, maker, verdict.isComplete() ? lines.rows() : List.of());
+    long lacking = totals.partsWithoutTotal();
+    format.print(Screen.OUT, QuantityTotals.COLUMNS, totals.rows(), verdict);
+    int code = Verdicts.report(verdict);
+    if (!verdict.isComplete()) {
+      Screen.note("No totals are shown, since a missing line could change any of them.");
+    } else if (lines.rows().isEmpty()) {
+      Screen.note("No rows: check what you typed.");
+    } else if (lacking > 0) {
+      Screen.note("NO TOTAL for " + Screen.count(lacking, "part") + ", on a loop or inside one.");
+      return Exit.INCOMPLETE;
+    } else {
+      Screen.note("Those rows are lines of bills, added up here for each part.");
+    }
+    return code;
   }
 }

@@ -1,14 +1,20 @@
 package org.peerlog.cli.query;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.value.Date;
 import org.peerlog.value.Int;
@@ -31,6 +37,17 @@ final class QueryOptions {
       order = 10,
       description = "Read the query from a file, or from standard input for -.")
   @Nullable Path file;
+
+  @Option(
+      names = "--form",
+      paramLabel = "NAME VALUE...",
+      hideParamSyntax = true,
+      arity = "1..*",
+      order = 9,
+      description =
+          "Ask one of the node's forms. The standard ones are: upstream PART, where-used PART"
+              + " MAKER, expiring PART DAYS, and quantities PART.")
+  @Nullable List<String> formWords;
 
   @Option(
       names = "--deadline",
@@ -64,14 +81,19 @@ final class QueryOptions {
               + " or until:date=2027-04-04.")
   Map<String, String> parameters = new LinkedHashMap<>();
 
-  Source source() throws IOException {
-    if (text != null && file == null) {
-      return new Source("query", text);
+  /** Set by {@link #source}, if the query comes from a form. */
+  @Nullable Form form;
+
+  Source source(PeerClient peer) throws IOException {
+    if (Stream.of(text, file, formWords).filter(Objects::nonNull).count() != 1) {
+      throw Failure.badInput(
+          "give one query: as an argument, like '?- part(P).', or with --file or --form");
     }
-    if (text == null && file != null) {
-      return Source.read(file);
+    if (formWords != null) {
+      form = Form.fill(peer, formWords);
+      return new Source(formWords.getFirst(), form.query(peer));
     }
-    throw Failure.badInput("give one query: as an argument, like '?- part(P).', or with --file");
+    return file != null ? Source.read(file) : new Source("query", requireNonNull(text));
   }
 
   Query query(String text) {

@@ -51,8 +51,8 @@ public final class WhyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Source source = options.source();
     PeerClient peer = target.connect();
+    Source source = options.source(peer);
     Query query = options.query(source.text());
     return prove(peer, query, source.send(_ -> peer.ask(query, Verdicts::reportWaiting)), wanted);
   }

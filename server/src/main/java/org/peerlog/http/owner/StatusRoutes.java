@@ -1,5 +1,6 @@
 package org.peerlog.http.owner;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import java.util.function.Supplier;
@@ -12,7 +13,7 @@ import org.peerlog.http.exchange.Json;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
 
-/** How a peer's copies stand. */
+/** How a peer's copies stand, and who the other peers are. */
 public final class StatusRoutes {
   private final int thisNode;
   private final Supplier<Directory> directory;
@@ -31,6 +32,13 @@ public final class StatusRoutes {
         .putObject("caller")
         .put("name", call.caller().name())
         .put("role", call.caller().role().code());
+    return call.exchange().reply(reply);
+  }
+
+  public Future<?> members(Call call) {
+    ObjectNode reply = Json.object();
+    ArrayNode names = reply.putArray("members");
+    directory.get().peers().forEach(peer -> names.add(peer.name().toString()));
     return call.exchange().reply(reply);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class BillOfMaterialsTest {
@@ -23,7 +24,34 @@ class BillOfMaterialsTest {
       """;
 
   private final BillOfMaterials bill =
-      new BillOfMaterials("acme", Map.of("Smelt & Sons", "smelt"), false);
+      new BillOfMaterials("acme", Map.of("Smelt & Sons", "smelt"), false, _ -> true);
+
+  @Test
+  void aNonMembersPartsAndWhatIsInThemAreKeptWithTheirQuantities() {
+    var hardware = new BillOfMaterials("acme", Map.of(), false, Set.of("acme")::contains);
+    String resistor =
+        """
+        {"type": "device", "name": "R-10K", "supplier": {"name": "3 Ohms Ltd"},
+         "properties": [{"name": "cdx:device:quantity", "value": "20"}]}\
+        """;
+    String document =
+        """
+        {"bomFormat": "CycloneDX", "specVersion": "1.5",
+         "metadata": {"component": {"type": "device", "name": "board"}},
+         "components": [%s, %1$s,
+           {"type": "device", "name": "radio", "supplier": {"name": "Waves"}, "components": [%1$s]}]}
+        """
+            .formatted(resistor);
+    hardware.read("one.json", document);
+    hardware.read("again.json", document);
+    assertThat(hardware.linksWithQuantities())
+        .containsExactlyInAnyOrder(
+            List.of("board", "R-10K", "3 Ohms Ltd", "40"),
+            List.of("board", "radio", "Waves", "1"),
+            List.of("radio", "R-10K", "3 Ohms Ltd", "20"));
+    assertThat(hardware.outside())
+        .containsExactlyInAnyOrder(List.of("3 Ohms Ltd"), List.of("Waves"));
+  }
 
   @Test
   void nestingDependenciesAndLooseComponentsAllBecomeLinks() {

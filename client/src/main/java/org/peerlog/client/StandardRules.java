@@ -1,0 +1,26 @@
+package org.peerlog.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Set;
+
+/** The program that a member starts with; docs/standard-rules.md describes it. */
+public final class StandardRules {
+  /** The stored relations that it declares. */
+  public static final Set<String> RELATIONS = Set.of("part", "bom", "certificate", "outside");
+
+  private StandardRules() {}
+
+  /** Its text, for {@link PeerClient#installRules}. */
+  public static String text() {
+    try (InputStream in = requireNonNull(StandardRules.class.getResourceAsStream("standard.dl"))) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package org.peerlog.cli.data;
+
+import java.io.IOException;
+import java.util.Collection;
+import org.peerlog.cli.output.Screen;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.StandardRules;
+
+/** Gives a new member the standard rules along with its first facts, so it need write no rules. */
+final class NewPeer {
+  private NewPeer() {}
+
+  /**
+   * Installs them if the peer has never been written to, and they declare all these relations. At
+   * such a peer the facts would otherwise be refused.
+   */
+  static void prepare(PeerClient peer, Collection<String> relations) throws IOException {
+    if (StandardRules.RELATIONS.containsAll(relations) && isNew(peer)) {
+      long version = peer.installRules(StandardRules.text());
+      Screen.say(
+          "Installed the standard rules at %s, which had none, now at version %d."
+              .formatted(peer.peer(), version));
+    }
+  }
+
+  /** A copy that is not serving may have lost its disk, and then its version means nothing. */
+  static boolean isNew(PeerClient peer) throws IOException {
+    PeerClient.Status status = peer.status();
+    return status.isServing() && status.version() == 0;
+  }
+}
