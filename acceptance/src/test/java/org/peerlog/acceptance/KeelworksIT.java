@@ -40,6 +40,22 @@ class KeelworksIT {
     }
   }
 
+  @Test
+  void soIsTheAuditUnderTheStandardRules(@TempDir Path scratch) throws Exception {
+    var world = new Keelworks(11, new Scale(12, 6_000), /* standardRules= */ true);
+    try (var cluster = KeelworksCluster.start(scratch, world, 2)) {
+      var audits = new Audits(world, Audits.Subjects.ZIPF, 0);
+      Schedule schedule = Schedule.steady(audits::next, 15, Duration.ofSeconds(3), 0);
+      Result result =
+          cluster.driver().run(schedule, new Driver.Conditions(100, KeelworksCluster.DEADLINE));
+      assertThat(result.samples())
+          .allMatch(sample -> sample.hit() || sample.outcome() == Outcome.BUSY)
+          .anyMatch(Sample::hit);
+      assertThat(result.writing().waitMillis()).isNotEmpty();
+      cluster.ask(Guard.AUDIT.ask(world, Guard.AIRFRAME_TIER, 0));
+    }
+  }
+
   @Tag("long")
   @Test
   void anAuditCostsTheSameAmongAHundredTimesMoreFacts(@TempDir Path scratch) throws Exception {

@@ -36,6 +36,9 @@ public final class Facts {
 
   /** The stored relations that a peer declares. */
   public static List<Relation> relations(Keelworks world, int peer) {
+    if (world.hasStandardRules()) {
+      return List.of(Relation.PART, Relation.BOM, Relation.CERTIFICATE);
+    }
     return Arrays.stream(Relation.values())
         .filter(relation -> relation.declaredUnder(world.practice(peer)))
         .toList();
@@ -44,7 +47,8 @@ public final class Facts {
   /** Writes the header and the rows, and returns the number of rows. */
   public static long write(Keelworks world, int peer, Relation relation, OutputStream out)
       throws IOException {
-    out.write((relation.header() + "\n").getBytes(US_ASCII));
+    boolean hasQuantity = relation == Relation.BOM && world.hasStandardRules();
+    out.write((relation.header() + (hasQuantity ? ",quantity\n" : "\n")).getBytes(US_ASCII));
     var facts = new Facts(world, peer, out);
     try {
       for (int programme = 0; programme < world.scale().loadedProgrammes(); programme++) {
@@ -65,7 +69,11 @@ public final class Facts {
           graph.products(part -> part(part).end());
         }
       }
-      case BOM -> graph.parts(peer, programme, part -> bill(part, false));
+      case BOM ->
+          graph.parts(
+              peer,
+              programme,
+              world.hasStandardRules() ? this::standardBill : part -> bill(part, false));
       case ROUTING -> graph.parts(peer, programme, part -> bill(part, true));
       case SUBSTITUTE -> graph.parts(peer, programme, substitutes());
       case SOLD -> graph.sales(peer, programme, (part, buyer) -> part(part).peer(buyer).end());
@@ -92,6 +100,18 @@ public final class Facts {
         part(assembly).part(component).peer(Parts.maker(component)).end();
       }
     }
+  }
+
+  /** The components and their substitutes, each once. */
+  private void standardBill(long assembly) {
+    graph.components(assembly, components);
+    for (int i = 0, listed = components.size(); i < listed; i++) {
+      long other = graph.substitute(peer, components.getLong(i));
+      if (other != Parts.NONE && !components.contains(other)) {
+        components.add(other);
+      }
+    }
+    components.forEach(each -> part(assembly).part(each).peer(Parts.maker(each)).text("1").end());
   }
 
   private LongConsumer substitutes() {
@@ -140,7 +160,7 @@ public final class Facts {
   }
 
   private Facts date(int date) {
-    return text(Integer.toString(date));
+    return text(world.hasStandardRules() ? Paperwork.iso(date) : Integer.toString(date));
   }
 
   private Facts text(String ascii) {

@@ -27,6 +27,11 @@ public enum Guard {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
+  /** Whether its question is the main audit, which the standard rules can answer too. */
+  public boolean isAudit() {
+    return this == AUDIT || this == RING || this == BRAID;
+  }
+
   /** The guard's n-th question; {@code tier} sets the size of the airframes, where it has any. */
   public Ask ask(Keelworks world, int tier, int n) {
     SupplyGraph graph = world.graph();

@@ -17,6 +17,7 @@ import org.peerlog.keelworks.graph.SupplyGraph;
 public final class Keelworks {
   private final long seed;
   private final Scale scale;
+  private final boolean standardRules;
   private final List<String> names;
   private final int[] certifiers;
   private final List<Practice> practices;
@@ -24,6 +25,16 @@ public final class Keelworks {
   private final Paperwork paperwork;
 
   public Keelworks(long seed, Scale scale) {
+    this(seed, scale, /* standardRules= */ false);
+  }
+
+  /**
+   * @param standardRules whether every member uses Peerlog's standard rules. The parts, the links
+   *     between them and the certificates are the same. But each maker keeps its own certificates,
+   *     grants no waivers, and lists routings and substitutes on its bills.
+   */
+  public Keelworks(long seed, Scale scale, boolean standardRules) {
+    this.standardRules = standardRules;
     this.seed = seed;
     this.scale = scale;
     int peers = scale.peers();
@@ -36,7 +47,7 @@ public final class Keelworks {
         IntStream.range(0, peers)
             .map(
                 peer ->
-                    peer % 10 == phase && peer < firstCertifier
+                    peer % 10 == phase && peer < firstCertifier && !standardRules
                         ? firstCertifier + peer / 10 % (peers - firstCertifier)
                         : peer)
             .toArray();
@@ -52,14 +63,18 @@ public final class Keelworks {
         standards.add(Paperwork.GENERAL_STANDARD);
       }
       String certifier = certifiers[peer] == peer ? null : names.get(certifiers[peer]);
+      boolean substitutes = turn % 5 == 1;
       chosen.add(
-          new Practice(
-              turn % 5 == 1,
-              turn % 11 % 4 == 2,
-              List.copyOf(standards),
-              turn % 13 % 5 == 3,
-              certifier,
-              peer >= firstCertifier));
+          standardRules
+              ? new Practice(
+                  substitutes, false, List.of(Paperwork.USUAL_STANDARD), false, null, false)
+              : new Practice(
+                  substitutes,
+                  turn % 11 % 4 == 2,
+                  List.copyOf(standards),
+                  turn % 13 % 5 == 3,
+                  certifier,
+                  peer >= firstCertifier));
     }
     practices = List.copyOf(chosen);
     graph = new SupplyGraph(new Dice(seed), scale, peer -> chosen.get(peer).substitutes());
@@ -68,6 +83,10 @@ public final class Keelworks {
 
   public long seed() {
     return seed;
+  }
+
+  public boolean hasStandardRules() {
+    return standardRules;
   }
 
   public Scale scale() {

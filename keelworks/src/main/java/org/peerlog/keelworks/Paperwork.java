@@ -1,5 +1,6 @@
 package org.peerlog.keelworks;
 
+import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.keelworks.graph.Dice;
 
@@ -46,6 +47,11 @@ public final class Paperwork {
     return wanted && dice.below(2, part, 3) == 0
         ? date(2026 + dice.below(3, part, 4), part)
         : ABSENT;
+  }
+
+  /** A date such as 20270101, as the standard rules want it written: 2027-01-01. */
+  public static String iso(int date) {
+    return LocalDate.of(date / 10_000, date / 100 % 100, date % 100).toString();
   }
 
   private int date(int year, long part) {

@@ -24,14 +24,9 @@ public record Practice(
   /** The day against which expiry is judged. */
   public static final int TODAY = 20270101;
 
-  /** The member's whole program in the benchmark. */
+  /** The member's whole program in the main job, written as its engineers would write it. */
   public String rules() {
-    return businessRules() + BOOKKEEPING;
-  }
-
-  /** Written as the member's engineers would write them. */
-  public String businessRules() {
-    return sources() + "\n" + statuses() + "\n" + whereUsed() + certification();
+    return sources() + "\n" + statuses() + "\n" + whereUsed() + certification() + BOOKKEEPING;
   }
 
   private String sources() {
@@ -126,7 +121,8 @@ public record Practice(
         : "";
   }
 
-  private static final String BOOKKEEPING =
+  /** What the benchmark adds to any program. */
+  public static final String BOOKKEEPING =
       """
 
       % The version at which the initial load ended.

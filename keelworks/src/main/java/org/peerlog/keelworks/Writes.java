@@ -138,6 +138,10 @@ public final class Writes {
     }
     String assembly = Parts.name(amendment.part);
     String component = Parts.name(amendment.component);
+    if (world.hasStandardRules()) {
+      String maker = world.peers().get(amendment.peer);
+      return List.of(new Fact(Relation.BOM, List.of(assembly, component, maker, 1)));
+    }
     return List.of(
         world.practice(amendment.peer).routing()
             ? new Fact(Relation.ROUTING, List.of(assembly, component))
@@ -149,7 +153,9 @@ public final class Writes {
     String name = Parts.name(amendment.part);
     String standard = String.valueOf(world.paperwork().standard(amendment.part));
     return amendment.peer == Parts.maker(amendment.part)
-        ? new Fact(Relation.CERTIFICATE, List.of(name, standard, expires))
+        ? new Fact(
+            Relation.CERTIFICATE,
+            List.of(name, standard, world.hasStandardRules() ? Paperwork.iso(expires) : expires))
         : new Fact(Relation.APPROVAL, List.of(name, expires));
   }
 }

@@ -16,8 +16,6 @@ import org.peerlog.keelworks.graph.Parts;
 
 /** Answers any of the benchmark's questions from the generator alone. Safe to share. */
 public final class Checker {
-  private static final byte[] CERTIFIED = "certified".getBytes(UTF_8);
-  private static final byte[] UNCERTIFIED = "uncertified".getBytes(UTF_8);
 
   private final Keelworks world;
   private final Writes writes;
@@ -114,7 +112,7 @@ public final class Checker {
     }
 
     Digest.Builder auditRow(long part, Consortium state) {
-      return partAndMaker(part).text(state.certified(part) ? CERTIFIED : UNCERTIFIED);
+      return partAndMaker(part).text(state.status(part).getBytes(UTF_8));
     }
 
     private Reach whereUsed(long subject) {

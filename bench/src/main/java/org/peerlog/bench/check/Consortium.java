@@ -46,7 +46,10 @@ final class Consortium {
       int facts = bill;
       for (int i = 0; i < bill; i++) {
         long substitute = graph.substitute(maker, into.getLong(i));
-        if (substitute != Parts.NONE) {
+        if (substitute != Parts.NONE && world.hasStandardRules()) {
+          facts += into.contains(substitute) ? 0 : 1; // It is one more line of this bill.
+          into.add(substitute);
+        } else if (substitute != Parts.NONE) {
           into.add(substitute);
           facts += substitutions.add(substitute * world.scale().peers() + maker) ? 1 : 0;
         }
@@ -86,14 +89,35 @@ final class Consortium {
     String standard = paperwork.standard(part);
     if (standard != null
         && (practice.certifier() != null || practice.standards().contains(standard))) {
-      Writes.Amendment amendment = writes.of(part);
-      boolean amended =
-          amendment != null && amendment.component() == Parts.NONE && inForce(amendment);
-      if ((amended ? paperwork.amendedExpiry(part) : paperwork.expires(part)) >= Practice.TODAY) {
+      if (expires(part) >= Practice.TODAY) {
         return true;
       }
     }
     return practice.waivers() && paperwork.waiverExpires(part) >= Practice.TODAY;
+  }
+
+  /** What {@code status} says of a part. Every part is listed, and bought from a member. */
+  String status(long part) {
+    if (certified(part)) {
+      return "certified";
+    }
+    if (!world.hasStandardRules()) {
+      return "uncertified";
+    }
+    String standard = world.paperwork().standard(part);
+    if (standard == null) {
+      return "no certificate";
+    }
+    return world.practice(Parts.maker(part)).standards().contains(standard)
+        ? "expired on " + Paperwork.iso(expires(part))
+        : "standard not accepted: " + standard;
+  }
+
+  private int expires(long part) {
+    Writes.Amendment amendment = writes.of(part);
+    return amendment != null && amendment.component() == Parts.NONE && inForce(amendment)
+        ? world.paperwork().amendedExpiry(part)
+        : world.paperwork().expires(part);
   }
 
   /** How many facts list and certify a part. */

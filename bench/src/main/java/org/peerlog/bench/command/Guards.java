@@ -30,6 +30,10 @@ public final class Guards extends Scenario {
     }
     var rows = new ArrayList<Figures>();
     for (Guard guard : guards) {
+      if (session.world().hasStandardRules() && !guard.isAudit()) {
+        System.err.println("left out, since it needs the members' own rules: " + guard.id());
+        continue;
+      }
       List<Sample> samples =
           session.oneByOne(
               IntStream.range(0, repeats)

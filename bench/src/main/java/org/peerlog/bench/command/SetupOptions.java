@@ -29,6 +29,9 @@ final class SetupOptions {
   @Option(names = "--unrelated", description = "Adds N times as many facts that no audit reaches.")
   int unrelated;
 
+  @Option(names = "--standard-rules", description = "The same graph, under the standard rules.")
+  boolean standardRules;
+
   @Option(names = "--nodes", description = "Node processes on this machine. Default: 12.")
   int nodes = 12;
 
@@ -52,12 +55,16 @@ final class SetupOptions {
     if (cpus != null) {
       Shell.cores(cpus);
     }
+    if (standardRules && kind != Setup.Kind.PEERLOG) {
+      throw new IllegalArgumentException("only Peerlog has --standard-rules");
+    }
     int count = kind != Setup.Kind.PEERLOG ? 1 : hosts.isEmpty() ? nodes : hosts.size();
     int first =
         port != null
             ? port + portOffset
             : hosts.isEmpty() ? freePorts(count * PORTS_PER_NODE) : 7400;
-    return new Setup(kind, seed, peers, (long) facts, unrelated, count, hosts, first, cpus);
+    return new Setup(
+        kind, seed, peers, (long) facts, unrelated, standardRules, count, hosts, first, cpus);
   }
 
   private static int freePorts(int count) {

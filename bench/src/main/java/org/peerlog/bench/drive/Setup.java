@@ -22,6 +22,7 @@ public record Setup(
     int peers,
     long facts,
     int unrelated,
+    boolean standardRules,
     int nodes,
     List<String> hosts,
     int port,
@@ -52,7 +53,7 @@ public record Setup(
   }
 
   public Keelworks world() {
-    return new Keelworks(seed, new Scale(peers, facts, unrelated));
+    return new Keelworks(seed, new Scale(peers, facts, unrelated), standardRules);
   }
 
   public int cores() {
@@ -69,7 +70,8 @@ public record Setup(
   /** Whether the two differ in nothing but their ports. */
   public boolean isAlike(Setup other) {
     return other.equals(
-        new Setup(system, seed, peers, facts, unrelated, nodes, hosts, other.port, cpus));
+        new Setup(
+            system, seed, peers, facts, unrelated, standardRules, nodes, hosts, other.port, cpus));
   }
 
   /** The command, held to the system's cores if there are any. */

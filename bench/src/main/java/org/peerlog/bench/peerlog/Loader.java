@@ -8,8 +8,10 @@ import java.nio.channels.Pipe;
 import java.util.concurrent.atomic.AtomicLong;
 import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.StandardRules;
 import org.peerlog.keelworks.Facts;
 import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Practice;
 import org.peerlog.keelworks.Relation;
 
 /**
@@ -21,7 +23,11 @@ public final class Loader {
 
   /** Returns the number of facts sent. */
   public static long load(Keelworks world, int peer, PeerClient owner) throws IOException {
-    long version = owner.installRules(world.practice(peer).rules());
+    long version =
+        owner.installRules(
+            world.hasStandardRules()
+                ? StandardRules.text() + Practice.BOOKKEEPING
+                : world.practice(peer).rules());
     long rows = 0;
     for (Relation relation : Facts.relations(world, peer)) {
       var generated = new AtomicLong(-1);
@@ -35,7 +41,9 @@ public final class Loader {
       rows += saved.rows();
       version = Math.max(version, saved.version());
     }
-    owner.write(new Changes().add("loaded", version + 1).ifVersion(version));
+    var last = new Changes().add("loaded", version + 1).ifVersion(version);
+    // Real members buy from non-members, so the rules must find `outside` in use.
+    owner.write(world.hasStandardRules() ? last.add("outside", "Fasteners Inc.") : last);
     return rows;
   }
 

@@ -27,6 +27,8 @@ import org.peerlog.bench.report.Work;
 import org.peerlog.client.Cluster;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Keelworks;
+import org.peerlog.keelworks.Paperwork;
+import org.peerlog.keelworks.Practice;
 import org.peerlog.keelworks.Writes;
 
 /**
@@ -133,7 +135,12 @@ public final class PeerlogTarget implements Target {
   private Reply askAt(Cluster.Node node, Ask ask, Duration deadline) {
     Cluster.Peer origin = peers.get(ask.origin());
     String token = ask.form().needsOwner() ? origin.ownerToken() : origin.auditorToken();
-    var body = Map.of("query", ask.text(world), "deadline_ms", deadline.toMillis());
+    var body =
+        new HashMap<String, Object>(
+            Map.of("query", ask.text(world), "deadline_ms", deadline.toMillis()));
+    if (world.hasStandardRules()) {
+      body.put("today", Paperwork.iso(Practice.TODAY));
+    }
     var answer = new AnswerReader();
     try {
       int status =
