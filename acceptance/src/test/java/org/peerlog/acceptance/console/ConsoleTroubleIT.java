@@ -57,7 +57,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
       }
     }
     console.button("Ask again").click();
-    console.awaitVerdict("Complete");
+    console.awaitVerdict(FINDINGS);
   }
 
   @Test
