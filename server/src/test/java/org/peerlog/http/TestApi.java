@@ -135,6 +135,14 @@ final class TestApi implements AutoCloseable {
         .thenApply(response -> response.body().map(TestApi::parse).iterator());
   }
 
+  CompletableFuture<Reply> queryForCsv(String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(build("POST /query", tokens.auditor, body), (_, _) -> true)
+            .header("Accept", "text/csv")
+            .build();
+    return CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofString()).thenApply(Reply::new);
+  }
+
   /** A connection with a small buffer, on which these bytes have been sent. */
   Socket connect(String bytes) throws IOException {
     var socket = new Socket();

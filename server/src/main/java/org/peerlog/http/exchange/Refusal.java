@@ -2,6 +2,7 @@ package org.peerlog.http.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerResponse;
@@ -85,6 +86,13 @@ public final class Refusal extends RuntimeException {
     return new Refusal(429, "busy", why + "; try again in " + seconds + " s")
         .header("Retry-After", Long.toString(seconds))
         .with("retry_after_ms", retryAfter.toMillis());
+  }
+
+  /** In place of an incomplete answer, in a format that could not say that it is one. */
+  public static Refusal incomplete(String message, JsonNode missing) {
+    var refusal = new Refusal(424, "incomplete", message);
+    refusal.error.set("missing", missing);
+    return refusal;
   }
 
   public static Refusal unavailable(@Nullable String message) {

@@ -47,7 +47,9 @@ final class AnswerStream implements Queries.Client {
   private static final long LINGER_MILLIS = 30;
 
   /** How long after the deadline the engine has for its verdict, of the second that is promised. */
-  private static final Duration GRACE = Duration.ofMillis(850);
+  static final Duration GRACE = Duration.ofMillis(850);
+
+  static final String TOO_BUSY = "the origin was too busy to sum up by the deadline";
 
   /** After so many parts, other connections get a turn on the event loop. */
   private static final int PARTS_IN_A_ROW = 4;
@@ -81,7 +83,21 @@ final class AnswerStream implements Queries.Client {
   private boolean isEnded;
 
   /** What all of a node's streams have in common. */
-  record Shared(Duration patience, Timer complete, Timer incomplete, Counter cancelled) {}
+  record Shared(Duration patience, Timer complete, Timer incomplete, Counter cancelled) {
+    /** Counts and logs a verdict. */
+    void noteEnd(Call call, String queryId, Verdict reached) {
+      Duration took = call.exchange().sinceArrival();
+      (reached.isComplete() ? complete : incomplete).record(took);
+      LOG.info(
+          "query {} at {} by {}: {}, {} rows, {} ms",
+          queryId,
+          call.peer().name(),
+          call.caller().name(),
+          reached.isComplete() ? "complete" : reached.missing().getFirst().reason().code(),
+          reached.stats().rows(),
+          took.toMillis());
+    }
+  }
 
   AnswerStream(Call call, QueryRequest request, List<String> columns, Shared shared) {
     this.call = call;
@@ -152,7 +168,7 @@ final class AnswerStream implements Queries.Client {
   public synchronized void verdict(Verdict reached) {
     if (!isOver) {
       isOver = true;
-      if (hasLostItsCopy(reached)) {
+      if (hasLostItsCopy(call, reached)) {
         onLoop(this::sendToOtherCopy);
       } else {
         isConfirmed = true;
@@ -163,17 +179,21 @@ final class AnswerStream implements Queries.Client {
   }
 
   /** The engine reads the peer that was asked from this copy alone. */
-  private boolean hasLostItsCopy(Verdict reached) {
+  static boolean hasLostItsCopy(Call call, Verdict reached) {
     String asked = call.peer().name().toString();
     return reached.missing().stream()
         .anyMatch(each -> each.reason() == Missing.Reason.UNREACHABLE && each.peer().equals(asked));
+  }
+
+  static Refusal askOtherCopy() {
+    return Refusal.unavailable("this copy has stopped serving; ask the other");
   }
 
   /** 503, or no verdict. A verdict would be final, though the other copy may be serving. */
   private void sendToOtherCopy() {
     if (!isEnded) {
       finish();
-      call.exchange().refuse(Refusal.unavailable("this copy has stopped serving; ask the other"));
+      call.exchange().refuse(askOtherCopy());
       logEnd("the copy stopped serving");
     }
   }
@@ -318,7 +338,7 @@ final class AnswerStream implements Queries.Client {
         return; // Its send is next in line.
       }
     }
-    abandon(Missing.Reason.DEADLINE, "the origin was too busy to sum up by the deadline");
+    abandon(Missing.Reason.DEADLINE, TOO_BUSY);
   }
 
   private void abandon(Missing.Reason reason, String detail) {
@@ -377,16 +397,7 @@ final class AnswerStream implements Queries.Client {
       last = spool.finish(reached, request.today(), id(), request.profile());
     }
     call.exchange().sent(response.end(wrap(last)));
-    Duration took = call.exchange().sinceArrival();
-    (reached.isComplete() ? shared.complete() : shared.incomplete()).record(took);
-    LOG.info(
-        "query {} at {} by {}: {}, {} rows, {} ms",
-        id(),
-        call.peer().name(),
-        call.caller().name(),
-        reached.isComplete() ? "complete" : reached.missing().getFirst().reason().code(),
-        reached.stats().rows(),
-        took.toMillis());
+    shared.noteEnd(call, id(), reached);
   }
 
   private void finish() {

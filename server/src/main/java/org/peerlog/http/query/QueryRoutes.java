@@ -72,13 +72,17 @@ public final class QueryRoutes {
     }
     return call.exchange()
         .await(queries.admit(checked.askedIn(call)))
-        .map(
+        .compose(
             admission ->
                 switch (admission) {
+                  case Queries.Admitted admitted when CsvAnswer.isWanted(call) ->
+                      new CsvAnswer(call, checked.request(), checked.columns(), streams)
+                          .start(admitted)
+                          .mapEmpty();
                   case Queries.Admitted admitted -> {
                     new AnswerStream(call, checked.request(), checked.columns(), streams)
                         .start(admitted);
-                    yield admitted;
+                    yield Future.succeededFuture();
                   }
                   case Queries.Busy(Duration retryAfter) -> throw Refusal.busy(retryAfter);
                 });
@@ -119,6 +123,9 @@ public final class QueryRoutes {
 
   private static Future<?> neverRan(Call call, CheckedQuery.Unread unread) {
     Verdict verdict = AnswerStream.unfinished(call, unread.reason(), unread.detail(), 0);
+    if (CsvAnswer.isWanted(call)) {
+      throw CsvAnswer.refusal(verdict);
+    }
     ByteBuffer lines =
         new AnswerLines(List.of())
             .finish(verdict, unread.request().today(), null, unread.request().profile());

@@ -30,7 +30,7 @@ import org.peerlog.value.Value;
  * is incomplete.
  */
 final class OrderedAnswer implements Queries.Admitted, Queries.Client {
-  private static final int BATCH_ROWS = 1024;
+  private static final int BATCH_BYTES = 256 << 10;
 
   // Estimates of the heap: a tree node and an array; a value's objects; a BigDecimal's.
   private static final int ROW_BYTES = 56;
@@ -161,10 +161,12 @@ final class OrderedAnswer implements Queries.Admitted, Queries.Client {
 
   private synchronized List<Value[]> nextBatch() {
     List<Value[]> batch = new ArrayList<>();
-    while (batch.size() < BATCH_ROWS && !rows.isEmpty()) {
+    long bytes = 0;
+    while (bytes < BATCH_BYTES && !rows.isEmpty()) {
       batch.add(rows.removeFirst());
-      memory.release(bytesOf(batch.getLast()));
+      bytes += bytesOf(batch.getLast());
     }
+    memory.release(bytes);
     return batch;
   }
 
