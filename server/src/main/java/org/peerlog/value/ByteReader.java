@@ -192,6 +192,11 @@ public final class ByteReader {
   /** The places are at {@code from}, and the digits follow. Null if they end in a zero. */
   private @Nullable Value decimal(int from, int to) {
     int places = bytes[from] & 0x7F;
+    if (7 * (to - from - 1) < Long.SIZE) { // Nearly all decimals are this short.
+      long digits = signed(from + 1, to);
+      boolean isValid = places <= Numeric.MAX_PLACES && digits % 10 != 0;
+      return isValid ? new Decimal(BigDecimal.valueOf(digits, places)) : null;
+    }
     BigInteger zigzag = BigInteger.ZERO;
     for (int at = to - 1; at > from; at--) {
       zigzag = zigzag.shiftLeft(7).or(BigInteger.valueOf(bytes[at] & 0x7F));
