@@ -6,7 +6,6 @@ import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +16,7 @@ import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Status;
 import org.peerlog.replication.UnavailableException;
 
-/** Replication's metrics: totals for the node, and two gauges for each copy. */
+/** Replication's metrics: totals for the node, and a gauge for each copy. */
 final class CopyMeters {
   final Counter bytesSent;
   final Counter bytesReceived;
@@ -27,7 +26,7 @@ final class CopyMeters {
   final Counter sharedTurns;
 
   private final MeterRegistry registry;
-  private final Map<Copy, List<Meter>> watched = new ConcurrentHashMap<>();
+  private final Map<Copy, Meter> watched = new ConcurrentHashMap<>();
   private final Timer acknowledged;
   private final Timer refused;
   private final Timer unavailable;
@@ -55,18 +54,21 @@ final class CopyMeters {
         .register(registry);
   }
 
+  /** Metrics need no token, so there is no gauge of the version: it tells how busy a member is. */
   void watch(Copy copy) {
-    List<Meter> gauges =
-        List.of(
-            gauge(
-                copy, "version", "The newest version on both disks", () -> copy.status().version()),
-            gauge(copy, "paired", "1 while in step", () -> copy.status().paired() ? 1 : 0));
-    watched.put(copy, gauges);
+    watched.put(
+        copy,
+        Gauge.builder("peerlog.copy.paired", () -> copy.status().paired() ? 1 : 0)
+            .description("1 while in step")
+            .tag("peer", HostedCopy.nameOf(copy.peer()))
+            .register(registry));
   }
 
   void forget(Copy copy) {
-    watched.getOrDefault(copy, List.of()).forEach(registry::remove);
-    watched.remove(copy);
+    Meter gauge = watched.remove(copy);
+    if (gauge != null) {
+      registry.remove(gauge);
+    }
   }
 
   void wrote(long nanos, @Nullable Throwable failure) {
@@ -77,13 +79,6 @@ final class CopyMeters {
           default -> refused;
         };
     outcome.record(nanos, TimeUnit.NANOSECONDS);
-  }
-
-  private Meter gauge(Copy copy, String name, String description, Supplier<Number> value) {
-    return Gauge.builder("peerlog.copy." + name, value)
-        .description(description)
-        .tag("peer", HostedCopy.nameOf(copy.peer()))
-        .register(registry);
   }
 
   private Counter counter(String name, String description) {

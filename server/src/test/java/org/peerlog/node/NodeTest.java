@@ -1,5 +1,6 @@
 package org.peerlog.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.access.TwoCopies.eventually;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -114,6 +116,21 @@ class NodeTest {
     smelt.write(new Changes().add("made", "al", "nobody"));
     assertThatThrownBy(() -> acme.why(query, List.of("nobody", "al", "ok")))
         .hasMessageContaining("unknown_peer");
+  }
+
+  @Test
+  void metricsSayNothingOfAPeerButWhetherItsCopiesAreInStep() throws IOException {
+    Node node = start(0, "data");
+    start(1, "data");
+    awaitServing();
+    cluster.owner("acme").write(new Changes());
+    try (var metrics = URI.create(node.url() + "/metrics").toURL().openStream()) {
+      assertThat(
+              new String(metrics.readAllBytes(), UTF_8)
+                  .lines()
+                  .filter(line -> line.contains("acme")))
+          .containsExactly("peerlog_copy_paired{peer=\"acme\"} 1.0");
+    }
   }
 
   @Test
