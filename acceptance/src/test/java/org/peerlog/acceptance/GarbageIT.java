@@ -179,7 +179,7 @@ class GarbageIT {
   private static SocketFactory tls(Credentials own) throws IOException, GeneralSecurityException {
     var store = KeyStore.getInstance("JKS");
     store.load(null, null);
-    store.setCertificateEntry("authority", own.authority());
+    store.setCertificateEntry("authority", own.authorities().getFirst());
     store.setKeyEntry("own", own.key(), new char[0], new Certificate[] {own.certificate()});
     var keys = KeyManagerFactory.getInstance("SunX509");
     keys.init(store, new char[0]);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import org.peerlog.client.Changes;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
+import org.peerlog.membership.Allowance;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.membership.MemberFolder;
 import org.peerlog.membership.OwnerFolder;
@@ -110,7 +112,11 @@ class MembershipIT {
             Stream.of(1, 2, 4, 5)
                 .map(i -> sign(cluster, "p" + i, nodes.get(i % 3), nodes.get((i + 1) % 3)))
                 .toList();
-        admin.admit(List.of(member.lastRequest()), placements, true, Duration.ofDays(99));
+        admin.admit(
+            List.of(member.lastRequest()),
+            placements,
+            Set.of(Allowance.NEW_KEY),
+            Duration.ofDays(99));
         member.install(
             List.of(admin.certificateFile(), admin.directoryFile(), admin.issuedFile("n2")));
         heir.start();
@@ -126,6 +132,29 @@ class MembershipIT {
       }
     } finally {
       heir.kill();
+    }
+  }
+
+  @Test
+  void theAuthoritysKeyIsRotatedWithoutAWrongAnswer() throws Exception {
+    try (var cluster = LocalCluster.start(scratch, RING.peers(), 3)) {
+      RING.install(cluster);
+      Path admin = cluster.folder().resolve("authority");
+      try (var auditors = new Auditors(cluster, RING)) {
+        Launcher.run("authority", "rotate", admin).expect(0);
+        for (int node = 0; node < 3; node++) {
+          install(admin, cluster.node(node), "n" + node);
+          auditors.awaitAnswers("with a new certificate at n" + node);
+        }
+        Launcher.run("authority", "retire", admin).expect(0);
+        install(admin, cluster.node(0), "n0");
+        await("the news reaches n2", () -> cluster.node(2).log().contains("Now using directory 3"));
+        cluster.node(2).stop();
+        cluster.node(2).start();
+        cluster.awaitServing();
+        cluster.owner("p2").write(new Changes());
+        auditors.awaitAnswers("with the former key retired");
+      }
     }
   }
 

@@ -4,19 +4,15 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManagerFactory;
@@ -32,16 +28,14 @@ public final class Http {
     return builder().build();
   }
 
-  /** Trusts only the authorities in a PEM file, such as the consortium's {@code ca.pem}. */
+  /**
+   * Trusts only the authorities in a PEM file, such as the consortium's {@code ca.pem}, and no
+   * certificate that a revocation list in that file names. The file is read once.
+   */
   public static HttpClient trusting(Path authorities) throws IOException {
-    try (InputStream pem = Files.newInputStream(authorities)) {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-        trusted.setCertificateEntry("authority-" + trusted.size(), each);
-      }
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(trusted);
+    try {
+      var trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(new CertPathTrustManagerParameters(TrustFile.read(authorities)));
       SSLContext tls = SSLContext.getInstance("TLS");
       tls.init(null, trust.getTrustManagers(), null);
       return builder().sslContext(tls).build();
@@ -86,7 +80,8 @@ public final class Http {
         switch (failure) {
           case ConnectException _, HttpConnectTimeoutException _ -> "can't connect";
           case SSLHandshakeException _ ->
-              "no trusted TLS connection; check the authority's certificate and the host's name";
+              "no trusted TLS connection; check the authority's certificate and the host's name,"
+                  + " and that the node has not been removed";
           case JsonProcessingException _ -> "the reply was cut short or is not JSON";
           default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
         };

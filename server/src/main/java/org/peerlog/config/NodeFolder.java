@@ -36,7 +36,6 @@ public final class NodeFolder implements Supplier<Directory> {
 
   private final Path root;
   private final Configuration configuration;
-  private final X509Certificate authority;
   private final NodeAddress address;
   private final List<Consumer<Directory>> directoryListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> credentialListeners = new CopyOnWriteArrayList<>();
@@ -50,10 +49,10 @@ public final class NodeFolder implements Supplier<Directory> {
     directoryWatch = new FileWatch(root.resolve(DIRECTORY));
     certificateWatch = new FileWatch(root.resolve(CERTIFICATE));
     configuration = Configuration.read(root.resolve(CONFIGURATION));
-    authority = TextFiles.parse(root.resolve(AUTHORITY), Pem::certificate);
+    X509Certificate authority = TextFiles.parse(root.resolve(AUTHORITY), Pem::certificate);
     signed =
         TextFiles.parse(root.resolve(DIRECTORY), text -> SignedDirectory.verify(text, authority));
-    credentials = readCredentials(root, authority);
+    credentials = readCredentials();
     try {
       address = signed.identify(credentials.certificate(), Instant.now());
     } catch (TrustException e) {
@@ -152,7 +151,7 @@ public final class NodeFolder implements Supplier<Directory> {
     directoryListeners.add(listener);
   }
 
-  /** For a renewed certificate or a new key. */
+  /** For a renewed certificate, or a new key of this node's or the authority's. */
   public void onCredentialsChange(Runnable listener) {
     credentialListeners.add(listener);
   }
@@ -164,7 +163,7 @@ public final class NodeFolder implements Supplier<Directory> {
    *     peers against its owner's will
    */
   public synchronized boolean offer(String text) {
-    SignedDirectory offered = SignedDirectory.verify(text, authority);
+    SignedDirectory offered = SignedDirectory.verify(text, signed.authorities().latest());
     if (offered.serial() <= signed.serial()) {
       return false;
     }
@@ -177,6 +176,15 @@ public final class NodeFolder implements Supplier<Directory> {
     }
     signed = offered;
     LOG.info("Now using directory {}", offered.serial());
+    if (!offered.authorities().trusted().equals(credentials.authorities())) {
+      try {
+        renewCredentials();
+      } catch (ConfigException e) {
+        LOG.error(
+            "The authority's key has changed, and others will refuse this node. {}",
+            e.getMessage());
+      }
+    }
     directoryListeners.forEach(listener -> listener.accept(offered.directory()));
     return true;
   }
@@ -190,16 +198,25 @@ public final class NodeFolder implements Supplier<Directory> {
   public synchronized void refresh() {
     try {
       if (certificateWatch.hasChanged()) {
-        credentials = readCredentials(root, authority);
-        LOG.info("Now using a certificate valid until {}", credentials.certificate().getNotAfter());
-        credentialListeners.forEach(Runnable::run);
+        renewCredentials();
       }
+    } catch (ConfigException e) {
+      // It may be from a new key of the authority's. It is read again when that key is learned.
+      LOG.warn("Ignoring a changed certificate. {}", e.getMessage());
+    }
+    try {
       if (directoryWatch.hasChanged()) {
         refreshDirectory(root.resolve(DIRECTORY));
       }
     } catch (ConfigException e) {
-      LOG.warn("Ignoring a changed file. {}", e.getMessage());
+      LOG.warn("Ignoring a changed directory. {}", e.getMessage());
     }
+  }
+
+  private void renewCredentials() {
+    credentials = readCredentials();
+    LOG.info("Now using a certificate valid until {}", credentials.certificate().getNotAfter());
+    credentialListeners.forEach(Runnable::run);
   }
 
   /** A refused file is overwritten, or the next start would fail or go back in time. */
@@ -216,9 +233,10 @@ public final class NodeFolder implements Supplier<Directory> {
     TextFiles.replace(file, signed.text());
   }
 
-  private static Credentials readCredentials(Path root, X509Certificate authority) {
+  private Credentials readCredentials() {
+    List<X509Certificate> trusted = signed.authorities().trusted();
     var key = TextFiles.parse(root.resolve(KEY), Pem::keys).getPrivate();
     return TextFiles.parse(
-        root.resolve(CERTIFICATE), text -> new Credentials(key, Pem.certificate(text), authority));
+        root.resolve(CERTIFICATE), text -> new Credentials(key, Pem.certificate(text), trusted));
   }
 }

@@ -1,5 +1,7 @@
 package org.peerlog.membership;
 
+import static org.peerlog.membership.DirectoryRules.unknown;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,69 +12,68 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
-import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.trust.Authority;
+import org.peerlog.trust.AuthorityChain;
 import org.peerlog.trust.Claims;
+import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
-import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
 import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 import org.peerlog.trust.SignedDirectory;
 
 /**
- * The administrator's side: the authority's key, the latest directory and the certificates issued.
+ * The administrator's side: the authority's keys, the latest directory and the certificates issued.
  * A refused step changes nothing.
  *
- * <p>Invariant: one step never takes both copies of a peer away from their disks, for two empty
- * copies would agree that the peer is new.
+ * <p>Invariant: the directory says which key is current, and a key is saved before any directory
+ * names it. So a step that is cut short loses no key.
  */
 public final class AuthorityFolder {
   public static final Duration CERTIFICATE_LIFETIME = Duration.ofDays(730);
 
-  private static final String KEY = "authority.key";
-
   private final Path root;
-  private final Authority authority;
+  private final IssuedCertificates issued;
 
-  private AuthorityFolder(Path root, Authority authority) {
+  private AuthorityFolder(Path root) {
     this.root = root;
-    this.authority = authority;
+    this.issued = new IssuedCertificates(root.resolve("issued"));
   }
 
   /** Founds a consortium with no members. */
   public static AuthorityFolder create(Path root) {
-    if (Files.exists(root.resolve(KEY))) {
-      throw new ConfigException(root + " holds an authority already; choose another folder");
+    if (Files.exists(root.resolve(NodeFolder.DIRECTORY))) {
+      throw new ConfigException(root + " holds a directory already; choose another folder");
     }
     return create(root, Register.EMPTY);
   }
 
   static AuthorityFolder create(Path root, Register founders) {
-    var folder = new AuthorityFolder(root, Authority.create(Instant.now()));
-    TextFiles.create(folder.certificateFile(), Pem.of(folder.authority.certificate()));
-    TextFiles.create(folder.directoryFile(), folder.authority.publish(founders).text());
-    TextFiles.createSecret(root.resolve(KEY), Pem.of(folder.authority.keys()));
+    var folder = new AuthorityFolder(root);
+    var first = Authority.create(Instant.now());
+    var chain = AuthorityChain.of(first.certificate());
+    TextFiles.create(folder.certificateFile(), Pem.of(first.certificate()));
+    TextFiles.createSecret(folder.keyFile(1), Pem.of(first.keys()));
+    TextFiles.create(folder.directoryFile(), first.publish(founders, chain).text());
     return folder;
   }
 
   public static AuthorityFolder open(Path root) {
-    if (!Files.exists(root.resolve(KEY))) {
+    var folder = new AuthorityFolder(root);
+    if (!Files.exists(folder.directoryFile())
+        || !Files.exists(folder.keyFile(folder.directory().authorities().links().size()))) {
       throw new ConfigException(
-          ("%s has no %s. Give the folder that `peerlog authority init` made, or DIR/authority"
-                  + " after `peerlog cluster init DIR`.")
-              .formatted(root, KEY));
+          root
+              + " has no authority's key. Give the folder that `peerlog authority init` made, or"
+              + " DIR/authority after `peerlog cluster init DIR`.");
     }
-    return new AuthorityFolder(
-        root,
-        new Authority(
-            TextFiles.parse(root.resolve(KEY), Pem::keys),
-            TextFiles.parse(root.resolve(NodeFolder.AUTHORITY), Pem::certificate)));
+    return folder;
   }
 
   /**
@@ -80,31 +81,20 @@ public final class AuthorityFolder {
    * its certificate or lets it hold more peers.
    *
    * @param placements needed for each peer whose node gets another key or address
-   * @param replace whether a listed node may be given another key
    */
   public void admit(
-      List<JoinRequest> requests, List<Placement> placements, boolean replace, Duration lifetime) {
+      List<JoinRequest> requests,
+      List<Placement> placements,
+      Set<Allowance> allowed,
+      Duration lifetime) {
     change(
         before -> {
-          Register register = before;
-          var replaced = new ArrayList<String>();
+          Register register =
+              new DirectoryRules(issued).admit(before, requests, placements, allowed);
+          Authority authority = current();
           for (JoinRequest request : requests) {
-            String key = Keys.fingerprint(request.key());
-            String name = request.claims().node();
-            if (register.node(name).filter(known -> !known.key().equals(key)).isPresent()) {
-              checkReplacement(register, name, replace, replaced);
-            }
-            register = register.withNode(name, request.endpoint(), key);
-          }
-          for (Placement placement : placements) {
-            register = withPlacement(register, placement, false, requests);
-          }
-          for (JoinRequest request : requests) {
-            checkFit(register, request);
-          }
-          checkConsent(register);
-          for (JoinRequest request : requests) {
-            TextFiles.replace(issuedFile(request.claims().node()), issue(request, lifetime));
+            issued.replace(
+                request.claims().node(), authority.issue(request, Instant.now(), lifetime));
           }
           return register;
         });
@@ -116,7 +106,9 @@ public final class AuthorityFolder {
    * @param newOwner whether a listed peer may be given another owner's key
    */
   public void place(Placement placement, boolean newOwner) {
-    change(register -> withPlacement(register, placement, newOwner, List.of()));
+    change(
+        register ->
+            new DirectoryRules(issued).withPlacement(register, placement, newOwner, List.of()));
   }
 
   /** Removes a peer, and those of its nodes that hold no other. */
@@ -149,19 +141,65 @@ public final class AuthorityFolder {
         });
   }
 
+  /**
+   * Makes a new key, which signs from now on, and with it issues every node's certificate again.
+   * Certificates from the former key are believed until {@link #retireFormerKey}.
+   */
+  public void rotateKey() {
+    locked(
+        before -> {
+          if (before.authorities().isRotating()) {
+            throw new ConfigException(
+                "the last rotation is not finished; run `peerlog authority retire` first");
+          }
+          Instant now = Instant.now();
+          var next = Authority.create(now);
+          AuthorityChain chain =
+              before.authorities().rotatedTo(next.certificate(), current().keys().getPrivate());
+          Path key = keyFile(chain.links().size());
+          Files.deleteIfExists(key); // Left by an attempt that was cut short, and never named.
+          TextFiles.createSecret(key, Pem.of(next.keys()));
+          publish(before.register(), chain);
+          for (Register.Node node : before.register().nodes()) {
+            X509Certificate last = issued(node.address().name());
+            Duration left = Duration.between(now, last.getNotAfter().toInstant());
+            if (left.isPositive()) {
+              var same =
+                  new JoinRequest(
+                      Claims.of(last), Endpoint.of(node.address()), last.getPublicKey());
+              issued.replace(node.address().name(), next.issue(same, now, left));
+            }
+          }
+        });
+  }
+
+  /** Ends a rotation: a node that has not installed its new certificate is cut off. */
+  public void retireFormerKey() {
+    locked(
+        before -> {
+          if (!before.authorities().isRotating()) {
+            throw new ConfigException(
+                "there is no former key to retire; `peerlog authority rotate` makes a new one");
+          }
+          publish(before.register(), before.authorities().withFormerRetired());
+          Files.deleteIfExists(keyFile(before.authorities().links().size() - 1));
+        });
+  }
+
   public SignedDirectory directory() {
-    return TextFiles.parse(
-        directoryFile(), text -> SignedDirectory.verify(text, authority.certificate()));
+    X509Certificate known = TextFiles.parse(certificateFile(), Pem::certificate);
+    return TextFiles.parse(directoryFile(), text -> SignedDirectory.verify(text, known));
   }
 
   public X509Certificate certificate() {
-    return authority.certificate();
+    return directory().authorities().latest();
   }
 
   public X509Certificate issued(String node) {
-    return TextFiles.parse(issuedFile(node), Pem::certificate);
+    return issued.latest(node);
   }
 
+  /** What clients trust: the authority's certificates, and the lists of those it has revoked. */
   public Path certificateFile() {
     return root.resolve(NodeFolder.AUTHORITY);
   }
@@ -171,147 +209,58 @@ public final class AuthorityFolder {
   }
 
   public Path issuedFile(String node) {
-    return root.resolve("issued").resolve(node + ".pem");
+    return issued.fileOf(node);
   }
 
-  String issue(JoinRequest request, Duration lifetime) {
-    return Pem.of(authority.issue(request, Instant.now(), lifetime));
+  Authority current() {
+    return trusted(directory().authorities()).getFirst();
   }
 
-  /** Under a lock, since two different directories with one serial would never be reconciled. */
-  private void change(UnaryOperator<Register> step) {
-    Path lock = root.resolve("lock");
-    try (var file = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        var _ = file.lock()) {
-      Files.createDirectories(root.resolve("issued"));
-      Register before = directory().register();
-      Register after = step.apply(before);
-      if (!after.equals(before)) {
-        TextFiles.replace(directoryFile(), authority.publish(after).text());
-      }
-    } catch (IOException e) {
-      throw new ConfigException("cannot write in " + root + ": " + e.getMessage(), e);
+  private List<Authority> trusted(AuthorityChain chain) {
+    var authorities = new ArrayList<Authority>();
+    for (X509Certificate certificate : chain.trusted()) {
+      Path key = keyFile(chain.links().size() - authorities.size());
+      authorities.add(new Authority(TextFiles.parse(key, Pem::keys), certificate));
     }
-  }
-
-  private static void checkReplacement(
-      Register register, String name, boolean allowed, List<String> peersTouched) {
-    if (!allowed) {
-      throw new ConfigException(
-          "node "
-              + name
-              + " is listed with another key. If its owner really asks for this, say --replace; a"
-              + " new node needs a name of its own.");
-    }
-    for (String peer : register.peersOn(register.node(name).orElseThrow().address().id())) {
-      if (peersTouched.contains(peer)) {
-        throw new ConfigException(
-            "both nodes of " + peer + " would be replaced at once; admit one, and later the other");
-      }
-      peersTouched.add(peer);
-    }
-  }
-
-  /** The request must agree with the register that it has just been put in. */
-  private static void checkFit(Register register, JoinRequest request) {
-    Register.Node node = register.node(request.claims().node()).orElseThrow();
-    String name = node.address().name();
-    for (Register.Node other : register.nodes()) {
-      boolean clashes =
-          other.key().equals(node.key()) || request.endpoint().overlaps(other.address());
-      if (clashes && !other.equals(node)) {
-        throw new ConfigException(
-            "node %s asks for the key or a port of node %s; each needs its own"
-                .formatted(name, other.address().name()));
-      }
-    }
-    for (String peer : register.peersOn(node.address().id())) {
-      if (!request.claims().peers().contains(peer)) {
-        throw new ConfigException(
-            "node %s holds %s, which its request leaves out; place that peer elsewhere first"
-                .formatted(name, peer));
-      }
-    }
+    return authorities;
   }
 
   /**
-   * @param admitted the requests whose certificates are being issued in the same step
+   * @param number counts the authority's keys from 1
    */
-  private Register withPlacement(
-      Register register, Placement placement, boolean newOwner, List<JoinRequest> admitted) {
-    String peer = placement.peer();
-    int first = willingNode(register, placement.primary(), peer, admitted);
-    int second = willingNode(register, placement.replica(), peer, admitted);
-    if (first == second) {
-      throw new ConfigException("the two copies of " + peer + " must be on different nodes");
-    }
-    Peer listed = register.peer(peer).orElse(null);
-    if (listed != null) {
-      checkSuccession(register.placement(peer), placement, newOwner);
-      if (!listed.livesOn(first) && !listed.livesOn(second)) {
-        throw new ConfigException(
-            "moving both copies of "
-                + peer
-                + " at once would lose its facts; move one, wait until it is serving, and then"
-                + " move the other");
-      }
-    }
-    return register.withPeer(placement, first, second);
+  private Path keyFile(int number) {
+    return root.resolve(number == 1 ? "authority.key" : "authority-" + number + ".key");
   }
 
-  /** The peer's nodes check the same, and would refuse the whole directory. */
-  private static void checkSuccession(Placement before, Placement next, boolean newOwner) {
-    if (before.ownerKey().equals(next.ownerKey())) {
-      if (next.signedAtMillis() < before.signedAtMillis()) {
-        throw new ConfigException(
-            "the owner of " + next.peer() + " has signed a later placement than this one");
-      }
-    } else if (!newOwner) {
-      throw new ConfigException(
-          ("%s is listed with another owner's key. If that key was lost or stolen, have both its"
-                  + " nodes forget it, and then say `place --new-owner`.")
-              .formatted(next.peer()));
-    }
+  private void change(UnaryOperator<Register> step) {
+    locked(
+        before -> {
+          Register after = step.apply(before.register());
+          if (!after.equals(before.register())) {
+            publish(after, before.authorities());
+          }
+        });
   }
 
-  private static void checkConsent(Register register) {
-    for (Register.Node node : register.nodes()) {
-      for (String peer : register.peersOn(node.address().id())) {
-        Placement signed = register.placement(peer);
-        if (!List.of(signed.primary(), signed.replica()).contains(node.host())) {
-          throw new ConfigException(
-              ("node %s holds %s, whose owner has not signed for its new key or address; give the"
-                      + " placement from `peerlog owner place` as well")
-                  .formatted(node.address().name(), peer));
-        }
-      }
-    }
+  private void publish(Register register, AuthorityChain chain) {
+    List<Authority> authorities = trusted(chain);
+    String forClients = issued.trustFile(authorities, register, Instant.now());
+    TextFiles.replace(directoryFile(), authorities.getFirst().publish(register, chain).text());
+    TextFiles.replace(certificateFile(), forClients);
   }
 
-  /** Other nodes would refuse one whose certificate does not name all its peers. */
-  private int willingNode(
-      Register register, Placement.Host host, String peer, List<JoinRequest> admitted) {
-    NodeAddress node =
-        register
-            .node(host)
-            .orElseThrow(() -> unknown("node", "at " + host.url() + " with the key " + host.key()))
-            .address();
-    Claims claims =
-        admitted.stream()
-            .map(JoinRequest::claims)
-            .filter(asked -> asked.node().equals(node.name()))
-            .findAny()
-            .orElseGet(() -> Claims.of(issued(node.name())));
-    if (!claims.peers().contains(peer)) {
-      throw new ConfigException(
-          "the certificate of node %s does not name %s; admit a request from it that does"
-              .formatted(node.name(), peer));
-    }
-    return node.id();
+  private interface Step {
+    void take(SignedDirectory before) throws IOException;
   }
 
-  private static ConfigException unknown(String kind, String name) {
-    return new ConfigException(
-        "the directory has no " + kind + " " + name + "; `peerlog authority show` lists them");
+  /** Two different directories with one serial would never be reconciled. */
+  private void locked(Step step) {
+    Path lock = root.resolve("lock");
+    try (var file = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = file.lock()) {
+      step.take(directory());
+    } catch (IOException e) {
+      throw new ConfigException("cannot write in " + root + ": " + e.getMessage(), e);
+    }
   }
 }

@@ -21,6 +21,7 @@ import org.peerlog.config.Configuration;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.directory.Peer;
+import org.peerlog.trust.Authority;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
@@ -160,6 +161,7 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
     }
     var admin = AuthorityFolder.create(folder.resolve("authority"), register);
     SignedDirectory directory = admin.directory();
+    Authority authority = admin.current();
     String authorityPem = Pem.of(admin.certificate());
     TextFiles.create(folder.resolve("ca.pem"), authorityPem);
 
@@ -169,7 +171,9 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
             member -> {
               String node = member.request().claims().node();
               String certificate =
-                  admin.issue(member.request(), AuthorityFolder.CERTIFICATE_LIFETIME);
+                  Pem.of(
+                      authority.issue(
+                          member.request(), Instant.now(), AuthorityFolder.CERTIFICATE_LIFETIME));
               Path home = home(node);
               TextFiles.create(admin.issuedFile(node), certificate);
               TextFiles.createSecret(home.resolve(NodeFolder.KEY), Pem.of(member.keys()));

@@ -79,8 +79,15 @@ public record MemberFolder(Path root) {
         certificates.add(file);
       }
     }
-    X509Certificate authority = authority(pick(authorities, NodeFolder.AUTHORITY));
-    SignedDirectory directory = directory(pick(directories, NodeFolder.DIRECTORY), authority);
+    Path authorityFile = pick(authorities, NodeFolder.AUTHORITY);
+    X509Certificate given = TextFiles.parse(authorityFile, Pem::certificate);
+    SignedDirectory directory = directory(pick(directories, NodeFolder.DIRECTORY), given);
+    if (!directory.authorities().includes(given)) {
+      throw new ConfigException(
+          authorityFile
+              + " is another authority than this node's. If the authority has a new key, give the"
+              + " latest directory too; to join another consortium, make a new node.");
+    }
     Path certificateFile = pick(certificates, NodeFolder.CERTIFICATE);
     X509Certificate certificate = TextFiles.parse(certificateFile, Pem::certificate);
     boolean takesNextKey =
@@ -89,16 +96,21 @@ public record MemberFolder(Path root) {
             .isPresent();
     Path key = root.resolve(takesNextKey ? NEXT_KEY : NodeFolder.KEY);
     var credentials =
-        new Credentials(TextFiles.parse(key, Pem::keys).getPrivate(), certificate, authority);
+        new Credentials(
+            TextFiles.parse(key, Pem::keys).getPrivate(),
+            certificate,
+            directory.authorities().trusted());
     int node = directory.identify(credentials.certificate(), Instant.now()).id();
     var _ = KnownOwners.check(root, directory.register(), node);
 
     // The key before its certificate, whose change is what a running node watches for.
     TextFiles.rename(key, root.resolve(NodeFolder.KEY));
-    save(NodeFolder.AUTHORITY, Pem.of(authority));
     save(NodeFolder.CERTIFICATE, Pem.of(certificate));
     save(NodeFolder.DIRECTORY, directory.text());
-    return new Installed(authority, certificate, directory);
+    // Last, since a directory can be checked from an earlier key of the authority's, but not a
+    // later.
+    save(NodeFolder.AUTHORITY, TextFiles.read(authorityFile));
+    return new Installed(directory.authorities().latest(), certificate, directory);
   }
 
   /** What the node last asked to be, or else is now: what an owner signs for. */
@@ -111,40 +123,38 @@ public record MemberFolder(Path root) {
 
   private Optional<JoinRequest> asListed(X509Certificate certificate) {
     Claims claims = Claims.of(certificate);
-    X509Certificate authority = authority(root.resolve(NodeFolder.AUTHORITY));
-    return present(NodeFolder.DIRECTORY, text -> SignedDirectory.verify(text, authority))
+    return heldDirectory()
         .flatMap(directory -> directory.register().node(claims.node()))
         .map(n -> new JoinRequest(claims, Endpoint.of(n.address()), certificate.getPublicKey()));
   }
 
-  private X509Certificate authority(Path file) {
-    X509Certificate given = TextFiles.parse(file, Pem::certificate);
-    if (!present(NodeFolder.AUTHORITY, Pem::certificate).orElse(given).equals(given)) {
-      throw new ConfigException(
-          file
-              + " is another authority than this node's; to join that consortium, make a new node");
-    }
-    return given;
-  }
-
-  private SignedDirectory directory(Path file, X509Certificate authority) {
-    SignedDirectory given = TextFiles.parse(file, text -> SignedDirectory.verify(text, authority));
-    long held = heldSerial(authority);
-    if (given.serial() < held) {
+  /**
+   * Checks a directory from the latest key that this folder knows.
+   *
+   * @param firstKey believed only if it knows none
+   */
+  private SignedDirectory directory(Path file, X509Certificate firstKey) {
+    Optional<SignedDirectory> held = heldDirectory();
+    X509Certificate known =
+        held.map(directory -> directory.authorities().latest())
+            .or(() -> present(NodeFolder.AUTHORITY, Pem::certificate))
+            .orElse(firstKey);
+    SignedDirectory given = TextFiles.parse(file, text -> SignedDirectory.verify(text, known));
+    long heldSerial = held.map(SignedDirectory::serial).orElse(0L);
+    if (given.serial() < heldSerial) {
       throw new ConfigException(
           "%s is directory %d, older than this node's %d; leave it out, or get the latest"
-              .formatted(file, given.serial(), held));
+              .formatted(file, given.serial(), heldSerial));
     }
     return given;
   }
 
-  private long heldSerial(X509Certificate authority) {
+  private Optional<SignedDirectory> heldDirectory() {
     try {
-      return present(NodeFolder.DIRECTORY, text -> SignedDirectory.verify(text, authority))
-          .map(SignedDirectory::serial)
-          .orElse(0L);
+      return present(NodeFolder.AUTHORITY, Pem::certificate)
+          .flatMap(key -> present(NodeFolder.DIRECTORY, text -> SignedDirectory.verify(text, key)));
     } catch (ConfigException damaged) {
-      return 0; // Installing a good one is the repair.
+      return Optional.empty(); // Installing a good one is the repair.
     }
   }
 

@@ -11,22 +11,27 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.Extensions;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** The consortium's one signing key. It vouches for nodes and signs directories, and is offline. */
+/** A signing key of the consortium. It vouches for nodes and signs directories, and is offline. */
 public record Authority(KeyPair keys, X509Certificate certificate) {
   private static final Duration OWN_LIFETIME = Duration.ofDays(20 * 365);
 
@@ -46,7 +51,8 @@ public record Authority(KeyPair keys, X509Certificate certificate) {
               .addExtension(
                   Extension.keyUsage,
                   true,
-                  new KeyUsage(KeyUsage.keyCertSign | KeyUsage.digitalSignature));
+                  new KeyUsage(
+                      KeyUsage.keyCertSign | KeyUsage.cRLSign | KeyUsage.digitalSignature));
       return new Authority(keys, sign(draft, keys.getPrivate()));
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new TrustException("the authority cannot be made: " + e.getMessage(), e);
@@ -55,11 +61,8 @@ public record Authority(KeyPair keys, X509Certificate certificate) {
 
   /** A certificate for both ends of a link, and for HTTPS under the node's host name. */
   public X509Certificate issue(JoinRequest request, Instant now, Duration lifetime) {
-    String host = request.endpoint().host();
     GeneralName[] names = {
-      new GeneralName(
-          Endpoint.isIpAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host),
-      JoinRequest.uri(request.claims().uri())
+      nameOf(request.endpoint().host()), JoinRequest.uri(request.claims().uri())
     };
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     var issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
@@ -81,8 +84,43 @@ public record Authority(KeyPair keys, X509Certificate certificate) {
   }
 
   /** Signs the register under the next serial. */
-  public SignedDirectory publish(Register register) {
-    return SignedDirectory.sign(register.withNextSerial(), keys.getPrivate());
+  public SignedDirectory publish(Register register, AuthorityChain chain) {
+    return SignedDirectory.sign(register.withNextSerial(), chain, keys.getPrivate());
+  }
+
+  /**
+   * An X.509 revocation list, in PEM, of those of these certificates that this key issued. It does
+   * not expire before the key does, since the authority is offline and may sign nothing for years.
+   */
+  public String revocationList(List<X509Certificate> revoked, Instant now) {
+    Date from = Date.from(now.minus(CLOCK_SKEW));
+    var list = new JcaX509v2CRLBuilder(certificate, from).setNextUpdate(certificate.getNotAfter());
+    revoked.stream()
+        .filter(each -> each.getIssuerX500Principal().equals(certificate.getSubjectX500Principal()))
+        .forEach(each -> list.addCRLEntry(each.getSerialNumber(), from, CRLReason.unspecified));
+    try {
+      var signer = new JcaContentSignerBuilder(Keys.SIGNATURE).build(keys.getPrivate());
+      return Pem.encode("X509 CRL", list.build(signer).getEncoded());
+    } catch (IOException | OperatorCreationException e) {
+      throw new TrustException("the revocation list cannot be signed: " + e.getMessage(), e);
+    }
+  }
+
+  /** Whether a certificate from {@link #issue} lets its holder serve HTTPS under this host. */
+  public static boolean namesHost(X509Certificate issued, String host) {
+    try {
+      Extensions extensions = new JcaX509CertificateHolder(issued).getExtensions();
+      GeneralNames names =
+          GeneralNames.fromExtensions(extensions, Extension.subjectAlternativeName);
+      return names.getNames()[0].equals(nameOf(host));
+    } catch (GeneralSecurityException e) {
+      throw new TrustException("the certificate is damaged", e);
+    }
+  }
+
+  private static GeneralName nameOf(String host) {
+    return new GeneralName(
+        Endpoint.isIpAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
   private static X509v3CertificateBuilder draft(

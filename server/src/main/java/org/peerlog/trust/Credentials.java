@@ -7,21 +7,32 @@ import java.security.KeyPair;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPrivateKey;
+import java.util.List;
 import javax.crypto.KDF;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.HKDFParameterSpec;
 
-/** What one node shows to others, and the authority that it believes. */
-public record Credentials(PrivateKey key, X509Certificate certificate, X509Certificate authority) {
+/** What one node shows to others, and the authority's keys that it believes. */
+public record Credentials(
+    PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities) {
   /** Checks that the three belong together. */
   public Credentials {
-    try {
-      certificate.verify(authority.getPublicKey());
-    } catch (GeneralSecurityException e) {
-      throw new TrustException("the certificate was not signed by this consortium's authority", e);
+    if (authorities.stream().noneMatch(authority -> isIssuer(authority, certificate))) {
+      throw new TrustException(
+          "the certificate was not signed by this consortium's authority, or its key has been"
+              + " retired; install the latest certificate and directory");
     }
     if (!Keys.match(key, certificate.getPublicKey())) {
       throw new TrustException("the certificate was issued for another key than this node's");
+    }
+  }
+
+  private static boolean isIssuer(X509Certificate authority, X509Certificate certificate) {
+    try {
+      certificate.verify(authority.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
     }
   }
 

@@ -46,7 +46,15 @@ public record Endpoint(String host, int httpPort, int linkPort) {
   /** Whether the node uses one of these ports on this host. */
   public boolean overlaps(NodeAddress node) {
     Endpoint other = of(node);
-    return host.equalsIgnoreCase(other.host) && (uses(other.httpPort) || uses(other.linkPort));
+    return sharesHostWith(node) && (uses(other.httpPort) || uses(other.linkPort));
+  }
+
+  /** Whether a certificate for this host would also pass for that node's. */
+  public boolean sharesHostWith(NodeAddress node) {
+    if (isIpAddress(host) && isIpAddress(node.host())) {
+      return InetAddress.ofLiteral(host).equals(InetAddress.ofLiteral(node.host()));
+    }
+    return host.equalsIgnoreCase(node.host());
   }
 
   private boolean uses(int port) {

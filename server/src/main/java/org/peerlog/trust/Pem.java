@@ -23,8 +23,21 @@ public final class Pem {
   private Pem() {}
 
   public static String of(X509Certificate certificate) {
+    return wrapCertificate(base64(certificate));
+  }
+
+  static String wrapCertificate(String base64) {
     try {
-      return encode(CERTIFICATE, certificate.getEncoded());
+      return encode(CERTIFICATE, Base64.getDecoder().decode(base64));
+    } catch (IllegalArgumentException e) {
+      throw new TrustException("the certificate is damaged", e);
+    }
+  }
+
+  /** On one line. */
+  static String base64(X509Certificate certificate) {
+    try {
+      return Base64.getEncoder().encodeToString(certificate.getEncoded());
     } catch (CertificateException e) {
       throw new TrustException("the certificate cannot be encoded", e);
     }

@@ -142,7 +142,11 @@ public record Register(
       throw new TrustException(
           "the directory is not in the format \"" + HEADING + "\", which this Peerlog reads");
     }
-    List<String[]> lines = text.lines().map(line -> line.split(" ", -1)).toList();
+    List<String[]> lines =
+        text.lines()
+            .filter(line -> !AuthorityChain.isLine(line))
+            .map(line -> line.split(" ", -1))
+            .toList();
     var nodes = new LinkedHashMap<Integer, Node>();
     var peers = new LinkedHashMap<Integer, Peer>();
     var placements = new HashMap<String, Placement>();

@@ -14,41 +14,50 @@ import org.peerlog.directory.NodeAddress;
 /**
  * A directory that the consortium's authority signed, so anyone may pass it on.
  *
- * <p>Invariant: the signature was checked before anything else in the text was read.
+ * <p>Invariant: the signature was checked before anything in the text was read, other than the
+ * chain of keys that leads to the signer's.
  */
 public final class SignedDirectory {
   private static final String SIGNATURE = "signature ";
 
   private final String text;
   private final Register register;
+  private final AuthorityChain authorities;
   private final Directory directory;
   private final Map<String, NodeAddress> nodesByKey = new HashMap<>();
 
-  private SignedDirectory(String text, Register register) {
+  private SignedDirectory(String text, Register register, AuthorityChain authorities) {
+    this.authorities = authorities;
     this.text = text;
     this.register = register;
     this.directory = register.directory();
     register.nodes().forEach(node -> nodesByKey.put(node.key(), node.address()));
   }
 
-  static SignedDirectory sign(Register register, PrivateKey authority) {
-    String body = register.text();
+  static SignedDirectory sign(Register register, AuthorityChain chain, PrivateKey authority) {
+    String body = register.text() + chain.text();
     byte[] signature = Keys.sign(authority, body.getBytes(UTF_8));
     return new SignedDirectory(
-        body + SIGNATURE + Base64.getEncoder().encodeToString(signature) + "\n", register);
+        body + SIGNATURE + Base64.getEncoder().encodeToString(signature) + "\n", register, chain);
   }
 
-  /** The text may be hostile. */
+  /**
+   * The text may be hostile.
+   *
+   * @param authority a key of the authority's. No earlier one is believed.
+   */
   public static SignedDirectory verify(String text, X509Certificate authority) {
     int end = text.lastIndexOf("\n" + SIGNATURE) + 1;
     String body = text.substring(0, end);
+    AuthorityChain chain = AuthorityChain.read(body, authority);
     if (end == 0
-        || !Keys.verify(authority.getPublicKey(), body.getBytes(UTF_8), signature(text, end))) {
+        || !Keys.verify(
+            chain.latest().getPublicKey(), body.getBytes(UTF_8), signature(text, end))) {
       throw new TrustException(
           "the directory was changed after signing, or is not signed by this consortium's"
               + " authority; get a fresh copy from the administrator");
     }
-    return new SignedDirectory(text, Register.parse(body));
+    return new SignedDirectory(text, Register.parse(body), chain);
   }
 
   private static byte[] signature(String text, int line) {
@@ -96,6 +105,10 @@ public final class SignedDirectory {
 
   public long serial() {
     return register.serial();
+  }
+
+  public AuthorityChain authorities() {
+    return authorities;
   }
 
   public Register register() {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.client.Http;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.membership.ClusterInit;
 import org.peerlog.transport.netty.TestMesh;
 import org.peerlog.trust.Credentials;
@@ -36,6 +37,31 @@ class HttpsTest {
         server.renew(renewed);
         assertThat(health("https", port, folder.resolve("new"))).isEqualTo(200);
       }
+    }
+  }
+
+  @Test
+  void aClientWithTheLatestTrustFileRefusesARemovedNodeAndNoOther(@TempDir Path folder)
+      throws Exception {
+    int port = TestMesh.freePorts(1);
+    new ClusterInit(folder, List.of("acme"), ClusterInit.loopback(3), 7400).run();
+    Path authority = folder.resolve("authority");
+    var admin = AuthorityFolder.open(authority);
+    Credentials staying = NodeFolder.open(folder.resolve("nodes/n0")).credentials();
+    Credentials leaving = NodeFolder.open(folder.resolve("nodes/n2")).credentials();
+    try (var api = new TestApi(folder.resolve("api"), TestApi.ROOMY);
+        var server = new ApiServer(api.services, TestApi.ROOMY)) {
+      server.listen("127.0.0.1", port, leaving);
+      admin.rotateKey(); // The certificate in use is now an earlier one, from the former key.
+      assertThat(health("https", port, authority)).isEqualTo(200);
+
+      admin.removeNode("n2");
+      assertThatThrownBy(() -> health("https", port, authority)).hasStackTraceContaining("revoked");
+      server.renew(staying);
+      assertThat(health("https", port, authority)).isEqualTo(200);
+
+      admin.retireFormerKey();
+      assertThatThrownBy(() -> health("https", port, authority)).isInstanceOf(IOException.class);
     }
   }
 

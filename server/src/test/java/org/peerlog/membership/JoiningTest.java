@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +84,25 @@ class JoiningTest {
   }
 
   @Test
+  void noNodeGetsACertificateForAnothersHostUnlessTheAdministratorSaysSo() throws IOException {
+    admit(false, requestAt("c1", "2001:db8::1", 7400));
+    for (String host : List.of("a1.example", "A1.EXAMPLE", "2001:db8:0:0:0:0:0:1")) {
+      JoinRequest newcomer = requestAt("b1", host, 9000);
+      assertRefused(() -> admit(false, newcomer), "could then pose as that node");
+      JoinRequest moving = requestAt("c1", "a2.example", 9000);
+      assertRefused(() -> admit(false, moving), "the host of node a2");
+    }
+    JoinRequest agreed = requestAt("b1", "a1.example", 9000);
+    admin.admit(List.of(agreed), List.of(), Set.of(Allowance.SHARED_HOST), Duration.ofDays(1));
+    admit(false, agreed); // A renewal.
+  }
+
+  private JoinRequest requestAt(String node, String host, int port) {
+    member(node).request(Claims.of(node, List.of()), new Endpoint(host, port, port + 1), false);
+    return member(node).lastRequest();
+  }
+
+  @Test
   void aMembersMistakesChangeNothing() throws IOException {
     Path older = Files.copy(admin.directoryFile(), folder.resolve("older.txt"));
     admit(false, request("b1", "b1", "bolt"));
@@ -118,7 +138,11 @@ class JoiningTest {
     JoinRequest heir = request("x2", "a2", "acme");
     assertRefused(() -> admit(true, heir), "whose owner has not signed");
 
-    admin.admit(List.of(heir), List.of(sign("acme", "a1", "x2")), true, Duration.ofDays(1));
+    admin.admit(
+        List.of(heir),
+        List.of(sign("acme", "a1", "x2")),
+        Set.of(Allowance.NEW_KEY),
+        Duration.ofDays(1));
     admit(false, request("b1", "b1", "acme"));
     Placement earlier = sign("acme", "a1", "b1");
     place("acme", "x2", "a1");
@@ -167,7 +191,11 @@ class JoiningTest {
   }
 
   private void admit(boolean replace, JoinRequest... requests) {
-    admin.admit(List.of(requests), List.of(), replace, AuthorityFolder.CERTIFICATE_LIFETIME);
+    admin.admit(
+        List.of(requests),
+        List.of(),
+        replace ? Set.of(Allowance.NEW_KEY) : Set.of(),
+        AuthorityFolder.CERTIFICATE_LIFETIME);
   }
 
   private void assertRefused(Runnable step, String words) throws IOException {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
@@ -11,9 +12,11 @@ import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
 import org.peerlog.config.TextFiles;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.membership.Allowance;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
+import org.peerlog.trust.Pem;
 import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 import picocli.CommandLine.Command;
@@ -52,6 +55,10 @@ public final class AuthorityCommand {
       @Option(names = "--replace", description = "Let a listed node have a new key.")
           boolean replace,
       @Option(
+              names = "--shared-host",
+              description = "Let a node have the host name of another, whose operator agrees.")
+          boolean sharedHost,
+      @Option(
               names = "--days",
               defaultValue = "730",
               paramLabel = "N",
@@ -72,7 +79,14 @@ public final class AuthorityCommand {
         requests.add(TextFiles.parse(file, JoinRequest::read));
       }
     }
-    admin.admit(requests, placements, replace, Duration.ofDays(days));
+    var allowed = EnumSet.noneOf(Allowance.class);
+    if (replace) {
+      allowed.add(Allowance.NEW_KEY);
+    }
+    if (sharedHost) {
+      allowed.add(Allowance.SHARED_HOST);
+    }
+    admin.admit(requests, placements, allowed, Duration.ofDays(days));
     placements.forEach(AuthorityCommand::placed);
     for (JoinRequest request : requests) {
       String node = request.claims().node();
@@ -126,6 +140,36 @@ public final class AuthorityCommand {
     published(admin, before.serial());
   }
 
+  @Command(
+      description =
+          "Change the authority's key, and issue every certificate again. The former key's are"
+              + " believed until `retire`.")
+  void rotate(@Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder) {
+    var admin = AuthorityFolder.open(folder);
+    long before = admin.directory().serial();
+    admin.rotateKey();
+    Screen.say(
+        "The new key, for members to compare: "
+            + fingerprint(admin)
+            + ". Back "
+            + folder
+            + " up again.");
+    published(admin, before);
+    Screen.say(
+        "Then have each member give ca.pem to its clients, and install its new certificate from"
+            + " issued/. When all have, run `peerlog authority retire`.");
+  }
+
+  @Command(
+      description =
+          "Finish a rotation. A node that still has a certificate from the former key is cut off.")
+  void retire(@Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder) {
+    var admin = AuthorityFolder.open(folder);
+    long before = admin.directory().serial();
+    admin.retireFormerKey();
+    published(admin, before);
+  }
+
   @Command(description = "List the nodes, their peers, and when their certificates expire.")
   void show(@Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder) {
     var admin = AuthorityFolder.open(folder);
@@ -166,6 +210,13 @@ public final class AuthorityCommand {
             : ("Signed directory %d: %s%nInstall it at any one running member (`peerlog member"
                     + " install`), which passes it on.")
                 .formatted(serial, admin.directoryFile()));
+    if (serial != before
+        && !TextFiles.read(admin.certificateFile()).equals(Pem.of(admin.certificate()))) {
+      Screen.say(
+          "Clients need the latest "
+              + admin.certificateFile()
+              + ", which also says which nodes they must no longer trust.");
+    }
   }
 
   private static String fingerprint(AuthorityFolder admin) {

@@ -1,26 +1,34 @@
 package org.peerlog.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
+import org.peerlog.membership.Allowance;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.membership.MemberFolder;
 import org.peerlog.membership.OwnerFolder;
 import org.peerlog.transport.netty.TestMesh.Lost;
 import org.peerlog.transport.netty.TestMesh.Restored;
 import org.peerlog.transport.netty.TestMesh.Running;
+import org.peerlog.trust.Authority;
+import org.peerlog.trust.AuthorityChain;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Pem;
 import org.peerlog.trust.Placement;
+import org.peerlog.trust.Register;
 
 /** Nodes join, move, renew and leave while the others keep running. */
 class ChangingMembersTest {
@@ -96,6 +104,87 @@ class ChangingMembersTest {
         .isNotEqualTo(same.key());
   }
 
+  @Test
+  void theAuthoritysKeyIsRotatedWithoutLosingALink() throws Exception {
+    var formerKey =
+        new Authority(
+            TextFiles.parse(cluster.authority().resolve("authority.key"), Pem::keys),
+            admin.certificate());
+    Register register = admin.directory().register();
+    admin.rotateKey();
+    installLatest(0);
+    awaitDirectory(2);
+    nodes.get(2).mesh.close();
+    Running restarted = cluster.start(2); // It has the former key's ca.pem and certificate.
+    restarted.send(0, (byte) 2);
+    assertThat(nextFrameAmongEvents(nodes.get(0))).containsExactly(2);
+
+    var later = new Register(9, 3, 3, register.nodes(), register.peers(), register.placements());
+    String stale = formerKey.publish(later, AuthorityChain.of(formerKey.certificate())).text();
+    assertThatThrownBy(() -> restarted.folder.offer(stale)).hasMessageContaining("not signed by");
+
+    installLatest(1);
+    admin.retireFormerKey();
+    assertThat(cluster.authority().resolve("authority.key")).doesNotExist();
+    nodes.get(0).folder.offer(admin.directory().text());
+    TestMesh.await(
+        "the last directory",
+        () -> nodes.get(1).folder.get().serial() == 3 && restarted.folder.get().serial() == 3);
+    nodes.get(0).send(1, (byte) 3);
+    for (var event = nodes.get(1).next();
+        !(event instanceof TestMesh.Received);
+        event = nodes.get(1).next()) {
+      assertThat(event).isNotEqualTo(new Lost(0));
+    }
+    assertThat(nodes.get(0).folder.credentials().authorities())
+        .containsExactly(admin.certificate());
+
+    restarted.mesh.close();
+    assertThatThrownBy(() -> cluster.start(2)).hasMessageContaining("retired");
+    new MemberFolder(cluster.home(2)).install(List.of(admin.issuedFile("n2")));
+    cluster.start(2).send(0, (byte) 4);
+    assertThat(nextFrameAmongEvents(nodes.get(0))).containsExactly(4);
+  }
+
+  @Test
+  void aNodeThatSleptThroughTwoRotationsFollowsTheChainButNotAForgedOne() {
+    NodeFolder asleep = NodeFolder.open(cluster.home(2));
+    var forger = Authority.create(Instant.now());
+    AuthorityChain forged =
+        asleep
+            .signedDirectory()
+            .authorities()
+            .rotatedTo(forger.certificate(), forger.keys().getPrivate());
+    String text = forger.publish(admin.directory().register(), forged).text();
+    assertThatThrownBy(() -> asleep.offer(text)).hasMessageContaining("has not endorsed");
+
+    for (int times = 0; times < 2; times++) {
+      admin.rotateKey();
+      admin.retireFormerKey();
+    }
+    nodes.get(2).mesh.close();
+    new MemberFolder(cluster.home(2))
+        .install(List.of(admin.certificateFile(), admin.directoryFile(), admin.issuedFile("n2")));
+    assertThat(NodeFolder.open(cluster.home(2)).get().serial()).isEqualTo(5);
+  }
+
+  private void installLatest(int node) {
+    new MemberFolder(cluster.home(node))
+        .install(
+            List.of(admin.certificateFile(), admin.directoryFile(), admin.issuedFile("n" + node)));
+    TestMesh.await(
+        "the running node to pick it up",
+        () -> nodes.get(node).folder.credentials().certificate().equals(admin.issued("n" + node)));
+  }
+
+  private static byte[] nextFrameAmongEvents(Running node) throws InterruptedException {
+    while (true) {
+      if (node.next() instanceof TestMesh.Received received) {
+        return received.frame();
+      }
+    }
+  }
+
   private void enrol(Path home, Claims claims, Endpoint endpoint, boolean newKey) {
     var member = new MemberFolder(home);
     JoinRequest request =
@@ -106,7 +195,7 @@ class ChangingMembersTest {
                 || admin.directory().register().node(Placement.Host.of(request)).isPresent()
             ? List.of()
             : List.of(sign("p0", requestOf(0), request), sign("p1", request, requestOf(2)));
-    admin.admit(List.of(request), placements, /* replace= */ true, Duration.ofDays(1));
+    admin.admit(List.of(request), placements, Set.of(Allowance.NEW_KEY), Duration.ofDays(1));
     member.install(
         List.of(admin.certificateFile(), admin.directoryFile(), admin.issuedFile(claims.node())));
   }

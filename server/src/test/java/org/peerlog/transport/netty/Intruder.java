@@ -38,7 +38,7 @@ final class Intruder implements AutoCloseable {
       throws IOException, GeneralSecurityException {
     var store = KeyStore.getInstance("JKS");
     store.load(null, null);
-    store.setCertificateEntry("authority", victim.credentials().authority());
+    store.setCertificateEntry("authority", victim.credentials().authorities().getFirst());
     if (identity != null) {
       var chain = new Certificate[] {identity.certificate()};
       store.setKeyEntry("own", identity.key(), new char[0], chain);

@@ -27,6 +27,10 @@ public record Tls(SslContext client, SslContext server) {
 
   private static SslContext build(SslContextBuilder builder, Credentials own, SslProvider provider)
       throws SSLException {
-    return builder.sslProvider(provider).protocols("TLSv1.3").trustManager(own.authority()).build();
+    return builder
+        .sslProvider(provider)
+        .protocols("TLSv1.3")
+        .trustManager(own.authorities())
+        .build();
   }
 }

@@ -1,0 +1,189 @@
+package org.peerlog.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.peerlog.config.ConfigException;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Placement;
+import org.peerlog.trust.Register;
+
+/**
+ * Which changes to the directory the authority agrees to. Nothing here writes a file.
+ *
+ * <p>Invariant: one step never takes both copies of a peer away from their disks, for two empty
+ * copies would agree that the peer is new.
+ */
+record DirectoryRules(IssuedCertificates issued) {
+  Register admit(
+      Register before,
+      List<JoinRequest> requests,
+      List<Placement> placements,
+      Set<Allowance> allowed) {
+    Register register = before;
+    var replaced = new ArrayList<String>();
+    for (JoinRequest request : requests) {
+      String key = Keys.fingerprint(request.key());
+      String name = request.claims().node();
+      if (register.node(name).filter(known -> !known.key().equals(key)).isPresent()) {
+        checkReplacement(register, name, allowed.contains(Allowance.NEW_KEY), replaced);
+      }
+      if (!allowed.contains(Allowance.SHARED_HOST)) {
+        checkHostIsFree(register, request);
+      }
+      register = register.withNode(name, request.endpoint(), key);
+    }
+    for (Placement placement : placements) {
+      register = withPlacement(register, placement, false, requests);
+    }
+    for (JoinRequest request : requests) {
+      checkFit(register, request);
+    }
+    checkConsent(register);
+    return register;
+  }
+
+  /** A certificate for a host lets its holder pose as any node there, and collect its tokens. */
+  private static void checkHostIsFree(Register register, JoinRequest request) {
+    Endpoint wanted = request.endpoint();
+    List<String> there =
+        register.nodes().stream()
+            .map(Register.Node::address)
+            .filter(wanted::sharesHostWith)
+            .map(NodeAddress::name)
+            .toList();
+    String name = request.claims().node();
+    if (!there.isEmpty() && !there.contains(name) && !Endpoint.isLoopback(wanted.host())) {
+      throw new ConfigException(
+          ("node %s asks for %s, which is the host of node %s, and could then pose as that node."
+                  + " If whoever runs that one agrees, say --shared-host.")
+              .formatted(name, wanted.host(), there.getFirst()));
+    }
+  }
+
+  private static void checkReplacement(
+      Register register, String name, boolean allowed, List<String> peersTouched) {
+    if (!allowed) {
+      throw new ConfigException(
+          "node "
+              + name
+              + " is listed with another key. If its owner really asks for this, say --replace; a"
+              + " new node needs a name of its own.");
+    }
+    for (String peer : register.peersOn(register.node(name).orElseThrow().address().id())) {
+      if (peersTouched.contains(peer)) {
+        throw new ConfigException(
+            "both nodes of " + peer + " would be replaced at once; admit one, and later the other");
+      }
+      peersTouched.add(peer);
+    }
+  }
+
+  /** The request must agree with the register that it has just been put in. */
+  private static void checkFit(Register register, JoinRequest request) {
+    Register.Node node = register.node(request.claims().node()).orElseThrow();
+    String name = node.address().name();
+    for (Register.Node other : register.nodes()) {
+      boolean clashes =
+          other.key().equals(node.key()) || request.endpoint().overlaps(other.address());
+      if (clashes && !other.equals(node)) {
+        throw new ConfigException(
+            "node %s asks for the key or a port of node %s; each needs its own"
+                .formatted(name, other.address().name()));
+      }
+    }
+    for (String peer : register.peersOn(node.address().id())) {
+      if (!request.claims().peers().contains(peer)) {
+        throw new ConfigException(
+            "node %s holds %s, which its request leaves out; place that peer elsewhere first"
+                .formatted(name, peer));
+      }
+    }
+  }
+
+  /**
+   * @param admitted the requests whose certificates are being issued in the same step
+   */
+  Register withPlacement(
+      Register register, Placement placement, boolean newOwner, List<JoinRequest> admitted) {
+    String peer = placement.peer();
+    int first = willingNode(register, placement.primary(), peer, admitted);
+    int second = willingNode(register, placement.replica(), peer, admitted);
+    if (first == second) {
+      throw new ConfigException("the two copies of " + peer + " must be on different nodes");
+    }
+    Peer listed = register.peer(peer).orElse(null);
+    if (listed != null) {
+      checkSuccession(register.placement(peer), placement, newOwner);
+      if (!listed.livesOn(first) && !listed.livesOn(second)) {
+        throw new ConfigException(
+            "moving both copies of "
+                + peer
+                + " at once would lose its facts; move one, wait until it is serving, and then"
+                + " move the other");
+      }
+    }
+    return register.withPeer(placement, first, second);
+  }
+
+  /** The peer's nodes check the same, and would refuse the whole directory. */
+  private static void checkSuccession(Placement before, Placement next, boolean newOwner) {
+    if (before.ownerKey().equals(next.ownerKey())) {
+      if (next.signedAtMillis() < before.signedAtMillis()) {
+        throw new ConfigException(
+            "the owner of " + next.peer() + " has signed a later placement than this one");
+      }
+    } else if (!newOwner) {
+      throw new ConfigException(
+          ("%s is listed with another owner's key. If that key was lost or stolen, have both its"
+                  + " nodes forget it, and then say `place --new-owner`.")
+              .formatted(next.peer()));
+    }
+  }
+
+  private static void checkConsent(Register register) {
+    for (Register.Node node : register.nodes()) {
+      for (String peer : register.peersOn(node.address().id())) {
+        Placement signed = register.placement(peer);
+        if (!List.of(signed.primary(), signed.replica()).contains(node.host())) {
+          throw new ConfigException(
+              ("node %s holds %s, whose owner has not signed for its new key or address; give the"
+                      + " placement from `peerlog owner place` as well")
+                  .formatted(node.address().name(), peer));
+        }
+      }
+    }
+  }
+
+  /** Other nodes would refuse one whose certificate does not name all its peers. */
+  private int willingNode(
+      Register register, Placement.Host host, String peer, List<JoinRequest> admitted) {
+    NodeAddress node =
+        register
+            .node(host)
+            .orElseThrow(() -> unknown("node", "at " + host.url() + " with the key " + host.key()))
+            .address();
+    Claims claims =
+        admitted.stream()
+            .map(JoinRequest::claims)
+            .filter(asked -> asked.node().equals(node.name()))
+            .findAny()
+            .orElseGet(() -> Claims.of(issued.latest(node.name())));
+    if (!claims.peers().contains(peer)) {
+      throw new ConfigException(
+          "the certificate of node %s does not name %s; admit a request from it that does"
+              .formatted(node.name(), peer));
+    }
+    return node.id();
+  }
+
+  static ConfigException unknown(String kind, String name) {
+    return new ConfigException(
+        "the directory has no " + kind + " " + name + "; `peerlog authority show` lists them");
+  }
+}

@@ -1,0 +1,85 @@
+package org.peerlog.membership;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.peerlog.config.ConfigException;
+import org.peerlog.config.TextFiles;
+import org.peerlog.trust.Authority;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Pem;
+import org.peerlog.trust.Register;
+
+/**
+ * Every certificate that the authority has issued: each node's latest, and in {@code earlier/}
+ * those that it replaced. Nodes go by the directory, but clients go by certificates, so those that
+ * the directory no longer bears out must be revoked.
+ */
+record IssuedCertificates(Path folder) {
+  Path fileOf(String node) {
+    return folder.resolve(node + ".pem");
+  }
+
+  X509Certificate latest(String node) {
+    return TextFiles.parse(fileOf(node), Pem::certificate);
+  }
+
+  void replace(String node, X509Certificate certificate) {
+    if (!Files.exists(fileOf(node))) {
+      TextFiles.create(fileOf(node), Pem.of(certificate));
+      return;
+    }
+    X509Certificate last = latest(node);
+    Path kept = folder.resolve("earlier").resolve(last.getSerialNumber().toString(16) + ".pem");
+    if (!Files.exists(kept)) {
+      TextFiles.create(kept, Pem.of(last));
+    }
+    TextFiles.replace(fileOf(node), Pem.of(certificate));
+  }
+
+  /**
+   * The text of {@code ca.pem}: the authorities' certificates, and once any certificate has been
+   * revoked, a revocation list from each.
+   */
+  String trustFile(List<Authority> authorities, Register register, Instant now) {
+    List<X509Certificate> revoked =
+        all().stream()
+            .filter(issued -> issued.getNotAfter().toInstant().isAfter(now))
+            .filter(issued -> !isBorneOut(issued, register))
+            .toList();
+    var text = new StringBuilder();
+    authorities.forEach(authority -> text.append(Pem.of(authority.certificate())));
+    if (!revoked.isEmpty()) {
+      authorities.forEach(authority -> text.append(authority.revocationList(revoked, now)));
+    }
+    return text.toString();
+  }
+
+  private static boolean isBorneOut(X509Certificate issued, Register register) {
+    return register
+        .node(Claims.of(issued).node())
+        .filter(node -> node.key().equals(Keys.fingerprint(issued.getPublicKey())))
+        .filter(node -> Authority.namesHost(issued, node.address().host()))
+        .isPresent();
+  }
+
+  private List<X509Certificate> all() {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files
+          .filter(file -> file.toString().endsWith(".pem"))
+          .sorted()
+          .map(file -> TextFiles.parse(file, Pem::certificate))
+          .toList();
+    } catch (IOException e) {
+      throw new ConfigException("cannot read " + folder + ": " + e.getMessage(), e);
+    }
+  }
+}
