@@ -70,6 +70,14 @@ class LimitsTest {
         .hasMessageContaining("tokens in this query");
   }
 
+  @Test
+  void anAnswerMayHave128ColumnsAndNoMore() {
+    IntFunction<String> query = n -> "?- " + list(n, ", ", i -> "X" + i + " = 1") + ".";
+    assertThat(Query.parse(query.apply(128), Program.EMPTY).columns()).hasSize(128);
+    assertThatThrownBy(() -> Query.parse(query.apply(129), Program.EMPTY))
+        .hasMessageContaining("more than 128 columns");
+  }
+
   private static String refusal(String text) {
     return assertThrows(InvalidException.class, () -> Program.parse(text)).diagnostic().code();
   }

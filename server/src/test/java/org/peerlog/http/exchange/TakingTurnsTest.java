@@ -1,0 +1,75 @@
+package org.peerlog.http.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.access.TwoCopies.eventually;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class TakingTurnsTest {
+  @Test
+  void aRequestWaitsBehindOneOfEachOtherMemberAndNotBehindAllOfThem() throws Exception {
+    var semaphore = new FairSemaphore(1);
+    List<String> order = new CopyOnWriteArrayList<>();
+    List<Thread> threads = new ArrayList<>();
+    try (var first = semaphore.permitFor(new Requester(0, "first"))) {
+      first.acquire();
+      for (int i = 0; i <= 20; i++) {
+        Requester requester =
+            i < 20 ? new Requester(1, "flood " + i % 3) : new Requester(2, "modest");
+        Thread thread =
+            Thread.startVirtualThread(
+                () -> {
+                  try (var permit = semaphore.permitFor(requester)) {
+                    permit.acquire();
+                    order.add(requester.name());
+                  } catch (InterruptedException e) {
+                    throw new AssertionError(e);
+                  }
+                });
+        eventually(() -> thread.getState() == Thread.State.WAITING);
+        threads.add(thread);
+      }
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    assertThat(order).hasSize(21).element(1).isEqualTo("modest");
+  }
+
+  @Test
+  void aFloodOfHandshakesIsPacedAndDelaysOnlyItsOwnAddress() throws Exception {
+    var connections =
+        new Connections(
+            new HttpLimits(1, 1000, 1024, 1, Duration.ofMinutes(1)), new SimpleMeterRegistry());
+    var queue = new HandshakeQueue(200);
+    List<EmbeddedChannel> channels = new ArrayList<>();
+    List<Integer> started = new ArrayList<>();
+    for (int i = 0; i <= 500; i++) {
+      int host = i < 500 ? 1 : 2;
+      var address =
+          new InetSocketAddress(
+              InetAddress.getByAddress(new byte[] {10, 0, 0, (byte) host}), 1 + i);
+      channels.add(
+          new EmbeddedChannel() {
+            @Override
+            protected SocketAddress remoteAddress0() {
+              return address;
+            }
+          });
+      queue.add(connections.accepted(channels.getLast()), () -> started.add(host));
+    }
+    assertThat(started).hasSize(20).containsOnly(1);
+    queue.tick();
+    channels.forEach(EmbeddedChannel::runPendingTasks);
+    assertThat(started).hasSize(22).contains(2);
+  }
+}
