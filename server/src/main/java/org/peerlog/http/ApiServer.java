@@ -43,10 +43,10 @@ public final class ApiServer implements AutoCloseable {
   private static final long SWEEP_MILLIS = 250;
   private static final int ACCEPT_BACKLOG = 4096;
 
-  /** For each event loop. Either rate takes about a quarter of its time. */
-  private static final int NATIVE_HANDSHAKES_PER_SECOND = 500;
+  /** For each event loop. Either rate takes about a third of its time. */
+  private static final int NATIVE_HANDSHAKES_PER_SECOND = 300;
 
-  private static final int JDK_HANDSHAKES_PER_SECOND = 100;
+  private static final int JDK_HANDSHAKES_PER_SECOND = 30;
 
   private final HttpLimits limits;
   private final Vertx vertx;

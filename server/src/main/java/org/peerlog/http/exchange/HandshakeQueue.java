@@ -18,7 +18,7 @@ public final class HandshakeQueue {
   /** An idle node saves up the handshakes of this many ticks. */
   private static final int BURST_TICKS = 10;
 
-  private final int perTick;
+  private final double perTick;
 
   /**
    * By address, the next to be served first; and for each connection, what starts its handshake.
@@ -26,10 +26,10 @@ public final class HandshakeQueue {
   private final SequencedMap<Requester, SequencedMap<Channel, Runnable>> waiting =
       new LinkedHashMap<>();
 
-  private int allowance;
+  private double allowance;
 
   public HandshakeQueue(int perSecond) {
-    perTick = (int) Math.max(1, perSecond * TICK_MILLIS / 1000);
+    perTick = perSecond * TICK_MILLIS / 1000.0;
     allowance = BURST_TICKS * perTick;
   }
 
@@ -46,7 +46,7 @@ public final class HandshakeQueue {
 
   public synchronized void tick() {
     allowance = Math.min(allowance + perTick, BURST_TICKS * perTick);
-    for (; allowance > 0 && !waiting.isEmpty(); allowance--) {
+    for (; allowance >= 1 && !waiting.isEmpty(); allowance--) {
       var address = waiting.pollFirstEntry();
       Map.Entry<Channel, Runnable> next = address.getValue().pollFirstEntry();
       if (!address.getValue().isEmpty()) {
@@ -66,7 +66,7 @@ public final class HandshakeQueue {
   }
 
   private synchronized boolean takeOrWait(Requester address, Channel channel, Runnable start) {
-    if (allowance > 0) {
+    if (allowance >= 1) {
       allowance--;
       return true;
     }
