@@ -15,7 +15,7 @@ public final class Directory {
   private final List<NodeAddress> nodes;
   private final List<Peer> peers;
   private final Int2ObjectMap<NodeAddress> nodesById = new Int2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<Peer> peersById = new Int2ObjectOpenHashMap<>();
+  private final @Nullable Peer[] peersById;
   private final Map<Row, Peer> peersByName = new Object2ObjectOpenHashMap<>();
 
   public Directory(long serial, List<NodeAddress> nodes, List<Peer> peers) {
@@ -23,8 +23,9 @@ public final class Directory {
     this.nodes = List.copyOf(nodes);
     this.peers = List.copyOf(peers);
     nodes.forEach(node -> nodesById.put(node.id(), node));
+    peersById = new Peer[peers.stream().mapToInt(Peer::id).max().orElse(-1) + 1];
     for (Peer peer : peers) {
-      peersById.put(peer.id(), peer);
+      peersById[peer.id()] = peer;
       peersByName.put(Row.of(peer.name()), peer);
     }
   }
@@ -46,7 +47,7 @@ public final class Directory {
   }
 
   public @Nullable Peer peer(int id) {
-    return peersById.get(id);
+    return id >= 0 && id < peersById.length ? peersById[id] : null;
   }
 
   public @Nullable Peer peer(Value name) {

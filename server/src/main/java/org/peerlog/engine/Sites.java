@@ -11,6 +11,7 @@ import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.NodeHealth;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.SiteContext;
+import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Message.Fault.Cause;
@@ -45,6 +46,7 @@ final class Sites {
   private final TimerQueue timers;
   private final Accounts accounts;
   private final Workspace workspace;
+  private final BufferPool buffers = new BufferPool();
   private final RunQueue runQueue;
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -272,7 +274,8 @@ final class Sites {
     slots.put(first.query(), slot);
     try {
       slot.memory.reserve(TERMS_EXPANSION * first.terms().length);
-      slot.site = new Site(context, workspace, first, terms, slot.memory, host.randomLong());
+      slot.site =
+          new Site(context, workspace, buffers, first, terms, slot.memory, host.randomLong());
     } catch (MemoryLimitException _) {
       giveUp(slot, Cause.TOO_BIG, origin.id());
     }

@@ -14,11 +14,11 @@ import org.peerlog.value.Value;
  * go to that peer by itself, and need not make a round trip by way of the origin.
  *
  * @param width of the first call's answers, whose columns the operands' slots stand for
- * @param arguments the second call's binding
+ * @param binding from such an answer to the second call's binding
  * @param peerColumn the one that names the peer
  */
 public record Continuation(
-    Goal goal, boolean negated, int width, Operands arguments, int peerColumn) {
+    Goal goal, boolean negated, int width, Projection binding, int peerColumn) {
   /** Null unless the plan is a query's body that begins with two such calls. */
   public static @Nullable Continuation in(Plan plan) {
     if (!plan.isQueryBody()
@@ -54,25 +54,20 @@ public record Continuation(
         goal,
         step instanceof Step.Await,
         first.match().width(),
-        new Operands(arguments),
+        new Projection(arguments),
         peerSlot - Plan.BINDING_SLOT);
   }
 
-  /** From one of the first call's answers to the second call's binding. */
-  public Projection binding() {
-    return new Projection(arguments);
-  }
-
   /** The name of the peer to ask about one of the first call's answers. */
-  public Row peerIn(Row answer) {
-    return answer.columns(peerColumn, 1);
+  public Row peerIn(Row answer, Row view) {
+    return view.wrap(answer).dropFirst(peerColumn).keepFirst(1);
   }
 
   public void writeTo(ByteWriter out) {
     out.putString(goal.relation());
     goal.adornment().writeTo(out);
     out.putByte(negated ? 1 : 0).putVarint(width).putVarint(peerColumn);
-    for (Operand argument : arguments) {
+    for (Operand argument : binding.operands()) {
       if (argument instanceof Operand.Slot(int column)) {
         out.putVarint(column);
       } else {
@@ -92,6 +87,6 @@ public record Continuation(
       arguments.add(
           column < width ? new Operand.Slot(column) : new Operand.Constant(in.getValue()));
     }
-    return new Continuation(goal, negated, width, new Operands(arguments), peerColumn);
+    return new Continuation(goal, negated, width, new Projection(arguments), peerColumn);
   }
 }

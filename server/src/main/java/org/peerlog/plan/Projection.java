@@ -2,7 +2,6 @@ package org.peerlog.plan;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.ByteWriter;
@@ -17,6 +16,7 @@ public final class Projection {
   private final int[] columns;
 
   private final Row[] constants;
+  private final List<Operand> operands;
 
   /** Whether the result is neighbouring columns of the source, in their order. */
   private final boolean isRange;
@@ -25,15 +25,18 @@ public final class Projection {
    * @param operands constants, and slots that stand for the source's columns
    */
   Projection(List<Operand> operands) {
+    this.operands = operands;
     columns = new int[operands.size()];
     constants = new Row[columns.length];
     for (int i = 0; i < columns.length; i++) {
       columns[i] = operands.get(i) instanceof Operand.Slot(int column) ? column : CONSTANT;
       constants[i] = columns[i] == CONSTANT ? Row.of(operands.get(i).in(Value.NONE)) : Row.EMPTY;
     }
-    isRange =
-        IntStream.range(0, columns.length)
-            .allMatch(i -> columns[0] >= 0 && columns[i] == columns[0] + i);
+    boolean follows = true;
+    for (int i = 0; i < columns.length; i++) {
+      follows &= columns[0] >= 0 && columns[i] == columns[0] + i;
+    }
+    isRange = follows;
   }
 
   /**
@@ -59,14 +62,18 @@ public final class Projection {
     return new Projection(operands);
   }
 
-  /** Whether a result is a view of its source, and so takes no memory. */
-  public boolean makesViews() {
-    return isRange;
+  List<Operand> operands() {
+    return operands;
   }
 
-  public Row apply(Row source) {
+  /**
+   * @param view is pointed at the result, and returned. It may be the source itself.
+   */
+  public Row apply(Row source, Row view) {
     if (isRange) {
-      return columns.length == 0 ? Row.EMPTY : source.columns(columns[0], columns.length);
+      return view.wrap(source)
+          .dropFirst(columns.length == 0 ? 0 : columns[0])
+          .keepFirst(columns.length);
     }
     var out = new ByteWriter(source.length());
     for (int i = 0; i < columns.length; i++) {
@@ -76,6 +83,6 @@ public final class Projection {
       }
       out.putRaw(value);
     }
-    return out.asRow();
+    return view.wrap(out.array(), 0, out.size());
   }
 }

@@ -32,7 +32,10 @@ public final class KeyHashes {
    * @param valueHash what {@link #ofValue} gives for that value
    */
   public static int ofKey(int relationHash, int column, int valueHash) {
-    return relationHash ^ ((HashCommon.mix(column + 1) + valueHash) & (-1 >>> GROUP_BITS));
+    // The low bits leave the relation out, so that one cache line of the change feed serves all the
+    // lookups of one value.
+    int ofValue = (HashCommon.mix(column + 1) + valueHash) & (-1 >>> GROUP_BITS);
+    return (relationHash & ~(-1 >>> GROUP_BITS)) | ofValue;
   }
 
   public static int groupOf(int keyHash) {

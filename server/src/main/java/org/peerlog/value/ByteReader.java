@@ -22,8 +22,8 @@ public final class ByteReader {
   /** The places, 124 bits of digits, and the zero byte. */
   private static final int LONGEST_NUMBER = 20;
 
-  private final byte[] bytes;
-  private final int end;
+  private byte[] bytes;
+  private int end;
   private int position;
 
   public ByteReader(byte[] bytes) {
@@ -34,6 +34,17 @@ public final class ByteReader {
     this.bytes = bytes;
     this.position = from;
     this.end = to;
+  }
+
+  /** Starts over, on other bytes. */
+  @SuppressWarnings("ReferenceEquality")
+  public ByteReader wrap(Row row) {
+    if (bytes != row.bytes()) { // Storing a reference costs a write barrier.
+      bytes = row.bytes();
+    }
+    position = row.from();
+    end = row.to();
+    return this;
   }
 
   public int remaining() {
@@ -106,6 +117,18 @@ public final class ByteReader {
   }
 
   public int getInt() {
+    int at = position;
+    if (at + 1 < end) { // Nearly all are one or two bytes long.
+      int first = bytes[at];
+      if (first >= 0) {
+        position = at + 1;
+        return first;
+      }
+      if (bytes[at + 1] >= 0) {
+        position = at + 2;
+        return bytes[at + 1] << 7 | (first & 0x7F);
+      }
+    }
     return getInt(Integer.MAX_VALUE);
   }
 
@@ -128,8 +151,10 @@ public final class ByteReader {
     return new Row(bytes, from, from + length);
   }
 
-  public Row getRow() {
-    return getRow(getInt());
+  /** Points the view at what {@link ByteWriter#putRow} wrote. */
+  public Row getRow(Row view) {
+    int from = advance(getInt());
+    return view.wrap(bytes, from, position);
   }
 
   public byte[] getRaw(int length) {

@@ -82,8 +82,8 @@ public final class ByteWriter {
     return putVarint(row.length()).putRaw(row);
   }
 
-  /** As {@link #putRow(Row)}, for a row that is not encoded yet. */
-  public ByteWriter putRow(Value[] row) {
+  /** As {@link #putRow(Row)}, for a row that is not encoded yet. Returns the row's length. */
+  public int putRow(Value[] row) {
     int start = putByte(0).size();
     for (Value value : row) {
       putValue(value);
@@ -91,11 +91,12 @@ public final class ByteWriter {
     int length = size - start;
     if (length < MORE) {
       bytes[start - 1] = (byte) length;
-      return this;
+    } else {
+      byte[] encoded = Arrays.copyOfRange(bytes, start, size);
+      size = start - 1;
+      putBytes(encoded);
     }
-    byte[] encoded = Arrays.copyOfRange(bytes, start, size);
-    size = start - 1;
-    return putBytes(encoded);
+    return length;
   }
 
   /** Four bytes, big-endian. */
@@ -168,6 +169,11 @@ public final class ByteWriter {
 
   public void clear() {
     size = 0;
+  }
+
+  /** Drops all but the first bytes. */
+  public void truncate(int length) {
+    size = length;
   }
 
   private void reserve(int more) {

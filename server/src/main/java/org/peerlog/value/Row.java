@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * values have equal bytes, so rows are compared, hashed and copied without being decoded.
  *
  * <p>A row is a view of part of an array that it does not own. A method that is passed a row may
- * use it only until it returns, unless it says otherwise; {@link #copy} makes one that lasts.
+ * use it only until it returns, unless it says otherwise; {@link #copy} makes one that lasts. Where
+ * rows pass by the million, their producer reuses one view for them all, and only it may change
+ * that view.
  */
 public final class Row {
   /** The row with no columns. */
@@ -25,9 +27,14 @@ public final class Row {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final byte[] bytes;
-  private final int from;
-  private final int to;
+  private byte[] bytes;
+  private int from;
+  private int to;
+
+  /** An empty view, to be pointed at rows with {@link #wrap}. */
+  public Row() {
+    this(EMPTY.bytes, 0, 0);
+  }
 
   public Row(byte[] bytes, int from, int to) {
     this.bytes = bytes;
@@ -41,6 +48,33 @@ public final class Row {
       out.putValue(value);
     }
     return out.asRow();
+  }
+
+  /** Points this view at other bytes. */
+  @SuppressWarnings("ReferenceEquality")
+  public Row wrap(byte[] array, int start, int end) {
+    if (bytes != array) { // Storing a reference costs a write barrier.
+      bytes = array;
+    }
+    from = start;
+    to = end;
+    return this;
+  }
+
+  public Row wrap(Row other) {
+    return wrap(other.bytes, other.from, other.to);
+  }
+
+  /** Narrows this view to its first columns. */
+  public Row keepFirst(int columns) {
+    to = skip(from, columns);
+    return this;
+  }
+
+  /** Narrows this view to all but its first columns. */
+  public Row dropFirst(int columns) {
+    from = skip(from, columns);
+    return this;
   }
 
   public byte[] bytes() {
@@ -86,11 +120,6 @@ public final class Row {
     return values;
   }
 
-  /** A view of all but the first {@code count} columns. */
-  public Row after(int count) {
-    return new Row(bytes, skip(from, count), to);
-  }
-
   /** A new row with this one's columns and then the other's. */
   public Row concat(Row other) {
     var both = new byte[length() + other.length()];
@@ -122,7 +151,17 @@ public final class Row {
 
   /** Whether this row's bytes stand at that place, where there must be room for them. */
   public boolean isAt(byte[] array, int at) {
-    return Arrays.equals(bytes, from, to, array, at, at + length());
+    int length = length();
+    if (length < Long.BYTES || length > 3 * Long.BYTES) {
+      return Arrays.equals(bytes, from, to, array, at, at + length);
+    }
+    // Most rows are this short, and three overlapping words cover them.
+    int middle = (length - Long.BYTES) / 2;
+    int last = length - Long.BYTES;
+    return ((word(bytes, from) ^ word(array, at))
+            | (word(bytes, from + middle) ^ word(array, at + middle))
+            | (word(bytes, from + last) ^ word(array, at + last)))
+        == 0;
   }
 
   /** Whoever does not know the seed can't choose rows that hash alike. */
@@ -132,9 +171,9 @@ public final class Row {
     long last = 0;
     if (length() >= Long.BYTES) {
       for (int at = from; at < to - Long.BYTES; at += Long.BYTES) {
-        hash = fold(hash ^ (long) WORDS.get(bytes, at), multiplier);
+        hash = fold(hash ^ word(bytes, at), multiplier);
       }
-      last = (long) WORDS.get(bytes, to - Long.BYTES);
+      last = word(bytes, to - Long.BYTES);
     } else {
       for (int at = from; at < to; at++) {
         last = last << Byte.SIZE | Byte.toUnsignedInt(bytes[at]);
@@ -156,6 +195,10 @@ public final class Row {
   @Override
   public String toString() {
     return Arrays.toString(values());
+  }
+
+  private static long word(byte[] array, int at) {
+    return (long) WORDS.get(array, at);
   }
 
   private static long fold(long one, long other) {

@@ -183,7 +183,8 @@ final class Wiretap {
 
     @Override
     public void call(CallHeader header, int caller, int callee, long tag, Row binding) {
-      if (header.kind() == CallHeader.Kind.OFFER) {
+      if (header.kind() == CallHeader.Kind.OFFER
+          || header.kind() == CallHeader.Kind.OFFER_AND_FORWARD) {
         queries.add(query);
       }
     }

@@ -38,6 +38,9 @@ public final class RowSet {
   /** Smaller tables grow fourfold, since rehashing costs more than their memory does. */
   private static final int LARGE_TABLE_SLOTS = 1 << 13;
 
+  private static final int SLOTS_PER_CACHE_LINE = 8;
+  private static final int LARGEST_PREFETCHED_SLOTS = 1 << 16;
+
   private static final long[] NO_LONGS = {};
   private static final byte[][] NO_CHUNKS = {};
 
@@ -55,6 +58,9 @@ public final class RowSet {
   private int chunkCount;
   private byte[] chunk = Row.EMPTY.bytes();
   private int chunkUsed;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that prefetch.
+  private long prefetched;
 
   public RowSet(MemoryAccount memory) {
     this(memory, false);
@@ -116,6 +122,29 @@ public final class RowSet {
 
   public Row row(int number) {
     return rowAt(locations[number]);
+  }
+
+  /** As {@link #row(int)}, but reusing a view. */
+  public Row row(int number, Row view) {
+    long location = locations[number];
+    int from = offsetOf(location) + Long.BYTES;
+    return (location & SHORTENED) == 0
+        ? view.wrap(chunkOf(location), from, from + lengthOf(location))
+        : view.wrap(rowAt(location));
+  }
+
+  /**
+   * Gets ready for about so many additions. If they will touch a good part of the table, it is read
+   * from end to end now, which costs far less than waiting for each cache line in turn.
+   */
+  public void prefetch(int additions) {
+    if (slots.length <= Math.min(LARGEST_PREFETCHED_SLOTS, 8L * SLOTS_PER_CACHE_LINE * additions)) {
+      long sum = 0;
+      for (int i = 0; i < slots.length; i += SLOTS_PER_CACHE_LINE) {
+        sum += slots[i];
+      }
+      prefetched = sum;
+    }
   }
 
   public int size() {

@@ -1,7 +1,6 @@
 package org.peerlog.engine.evaluation;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Evidence;
@@ -25,12 +24,19 @@ public final class Evaluator {
   /** The hash of a subgoal that is never remembered. */
   static final long NOT_CACHED = 0;
 
+  /** Enough for the ten thousand years that dates span. */
+  private static final int DAY_BITS = 22;
+
   private final PeerContext peer;
   private final Plan plan;
   private final Workspace workspace;
   private final Snapshot snapshot;
   private final long generation;
-  private final long day;
+
+  /** The plan's serial, and in the low bits the query's date. */
+  private final long planAndDay;
+
+  private final boolean isQueryText;
   private final boolean isCached;
   private final long seed;
 
@@ -40,18 +46,22 @@ public final class Evaluator {
     workspace = peer.query.workspace;
     snapshot = peer.snapshot;
     generation = snapshot.generation();
-    day = peer.query.today.epochDay();
+    long day = peer.query.today.epochDay();
+    planAndDay = plan.serial() << DAY_BITS | (day & ((1 << DAY_BITS) - 1));
+    isQueryText = plan.source().isQueryText();
     // A proof depends on who asks. A plan that reads no facts is quicker to run than to look up.
-    isCached =
-        !plan.source().isQueryText()
-            && plan.goal().evidence() == Evidence.NONE
-            && plan.readsFacts();
+    isCached = !isQueryText && plan.goal().evidence() == Evidence.NONE && plan.readsFacts();
     long ofPeer = HashCommon.mix(workspace.cache.seed() + generation) + day;
     seed = HashCommon.mix(HashCommon.mix(ofPeer) + plan.shapeHash());
   }
 
   public PeerContext peer() {
     return peer;
+  }
+
+  /** Whether the plan is of a client's text, and not of the peer's own rules. */
+  public boolean isQueryText() {
+    return isQueryText;
   }
 
   public Plan plan() {
@@ -80,7 +90,7 @@ public final class Evaluator {
     var usage = new Usage(peer.query.memory, isCached);
     Expansion expansion =
         interpret(usage, (interpreter, out) -> interpreter.run(plan.roots(), frame, out));
-    if (usage.isRepeatable && expansion.paused().isEmpty() && expansion.errors().isEmpty()) {
+    if (usage.isRepeatable && expansion.isWhole()) {
       remember(binding, hash, expansion, usage);
     }
     return expansion;
@@ -112,7 +122,8 @@ public final class Evaluator {
     // A goal that finishes in one go can tell a negation that it is complete, so it gets more fuel.
     var limits = peer.query.limits;
     int fuel = plan.isSelfContained() ? limits.inlineFuel() : limits.sliceFuel();
-    var builder = new ExpansionBuilder(plan, usage, fuel, workspace.emptyEffects());
+    var builder =
+        new ExpansionBuilder(plan, usage, fuel, workspace.emptyEffects(), peer.query.directory);
     workspace.usage = usage;
     try {
       work.accept(new Interpreter(peer, usage), builder);
@@ -125,7 +136,7 @@ public final class Evaluator {
     if (peer.query.ownReads != null) {
       peer.query.ownReads.add(usage.ownReads);
     }
-    return builder.build();
+    return builder.build(workspace.expansion);
   }
 
   private void remember(Row binding, long hash, Expansion expansion, Usage usage) {
@@ -134,12 +145,12 @@ public final class Evaluator {
     }
     ByteWriter entry = workspace.entry;
     entry.clear();
-    entry.putVarint(generation).putLong(plan.serial()).putVarint(day).putRow(binding);
+    entry.putLong(generation).putLong(planAndDay).putRow(binding);
     entry.putVarint(snapshot.version()).putVarint(usage.lookups.size());
     for (int i = 0; i < usage.lookups.size(); i++) {
       entry.putFixedInt(usage.lookups.getInt(i));
     }
-    entry.putVarint(usage.factsRead).putVarint(2L * usage.fuel + (expansion.makesCalls() ? 1 : 0));
+    entry.putVarint(usage.factsRead).putVarint(2L * usage.fuel + (expansion.isFinal() ? 1 : 0));
     workspace.cache.put(hash, entry.putRaw(expansion.effects()));
   }
 
@@ -149,11 +160,10 @@ public final class Evaluator {
     if (!workspace.cache.get(hash, entry)) {
       return null;
     }
-    var in = new ByteReader(entry.array(), 0, entry.size());
-    if (in.getVarint() != generation
-        || in.getLong() != plan.serial()
-        || in.getVarint() != day
-        || !in.getRow().equals(binding)) {
+    ByteReader in = workspace.entryReader.wrap(workspace.view.wrap(entry.array(), 0, entry.size()));
+    if (in.getLong() != generation
+        || in.getLong() != planAndDay
+        || !in.getRow(workspace.view).equals(binding)) {
       return null;
     }
     long version = in.getVarint();
@@ -164,7 +174,7 @@ public final class Evaluator {
     }
     peer.countFacts(in.getInt());
     int work = in.getInt();
-    Row effects = in.getRow(in.remaining());
-    return new Expansion(plan, effects, work >> 1, (work & 1) == 1, List.of(), List.of());
+    return workspace.expansion.set(
+        entry.array(), in.position(), entry.size(), work >> 1, (work & 1) == 1);
   }
 }

@@ -1,76 +1,126 @@
 package org.peerlog.engine.evaluation;
 
 import java.util.List;
-import org.peerlog.plan.Branch;
-import org.peerlog.plan.Plan;
-import org.peerlog.plan.Step;
-import org.peerlog.plan.Target;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.Row;
 
 /**
  * What comes of running a subgoal's rules as far as they go without another subgoal's help. Given
- * the fact {@code bom(wing, spar, forge)}, the subgoal {@code source(wing, X, M)} expands to:
+ * the fact {@code bom(wing, spar, forge)}, the subgoal {@code source(wing, X, M)} expands to two
+ * effects: the answer {@code (spar, forge)}, and the tail call {@code source@forge(spar, X, M)}.
  *
- * <pre>
- * answer    (spar, forge)
- * forward   source(spar) to forge
- * </pre>
- *
- * <p>It depends on the peer's rules and facts, but not on who asked, and so may serve many queries.
- *
- * @param effects the encoded answers and calls, which are valid until this worker next evaluates
- * @param fuel what it cost to work out, also when it was remembered
- * @param makesCalls whether any of the effects is a call
- * @param paused the work that is left because the fuel ran out
- * @param errors why some rows could not be worked out
+ * <p>An expansion depends on the peer's rules and facts, but not on who asked, and so may serve
+ * many queries. A worker has one of these objects, which is valid until it next evaluates.
  */
-public record Expansion(
-    Plan plan,
-    Row effects,
-    int fuel,
-    boolean makesCalls,
-    List<Paused> paused,
-    List<String> errors) {
-  /** An effect starts with this, or else with its call site's number plus one. */
+public final class Expansion {
+  // An effect starts with a varint: a call site's number, and one of these in the low bits.
   static final int ANSWER = 0;
+  static final int FORWARD = 1;
+  static final int ANSWER_AND_FORWARD = 2;
+  static final int SUSPEND = 3;
+  static final int KIND_BITS = 2;
 
-  /** A call's arguments are the name of the peer to ask, and then the binding. */
+  private final Row effects = new Row();
+  private int fuel;
+  private boolean isFinal;
+  private List<Paused> paused = List.of();
+  private List<String> errors = List.of();
+
+  private final ByteReader reader = new ByteReader(effects.bytes());
+  private final Row row = new Row();
+  private final Arguments arguments = new Arguments();
+
+  /** Calls are named by their {@link org.peerlog.plan.Branch#callSite}. */
   public interface Handler {
     /** The same answer may come more than once. */
     void answer(Row answer);
 
     /** A tail call, whose answers are this subgoal's. */
-    void forward(Target target, Row arguments);
+    void forward(int callSite, Arguments arguments);
+
+    /**
+     * A tail call whose arguments are also an answer. Every step of a transitive closure is one,
+     * and the two can then travel as one tuple.
+     */
+    void answerAndForward(int callSite, Arguments arguments);
 
     /**
      * A call whose answers the rule needs before it can go on.
      *
      * @param frame the call's probes, if it has any, and then the branch's live variables
      */
-    void suspend(Branch branch, Row arguments, Row frame);
+    void suspend(int callSite, Arguments arguments, Row frame);
   }
 
-  /** Whether these are all the subgoal's answers. */
+  /** What it cost to work out, also if it was remembered. */
+  public int fuel() {
+    return fuel;
+  }
+
+  /** The work that is left because the fuel ran out. */
+  public List<Paused> paused() {
+    return paused;
+  }
+
+  /** Why some rows could not be worked out. */
+  public List<String> errors() {
+    return errors;
+  }
+
+  /** Whether its answers are all that the subgoal has. */
   public boolean isFinal() {
-    return !makesCalls && paused.isEmpty() && errors.isEmpty();
+    return isFinal;
   }
 
   /** Whether the subgoal surely has no answers. */
   public boolean isEmpty() {
-    return effects.length() == 0 && isFinal();
+    return isFinal && effects.length() == 0;
   }
 
   public void replay(Handler handler) {
-    for (ByteReader in = effects.reader(); in.remaining() > 0; ) {
+    ByteReader in = reader.wrap(effects);
+    while (in.remaining() > 0) {
       int code = in.getInt();
-      if (code == ANSWER) {
-        handler.answer(in.getRow());
-      } else if (plan.callSite(code - 1).step() instanceof Step.Forward forward) {
-        handler.forward(forward.target(), in.getRow());
-      } else {
-        handler.suspend(plan.callSite(code - 1), in.getRow(), in.getRow());
+      int kind = code & ((1 << KIND_BITS) - 1);
+      in.getRow(row);
+      if (kind == ANSWER) {
+        handler.answer(row);
+        continue;
+      }
+      arguments.wrap(row, in.getInt(), in.getInt() - 1);
+      switch (kind) {
+        case FORWARD -> handler.forward(code >> KIND_BITS, arguments);
+        case ANSWER_AND_FORWARD -> handler.answerAndForward(code >> KIND_BITS, arguments);
+        default -> handler.suspend(code >> KIND_BITS, arguments, in.getRow(row));
       }
     }
+  }
+
+  Row effects() {
+    return effects;
+  }
+
+  /** Makes this an expansion that has no errors and nothing paused. */
+  Expansion set(byte[] bytes, int from, int to, int fuel, boolean isFinal) {
+    effects.wrap(bytes, from, to);
+    this.fuel = fuel;
+    this.isFinal = isFinal;
+    if (!isWhole()) {
+      paused = List.of();
+      errors = List.of();
+    }
+    return this;
+  }
+
+  Expansion leaving(List<Paused> paused, List<String> errors) {
+    this.paused = paused;
+    this.errors = errors;
+    isFinal &= isWhole();
+    return this;
+  }
+
+  /** Whether nothing is paused and nothing has failed. */
+  public boolean isWhole() {
+    return paused.isEmpty() && errors.isEmpty();
   }
 }

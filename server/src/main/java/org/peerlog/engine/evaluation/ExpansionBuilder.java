@@ -8,6 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.EvaluationException;
@@ -25,9 +27,17 @@ final class ExpansionBuilder implements Output {
   private final Usage usage;
   private final int fuelLimit;
   private final ByteWriter effects;
+  private final Directory directory;
+  private final Row view = new Row();
   private boolean makesCalls;
   private List<Paused> paused = List.of();
   private List<String> errors = List.of();
+
+  // The last effect.
+  private int lastKind = -1;
+  private int lastCallSite;
+  private int lastStart;
+  private Value[] lastRow = Value.NONE;
 
   // A self-contained goal's answers may be sent with no table to drop the repeats.
   private Value @Nullable [] firstAnswer;
@@ -36,15 +46,18 @@ final class ExpansionBuilder implements Output {
   /**
    * @param effects an empty buffer
    */
-  ExpansionBuilder(Plan plan, Usage usage, int fuelLimit, ByteWriter effects) {
+  ExpansionBuilder(Plan plan, Usage usage, int fuelLimit, ByteWriter effects, Directory directory) {
+    this.directory = directory;
     this.plan = plan;
     this.usage = usage;
     this.fuelLimit = fuelLimit;
     this.effects = effects;
   }
 
-  Expansion build() {
-    return new Expansion(plan, effects.asRow(), usage.fuel, makesCalls, paused, errors);
+  Expansion build(Expansion reused) {
+    return reused
+        .set(effects.array(), 0, effects.size(), usage.fuel, !makesCalls)
+        .leaving(paused, errors);
   }
 
   @Override
@@ -62,8 +75,7 @@ final class ExpansionBuilder implements Output {
     usage.fuel++;
     Value[] answer = columns.in(frame);
     if (!plan.isSelfContained() || plan.isQueryBody() || isNew(answer)) {
-      effects.putByte(Expansion.ANSWER);
-      put(answer);
+      add(Expansion.ANSWER, 0, answer);
     }
   }
 
@@ -71,15 +83,12 @@ final class ExpansionBuilder implements Output {
   public void call(Branch branch, Target target, Value[] frame) {
     usage.fuel++;
     makesCalls = true;
-    effects.putVarint(branch.callSite() + 1L);
-    Operands operands = target.arguments();
-    var arguments = new Value[operands.size()];
-    arguments[0] = operands.last(frame);
-    for (int i = 1; i < arguments.length; i++) {
-      arguments[i] = operands.at(i - 1, frame);
-    }
-    put(arguments);
-    if (!(branch.step() instanceof Step.Forward)) {
+    boolean forwards = branch.step() instanceof Step.Forward;
+    add(
+        forwards ? Expansion.FORWARD : Expansion.SUSPEND,
+        branch.callSite(),
+        target.arguments().in(frame));
+    if (!forwards) {
       put(kept(branch, frame));
     }
   }
@@ -99,6 +108,31 @@ final class ExpansionBuilder implements Output {
     }
     if (!errors.contains(error.getMessage())) {
       errors.add(requireNonNull(error.getMessage()));
+    }
+  }
+
+  /** An answer and a tail call that follow each other, with equal rows, become one effect. */
+  private void add(int kind, int callSite, Value[] row) {
+    boolean pairs =
+        (kind == Expansion.ANSWER && lastKind == Expansion.FORWARD)
+            || (kind == Expansion.FORWARD && lastKind == Expansion.ANSWER);
+    if (pairs && Arrays.equals(row, lastRow)) {
+      effects.truncate(lastStart);
+      lastKind = Expansion.ANSWER_AND_FORWARD;
+      lastCallSite = Math.max(callSite, lastCallSite);
+    } else {
+      lastKind = kind;
+      lastCallSite = callSite;
+    }
+    lastStart = effects.size();
+    lastRow = row;
+    effects.putVarint((long) lastCallSite << Expansion.KIND_BITS | lastKind);
+    Row encoded = put(row);
+    if (lastKind != Expansion.ANSWER) {
+      int start = encoded.from();
+      Row name = encoded.dropFirst(row.length - 1);
+      int peerId = directory.peer(name) instanceof Peer peer ? peer.id() : Arguments.UNRESOLVED;
+      effects.putVarint(name.from() - start).putVarint(peerId + 1L);
     }
   }
 
@@ -131,7 +165,7 @@ final class ExpansionBuilder implements Output {
     return kept;
   }
 
-  private void put(Value[] row) {
+  private Row put(Value[] row) {
     long bytes = 0;
     for (Value value : row) {
       bytes += value.mostEncodedBytes();
@@ -140,6 +174,7 @@ final class ExpansionBuilder implements Output {
       throw MemoryLimitException.tooLarge();
     }
     usage.allocate(2 * bytes); // The buffer doubles as it grows.
-    effects.putRow(row);
+    int length = effects.putRow(row);
+    return view.wrap(effects.array(), effects.size() - length, effects.size());
   }
 }

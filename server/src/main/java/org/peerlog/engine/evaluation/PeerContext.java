@@ -2,6 +2,7 @@ package org.peerlog.engine.evaluation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
@@ -18,6 +19,9 @@ import org.peerlog.value.Value;
 
 /** One peer as one query sees it: the snapshot that the query has pinned, and the work done. */
 public final class PeerContext {
+  /** A return address may name any peer at all, and only statistics depend on this. */
+  private static final int MOST_RECIPIENTS = 1 << 12;
+
   final QueryContext query;
   final Snapshot snapshot;
   final Planner planner;
@@ -28,6 +32,7 @@ public final class PeerContext {
   private final Peer peer;
   private final int id;
   private final Consumer<PeerContext> onUnreportedWork;
+  private final BitSet recipients = new BitSet();
   private boolean isReported = true;
   private long factsRead;
   private long tuplesShipped;
@@ -71,6 +76,19 @@ public final class PeerContext {
   public void countTuple() {
     tuplesShipped++;
     noteWork();
+  }
+
+  /** Notes that this peer sends that one something before the next report. */
+  public void countMessage(int toPeer) {
+    recipients.set(toPeer % MOST_RECIPIENTS);
+    noteWork();
+  }
+
+  /** How many peers it has sent something since this was last asked. */
+  public int takeMessages() {
+    int count = recipients.cardinality();
+    recipients.clear();
+    return count;
   }
 
   /** The work since the last report. */

@@ -1,6 +1,7 @@
 package org.peerlog.engine.evaluation;
 
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.memory.MemoryAccount;
@@ -9,6 +10,7 @@ import org.peerlog.value.Date;
 
 /** What evaluation needs to know of one query, at all the peers that it reaches on one node. */
 public final class QueryContext {
+  final Directory directory;
   final Peer origin;
   final Date today;
   final EngineLimits limits;
@@ -25,7 +27,13 @@ public final class QueryContext {
   @Nullable OwnReads ownReads;
 
   public QueryContext(
-      Peer origin, Date today, EngineLimits limits, MemoryAccount memory, Workspace workspace) {
+      Directory directory,
+      Peer origin,
+      Date today,
+      EngineLimits limits,
+      MemoryAccount memory,
+      Workspace workspace) {
+    this.directory = directory;
     this.origin = origin;
     this.today = today;
     this.limits = limits;

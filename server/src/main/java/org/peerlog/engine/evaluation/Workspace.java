@@ -1,7 +1,9 @@
 package org.peerlog.engine.evaluation;
 
 import org.jspecify.annotations.Nullable;
+import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Row;
 
 /** What all the evaluations of one worker share. Confined to that worker. */
 public final class Workspace {
@@ -18,6 +20,12 @@ public final class Workspace {
   /** That of the expansion being made, if one is. */
   @Nullable Usage usage;
 
+  final ByteReader entryReader = new ByteReader(entry.array());
+  final Row view = new Row();
+  final Expansion expansion = new Expansion();
+
+  private final byte[] joinedBytes = new byte[512];
+  private final Row joined = new Row();
   private final long[] expected = new long[PREFETCH_GROUP];
   private int expectedCount;
   private ByteWriter effects = new ByteWriter(256);
@@ -54,6 +62,17 @@ public final class Workspace {
       usage.fuel += fuel;
     }
     return usage != null;
+  }
+
+  /** As {@link Row#concat}, but the result is valid only until the next call. */
+  public Row join(Row first, Row second) {
+    int length = first.length() + second.length();
+    if (length > joinedBytes.length) {
+      return first.concat(second);
+    }
+    System.arraycopy(first.bytes(), first.from(), joinedBytes, 0, first.length());
+    System.arraycopy(second.bytes(), second.from(), joinedBytes, first.length(), second.length());
+    return joined.wrap(joinedBytes, 0, length);
   }
 
   ByteWriter emptyEffects() {

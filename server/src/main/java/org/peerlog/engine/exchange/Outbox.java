@@ -2,7 +2,6 @@ package org.peerlog.engine.exchange;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.Set;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchWriter;
+import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
@@ -23,23 +23,19 @@ public final class Outbox {
   /** More than this from one site adds nothing for the reader of a verdict. */
   private static final int MAX_FAILURES = 1000;
 
-  /** Room for more than this is not worth clearing at every report. */
-  private static final int KEPT_PAIRS = 256;
-
   /** What an entry of a batch takes besides its row. */
   private static final int ENTRY_BYTES = 6;
 
   private static final int ROW_OBJECT_BYTES = 48;
 
+  private final BufferPool buffers;
   private final MemoryAccount memory;
   private final int fullBytes;
   private final Runnable whenFull;
   private final Int2ObjectMap<Draft> drafts = new Int2ObjectLinkedOpenHashMap<>(4);
   private final Set<Message.Failure> everFailed = new HashSet<>();
-  private final LongOpenHashSet peerPairs = new LongOpenHashSet(4);
   private List<Message.Failure> failures = new ArrayList<>();
   private List<Row> rows = new ArrayList<>();
-  private long lastPeerPair = -1;
   private int deepestFailure = -1;
   private long localBytes;
   private long rowBytes;
@@ -64,20 +60,16 @@ public final class Outbox {
   }
 
   /**
-   * @param messages between pairs of peers, as if no two shared a node
    * @param localBytes what the tuples between this node's peers would have taken on the wire
    */
   record Contents(
-      Collection<Draft> drafts,
-      List<Row> rows,
-      List<Message.Failure> failures,
-      int messages,
-      long localBytes) {}
+      Collection<Draft> drafts, List<Row> rows, List<Message.Failure> failures, long localBytes) {}
 
   /**
    * @param whenFull is run whenever a batch, or the rows, have grown past {@code fullBytes}
    */
-  public Outbox(MemoryAccount memory, int fullBytes, Runnable whenFull) {
+  public Outbox(BufferPool buffers, MemoryAccount memory, int fullBytes, Runnable whenFull) {
+    this.buffers = buffers;
     this.memory = memory;
     this.fullBytes = fullBytes;
     this.whenFull = whenFull;
@@ -87,7 +79,7 @@ public final class Outbox {
   public Batch batchFor(int node, int peer, int level) {
     Draft draft = drafts.get(node);
     if (draft == null) {
-      draft = new Draft(node, peer, new BatchWriter(memory));
+      draft = new Draft(node, peer, new BatchWriter(buffers, memory));
       drafts.put(node, draft);
     }
     draft.level = Math.max(draft.level, level);
@@ -95,15 +87,6 @@ public final class Outbox {
       whenFull.run();
     }
     return draft.batch;
-  }
-
-  /** Counts an entry from one peer to another, whether or not it leaves this node. */
-  public void countEntry(int fromPeer, int toPeer) {
-    long pair = (long) fromPeer << Integer.SIZE | toPeer;
-    if (pair != lastPeerPair) {
-      lastPeerPair = pair;
-      peerPairs.add(pair);
-    }
   }
 
   /** Counts the bytes of a tuple between two peers on this node. */
@@ -134,9 +117,7 @@ public final class Outbox {
 
   /** Leaves the outbox empty. */
   Contents take() {
-    var contents =
-        new Contents(
-            new ArrayList<>(drafts.values()), rows, failures, peerPairs.size(), localBytes);
+    var contents = new Contents(new ArrayList<>(drafts.values()), rows, failures, localBytes);
     drafts.clear();
     rows = new ArrayList<>();
     failures = new ArrayList<>();
@@ -144,9 +125,6 @@ public final class Outbox {
     reservedRowBytes = 0;
     rowBytes = 0;
     localBytes = 0;
-    lastPeerPair = -1;
-    peerPairs.clear();
-    peerPairs.trim(KEPT_PAIRS);
     return contents;
   }
 }

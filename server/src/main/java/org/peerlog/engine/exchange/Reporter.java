@@ -49,11 +49,13 @@ public final class Reporter {
    * The state of the site's evaluation at the time of a report.
    *
    * @param peers the work that each has done since the last report
+   * @param messages between pairs of peers, as if no two shared a node
    * @param leftoverLevel the deepest of the work that is left, or -1 if there is none
    * @param busiestPeer the peer to name if that work is never done
    */
   public record Progress(
       List<Message.PeerWork> peers,
+      int messages,
       int leftoverLevel,
       int busiestPeer,
       CriticalPath criticalPath,
@@ -159,7 +161,7 @@ public final class Reporter {
             waits.levelsFor(sequence),
             progress.peers,
             contents.failures(),
-            contents.messages(),
+            progress.messages,
             bytes,
             forOrigin,
             relayed,

@@ -70,6 +70,7 @@ final class ResultCollector {
   /** Gives the listener those rows that it has not had. */
   void deliver(List<Row> found, AnswerListener listener) {
     List<Row> fresh = new ArrayList<>(found.size());
+    rows.prefetch(found.size());
     for (Row row : found) {
       if (RowSet.isNew(rows.add(0, row))) {
         fresh.add(row);

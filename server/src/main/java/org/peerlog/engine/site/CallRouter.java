@@ -1,5 +1,7 @@
 package org.peerlog.engine.site;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -7,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.table.Inbox;
+import org.peerlog.engine.table.QueuedSubquery;
 import org.peerlog.engine.table.Router;
 import org.peerlog.engine.table.Subquery;
 import org.peerlog.engine.table.TableContext;
@@ -36,17 +40,20 @@ import org.peerlog.value.Row;
  * meets the same checks.
  */
 final class CallRouter implements Router {
+  /** A guess, from which the work in a batch is foreseen. Most bindings lead to another here. */
+  private static final int BYTES_PER_BINDING = 16;
+
   private final int node;
   private final Directory directory;
   private final Route route;
   private final QueryContext query;
   private final Outbox outbox;
-  private final LocalPeers peers;
   private final TableContext tables;
   private final Subqueries subqueries;
   private final List<Inbox> inboxes = new ArrayList<>();
   private final long firstInbox;
   private final Batch local;
+  private final Row peerName = new Row();
   private int lastCallee;
 
   /** The parts of a site that the router connects. */
@@ -59,12 +66,11 @@ final class CallRouter implements Router {
     route = parts.route;
     outbox = parts.outbox;
     this.query = query;
-    this.peers = peers;
     firstInbox = parts.siteId & ~ReturnAddress.MAX_INBOX;
     local = new Receiver(node);
     lastCallee = query.origin().id();
     tables = tablesOf.apply(this);
-    subqueries = new Subqueries(tables, query, peers);
+    subqueries = new Subqueries(tables, query, peers, route.originNode());
   }
 
   TableContext tables() {
@@ -78,6 +84,7 @@ final class CallRouter implements Router {
 
   /** Takes in a batch from another node. */
   void receive(int sender, byte[] batch) {
+    tables.prefetch(batch.length / BYTES_PER_BINDING);
     BatchReader.read(batch, tables.headers(), new Receiver(sender));
   }
 
@@ -95,38 +102,36 @@ final class CallRouter implements Router {
   }
 
   @Override
-  public void call(Evaluator caller, Callee callee, CallHeader header, long tag, Row arguments) {
-    PeerContext from = caller.peer();
-    Row name = arguments.columns(0, 1);
-    Row binding = new Row(arguments.bytes(), name.to(), arguments.to());
-    int level = header.address().level();
-    if (!(directory.peer(name) instanceof Peer to)) {
-      String detail = "a call at " + from.name() + " names it, but it is not in the directory";
-      fail(
-          level,
-          new Missing(name.reader().getValue().toString(), Missing.Reason.UNKNOWN_PEER, detail));
-    } else if (to.id() == from.id()) {
-      if (subqueries.ofOwnCall(header, from, caller.plan(), callee) instanceof Subquery subquery) {
-        if (subquery.discloses() && caller.plan().source().isQueryText()) {
-          subquery.countRequest();
-        }
-        subquery.add(tag, binding);
-      }
-    } else if (tupleFor(from, to, level, binding) instanceof Batch batch) {
-      batch.call(header, from.id(), to.id(), tag, binding);
-    } else {
+  public void call(
+      Evaluator caller, Callee callee, CallHeader header, long tag, Arguments arguments) {
+    int level = header.level();
+    if (!(calleeOf(arguments) instanceof Peer to)) {
+      String name = arguments.peerName().reader().getValue().toString();
+      String detail =
+          "a call at " + caller.peer().name() + " names it, but it is not in the directory";
+      fail(level, new Missing(name, Missing.Reason.UNKNOWN_PEER, detail));
+    } else if (!call(caller, callee, header, to, tag, arguments.binding())) {
       fail(level, Missing.unreachable(to));
     }
+  }
+
+  @Override
+  public boolean offerAndCall(
+      Evaluator caller, Callee callee, CallHeader header, long tag, Arguments arguments) {
+    return header.canCarryOffers()
+        && !caller.isQueryText()
+        && calleeOf(arguments) instanceof Peer to
+        && call(caller, callee, tables.headers().offerAndForward(header), to, tag, arguments.all());
   }
 
   @Override
   public void answer(PeerContext from, CallHeader call, long tag, Row answer) {
     ReturnAddress address = call.address();
     if (address.continuation() instanceof Continuation continuation
-        && directory.peer(continuation.peerIn(answer)) instanceof Peer to) {
+        && directory.peer(continuation.peerIn(answer, peerName)) instanceof Peer to) {
       CallHeader offer = tables.headers().offer(call);
       if (to.id() == from.id()) {
-        takeOffer(offer, to.id(), tag, answer);
+        requireNonNull(subqueries.ofCall(offer, to, to.id())).add(tag, answer);
         return;
       }
       if (tupleFor(from, to, address.level(), answer) instanceof Batch batch) {
@@ -166,6 +171,32 @@ final class CallRouter implements Router {
     outbox.fail(level, missing);
   }
 
+  private @Nullable Peer calleeOf(Arguments arguments) {
+    return directory.peer(arguments.peerId()) instanceof Peer known
+        ? known
+        : directory.peer(arguments.peerName());
+  }
+
+  /** Returns false, having done nothing, if neither copy of the callee may be used. */
+  private boolean call(
+      Evaluator caller, Callee callee, CallHeader header, Peer to, long tag, Row row) {
+    PeerContext from = caller.peer();
+    if (to.id() != from.id()) {
+      Batch batch = tupleFor(from, to, header.level(), row);
+      if (batch != null) {
+        batch.call(header, from.id(), to.id(), tag, row);
+      }
+      return batch != null;
+    }
+    if (subqueries.ofOwnCall(header, caller, callee) instanceof Subquery subquery) {
+      if (caller.isQueryText() && subquery instanceof QueuedSubquery queued && queued.discloses()) {
+        subquery.countRequest();
+      }
+      subquery.add(tag, row);
+    }
+    return true;
+  }
+
   private boolean isOwn(PeerContext from, ReturnAddress address) {
     return address.peer() == from.id() && address.node() == node;
   }
@@ -194,26 +225,8 @@ final class CallRouter implements Router {
   }
 
   private Batch batchFor(PeerContext from, int toNode, int toPeer, int level) {
-    outbox.countEntry(from.id(), toPeer);
+    from.countMessage(toPeer);
     return toNode == node ? local : outbox.batchFor(toNode, toPeer, level);
-  }
-
-  /** An offer that is declined goes on to the origin as the plain answer that it was. */
-  private void takeOffer(CallHeader offer, int callee, long tag, Row answer) {
-    ReturnAddress address = offer.address();
-    if (subqueries.ofRepeatedOffer(offer, callee) instanceof Subquery subquery) {
-      subquery.add(tag, answer);
-    } else if (address.node() != route.originNode()
-        || address.peer() != route.originPeer()
-        || address.level() != 0) {
-      throw new MalformedException("only the origin's own query has a continuation");
-    } else if (peers.open(callee, 0) instanceof PeerTables at) {
-      if (subqueries.ofOffer(offer, at) instanceof Subquery subquery) {
-        subquery.add(tag, answer);
-      } else {
-        deliver(at.peer(), address, address.inbox(), tag, answer);
-      }
-    }
   }
 
   /** Takes in what the peers of one node, which may be this one, have for the peers here. */
@@ -232,9 +245,7 @@ final class CallRouter implements Router {
         throw new MalformedException("a node spoke for a peer that is not its own");
       }
       lastCallee = callee;
-      if (header.kind() == CallHeader.Kind.OFFER) {
-        takeOffer(header, callee, tag, binding);
-      } else if (subqueries.ofCall(limitEvidence(header, callerId), caller, callee)
+      if (subqueries.ofCall(limitEvidence(header, callerId), caller, callee)
           instanceof Subquery subquery) {
         subquery.countRequest();
         subquery.add(tag, binding);

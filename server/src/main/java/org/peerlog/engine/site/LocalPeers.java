@@ -79,6 +79,17 @@ final class LocalPeers {
     return opened;
   }
 
+  /**
+   * How many pairs of peers have had a message since the last report. Ask before {@link #takeWork}.
+   */
+  int takeMessages() {
+    int messages = 0;
+    for (PeerContext peer : unreported) {
+      messages += peer.takeMessages();
+    }
+    return messages;
+  }
+
   /** What each peer has done since the last report. */
   List<Message.PeerWork> takeWork() {
     List<Message.PeerWork> work = new ArrayList<>(unreported.size());

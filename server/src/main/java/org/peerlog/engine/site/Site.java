@@ -19,6 +19,7 @@ import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.exchange.Reporter;
 import org.peerlog.engine.table.Agenda;
 import org.peerlog.engine.table.TableContext;
+import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
@@ -69,6 +70,7 @@ public final class Site {
   public Site(
       SiteContext context,
       Workspace workspace,
+      BufferPool buffers,
       Message.Opening first,
       Terms terms,
       MemoryAccount memory,
@@ -86,9 +88,9 @@ public final class Site {
     Route route = terms.route();
     Peer origin = requireNonNull(directory.peer(route.originPeer()));
     boolean mayRelay = directory.nodes().size() > limits.fewNodes();
-    var evaluation = new QueryContext(origin, terms.today(), limits, memory, workspace);
+    var evaluation = new QueryContext(directory, origin, terms.today(), limits, memory, workspace);
     agenda = new Agenda(workspace, memory);
-    outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
+    outbox = new Outbox(buffers, memory, limits.batchBytes(), this::endSlice);
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
     peers = new LocalPeers(context, directory, terms, evaluation, outbox);
     router =
@@ -96,7 +98,7 @@ public final class Site {
             new CallRouter.Parts(node, id, directory, route, outbox),
             evaluation,
             peers,
-            self -> new TableContext(node, memory, agenda, self, reporter.waits()));
+            self -> new TableContext(node, workspace, memory, agenda, self, reporter.waits()));
   }
 
   /** Makes this the origin's site, which evaluates the query's own text. */
@@ -162,9 +164,15 @@ public final class Site {
     } while (hasWork() && agenda.hasFuel());
     if (!hasWork() || agenda.spent() >= flushAtFuel) {
       flushAtFuel = agenda.spent() + limits.flushFuel();
+      int messages = peers.takeMessages();
       var progress =
           new Reporter.Progress(
-              peers.takeWork(), agenda.deepestLevel(), busiestPeer(), criticalPath, millisLeft);
+              peers.takeWork(),
+              messages,
+              agenda.deepestLevel(),
+              busiestPeer(),
+              criticalPath,
+              millisLeft);
       reporter.send(outbox, progress, sink);
     }
   }

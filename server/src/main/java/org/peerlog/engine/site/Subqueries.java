@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
@@ -14,7 +16,9 @@ import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.table.ContinuedSubquery;
 import org.peerlog.engine.table.DirectSubquery;
 import org.peerlog.engine.table.ForwardedSubquery;
+import org.peerlog.engine.table.FusedSubquery;
 import org.peerlog.engine.table.GoalTable;
+import org.peerlog.engine.table.QueuedSubquery;
 import org.peerlog.engine.table.Subquery;
 import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.table.TracedSubquery;
@@ -22,6 +26,7 @@ import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.plan.Callee;
 import org.peerlog.plan.Plan;
+import org.peerlog.value.MalformedException;
 
 /**
  * Decides how each call to a peer on this node is answered, and remembers the decision for that
@@ -42,9 +47,11 @@ final class Subqueries {
   private final TableContext tables;
   private final QueryContext query;
   private final LocalPeers peers;
+  private final int originNode;
   private final Long2ObjectMap<Subquery> known = new Long2ObjectOpenHashMap<>(4);
 
-  Subqueries(TableContext tables, QueryContext query, LocalPeers peers) {
+  Subqueries(TableContext tables, QueryContext query, LocalPeers peers, int originNode) {
+    this.originNode = originNode;
     this.tables = tables;
     this.query = query;
     this.peers = peers;
@@ -52,59 +59,69 @@ final class Subqueries {
 
   /** For a call from one peer to another. */
   @Nullable Subquery ofCall(CallHeader header, Peer caller, int callee) {
-    long key = key(header, callee, ANY_PEER);
-    if (known.get(key) instanceof Subquery subquery) {
+    Subquery subquery = known.get(key(header, callee, ANY_PEER));
+    if (subquery != null) {
       return subquery;
     }
-    int level = header.address().level();
-    if (!(peers.open(callee, level) instanceof PeerTables at)) {
+    if (!(peers.open(callee, header.level()) instanceof PeerTables at)) {
       return null;
+    }
+    if (header.kind() == CallHeader.Kind.OFFER) {
+      return ofOffer(header, at);
     }
     if (!(Exports.plan(at.peer(), header.goal(), caller) instanceof Plan plan)) {
-      tables.router().fail(level, Exports.refusal(at.peer(), header.goal(), caller));
-      return null;
+      fail(header, Exports.refusal(at.peer(), header.goal(), caller));
+      return header.kind() == CallHeader.Kind.OFFER_AND_FORWARD ? ofOffer(header, at) : null;
     }
-    Subquery subquery = create(at, plan, header, /* isEntry= */ true);
-    return Exports.isPublic(at.peer(), plan) ? remember(key, subquery) : subquery;
+    subquery = create(at, plan, header, /* isEntry= */ true);
+    return Exports.isPublic(at.peer(), plan)
+        ? remember(key(header, callee, ANY_PEER), subquery)
+        : subquery;
   }
 
   /** For a call that stays at its peer. */
-  @Nullable Subquery ofOwnCall(CallHeader header, PeerContext peer, Plan caller, Callee callee) {
+  @Nullable Subquery ofOwnCall(CallHeader header, Evaluator caller, Callee callee) {
     int who =
-        !caller.source().isQueryText()
+        !caller.isQueryText()
             ? OWN_RULES
             : callee instanceof Callee.Named ? QUERY_TEXT : WITHIN_QUERY_TEXT;
+    PeerContext peer = caller.peer();
     long key = key(header, peer.id(), who);
     if (known.get(key) instanceof Subquery subquery) {
       return subquery;
     }
-    int level = header.address().level();
-    if (!(Exports.planOwnCall(peer, caller, callee) instanceof Plan plan)) {
-      tables.router().fail(level, Exports.refusalOfOwnCall(peer, caller, callee.goal()));
-      return null;
+    PeerTables at = requireNonNull(peers.open(peer.id(), header.level()));
+    if (!(Exports.planOwnCall(peer, caller.plan(), callee) instanceof Plan plan)) {
+      fail(header, Exports.refusalOfOwnCall(peer, caller.plan(), callee.goal()));
+      return header.kind() == CallHeader.Kind.OFFER_AND_FORWARD ? ofOffer(header, at) : null;
     }
-    PeerTables at = requireNonNull(peers.open(peer.id(), level));
     return remember(key, create(at, plan, header, header.kind() == CallHeader.Kind.CALL));
   }
 
   /**
-   * For an offer to run a continuation. Null if it is declined, with no failure: the origin then
-   * makes the call itself, and meets any refusal in the ordinary way.
+   * For the offers that go with a header. An offer that is declined is no failure. It goes on as
+   * the plain answer that it was, and the origin then makes the call and meets any refusal.
    */
-  @Nullable Subquery ofOffer(CallHeader header, PeerTables at) {
-    if (!(Exports.planIfPublic(at.peer(), header.goal()) instanceof Plan plan
-        && ContinuedSubquery.canRun(requireNonNull(header.address().continuation()), plan))) {
-      return null;
+  private Subquery ofOffer(CallHeader header, PeerTables at) {
+    CallHeader offer = tables.headers().offer(header);
+    ReturnAddress address = offer.address();
+    long key = key(offer, at.peer().id(), ANY_PEER);
+    if (known.get(key) instanceof Subquery subquery) {
+      return subquery;
     }
-    GoalTable table = at.table(tables, plan, LongList.of());
+    if (address.node() != originNode
+        || address.peer() != query.origin().id()
+        || address.level() != 0) {
+      throw new MalformedException("only the origin's own query has a continuation");
+    }
+    if (Exports.planIfPublic(at.peer(), offer.goal()) instanceof Plan plan
+        && ContinuedSubquery.canRun(requireNonNull(address.continuation()), plan)) {
+      GoalTable table = at.table(tables, plan, LongList.of());
+      return remember(key, new ContinuedSubquery(table, offer, discloses(at, plan, address)));
+    }
     return remember(
-        key(header, at.peer().id(), ANY_PEER),
-        new ContinuedSubquery(table, header, discloses(at, plan, header.address())));
-  }
-
-  /** The subquery of an offer that has been taken before. */
-  @Nullable Subquery ofRepeatedOffer(CallHeader header, int callee) {
-    return known.get(key(header, callee, ANY_PEER));
+        key,
+        (tag, answer) -> tables.router().deliver(at.peer(), address, address.inbox(), tag, answer));
   }
 
   /**
@@ -115,16 +132,24 @@ final class Subqueries {
    */
   private Subquery create(PeerTables at, Plan plan, CallHeader call, boolean isEntry) {
     boolean mayContinue = !plan.joinsCalls() && (!isEntry || Exports.isPublic(at.peer(), plan));
-    CallHeader header = mayContinue ? call : tables.headers().withoutContinuation(call);
+    boolean isFused = call.kind() == CallHeader.Kind.OFFER_AND_FORWARD;
+    CallHeader plain = isFused ? tables.headers().forward(call, call.goal()) : call;
+    CallHeader header = mayContinue ? plain : tables.headers().withoutContinuation(plain);
     ReturnAddress address = header.address();
     GoalTable table = at.table(tables, plan, address.negated());
     boolean discloses = discloses(at, plan, address);
     if (header.kind() == CallHeader.Kind.CALL && !plan.forwards()) {
       return new DirectSubquery(table, header, discloses);
     }
-    return address.traced()
-        ? new TracedSubquery(table, header, discloses)
-        : new ForwardedSubquery(table, header, discloses);
+    QueuedSubquery subquery =
+        address.traced()
+            ? new TracedSubquery(table, header, discloses)
+            : new ForwardedSubquery(table, header, discloses);
+    return isFused ? new FusedSubquery(ofOffer(call, at), subquery) : subquery;
+  }
+
+  private void fail(CallHeader header, Missing missing) {
+    tables.router().fail(header.level(), missing);
   }
 
   /** Whether what goes to that address is for another peer, or for an auditor. */

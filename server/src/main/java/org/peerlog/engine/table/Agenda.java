@@ -73,7 +73,7 @@ public final class Agenda {
       workspace.prefetch();
     }
     Task task = ready.remove();
-    queued.add(task.level, -1);
+    queued.add(task.level(), -1);
     spent++;
     task.run();
   }
@@ -84,7 +84,7 @@ public final class Agenda {
       reservedTasks += reservedTasks / 2;
     }
     waiting.add(task);
-    queued.add(task.level, 1);
+    queued.add(task.level(), 1);
   }
 
   /** For the rest of an interrupted loop, which should end before more of its kind begin. */
@@ -93,16 +93,9 @@ public final class Agenda {
     queued.add(level, 1);
   }
 
-  private static final class RunnableTask extends Task {
-    private final Runnable work;
-
-    RunnableTask(int level, Runnable work) {
-      super(level);
-      this.work = work;
-    }
-
+  private record RunnableTask(int level, Runnable work) implements Task {
     @Override
-    void run() {
+    public void run() {
       work.run();
     }
   }

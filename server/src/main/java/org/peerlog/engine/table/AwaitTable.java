@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.ResumePoint;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.Codec;
@@ -80,7 +81,7 @@ final class AwaitTable extends CallTable {
   }
 
   @Override
-  void park(Subgoal subgoal, Row arguments, Row frame) {
+  void park(Subgoal subgoal, Arguments arguments, Row frame) {
     if (header == null) {
       caller.fail(
           Missing.Reason.NOT_STRATIFIED,

@@ -3,6 +3,7 @@ package org.peerlog.engine.table;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.plan.Continuation;
@@ -49,7 +50,7 @@ abstract class CallTable implements Inbox {
   }
 
   /** See {@link org.peerlog.engine.evaluation.Expansion.Handler#suspend}. */
-  abstract void park(Subgoal subgoal, Row arguments, Row frame);
+  abstract void park(Subgoal subgoal, Arguments arguments, Row frame);
 
   /** A seed has a new answer, which has this number in {@link #answers}. */
   abstract void answered(int seed, int answer);
@@ -78,12 +79,12 @@ abstract class CallTable implements Inbox {
   }
 
   /** The result is as for {@link RowSet#add}. */
-  final int addSeed(Row arguments) {
-    return seeds.add(0, arguments);
+  final int addSeed(Arguments arguments) {
+    return seeds.add(0, arguments.all());
   }
 
   /** A seed's tag is even. The odd ones are vertices, which other sites make up. */
-  final void send(CallHeader header, int seed, Row arguments) {
+  final void send(CallHeader header, int seed, Arguments arguments) {
     context.router.call(caller.evaluator(), target.callee(), header, 2L * seed, arguments);
   }
 

@@ -14,15 +14,16 @@ import org.peerlog.value.Row;
  * Runs a query's {@link Continuation} at the peer that it is for. In the audit, each row that
  * arrives is a part and its maker, and leaves for the origin with the part's status added.
  */
-public final class ContinuedSubquery extends Subquery {
+public final class ContinuedSubquery extends QueuedSubquery {
   private final ReturnAddress address;
-  private final Continuation continuation;
+  private final boolean isNegated;
   private final Projection toBinding;
 
   public ContinuedSubquery(GoalTable table, CallHeader header, boolean discloses) {
     super(table, header, discloses, 3);
     address = header.address();
-    continuation = requireNonNull(address.continuation());
+    Continuation continuation = requireNonNull(address.continuation());
+    isNegated = continuation.negated();
     toBinding = continuation.binding();
   }
 
@@ -39,45 +40,48 @@ public final class ContinuedSubquery extends Subquery {
    */
   @Override
   public void add(long tag, Row first) {
-    int kept = keep(tag, first);
+    int kept = keep(tag, first, first);
     if (RowSet.isNew(kept)) {
-      Row row = context.bindings.row(kept);
-      Row binding = toBinding.apply(row);
-      if (!toBinding.makesViews()) {
-        context.memory.reserve(binding.length());
-      }
-      enqueue(tag, kept, binding);
+      enqueue(tag, kept);
     }
+  }
+
+  /** An offer is counted when it is run, since it is the origin that asks. */
+  @Override
+  public void countRequest() {}
+
+  @Override
+  Row bindingOf(Row first) {
+    return toBinding.apply(first, first);
   }
 
   @Override
   void run(Request request) {
-    Row first = context.bindings.row(request.kept);
-    var joined =
-        new Subgoal(table) {
-          @Override
-          public void answer(Row second) {
-            if (!continuation.negated()) {
-              send(request.tag, first.concat(second));
-            }
-          }
-        };
-    GoalTable.Outcome outcome = table.evaluate(request.binding, request.hash, joined);
-    if (continuation.negated() && outcome == GoalTable.Outcome.OPEN) {
+    GoalTable.Outcome outcome = evaluate(request);
+    if (isNegated && outcome == GoalTable.Outcome.OPEN) {
       // It could not be decided at once, so the origin makes the call in the ordinary way.
-      context.router.deliver(peer, address, address.inbox(), request.tag, first);
+      Row first = context.keptRow(request.kept);
+      context.router.deliver(evaluator.peer(), address, address.inbox(), request.tag, first);
       return;
     }
     if (discloses) {
-      countRequest();
+      table.bindingsFromOthers++;
     }
-    if (continuation.negated() && outcome == GoalTable.Outcome.EMPTY) {
-      send(request.tag, first);
+    if (isNegated && outcome == GoalTable.Outcome.EMPTY) {
+      send(request, context.keptRow(request.kept));
     }
   }
 
-  private void send(long tag, Row row) {
+  @Override
+  void reply(Request request, Row second) {
+    if (!isNegated) {
+      send(request, context.workspace.join(context.keptRow(request.kept), second));
+    }
+  }
+
+  private void send(Request request, Row row) {
     countAnswer();
-    context.router.deliver(peer, address, address.continuationInbox(), tag, row);
+    context.router.deliver(
+        evaluator.peer(), address, address.continuationInbox(), request.tag, row);
   }
 }

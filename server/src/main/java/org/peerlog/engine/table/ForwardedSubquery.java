@@ -10,21 +10,30 @@ import org.peerlog.value.Row;
  * <p>Invariant: a binding is evaluated once for each return address and tag. This is what stops a
  * subquery from circling a supply loop forever.
  */
-public final class ForwardedSubquery extends Subquery {
+public final class ForwardedSubquery extends QueuedSubquery {
+  private final int bindingWidth;
+
   public ForwardedSubquery(GoalTable table, CallHeader header, boolean discloses) {
     super(table, header, discloses, 1);
+    bindingWidth = table.plan().bindingWidth();
   }
 
   @Override
   public void add(long tag, Row binding) {
-    int kept = keep(tag, binding);
+    int kept = keep(tag, binding, binding);
     if (RowSet.isNew(kept)) {
-      enqueue(tag, kept, context.bindings.row(kept));
+      enqueue(tag, kept);
     }
+  }
+
+  /** A {@link FusedSubquery} keeps one more column. */
+  @Override
+  Row bindingOf(Row kept) {
+    return kept.keepFirst(bindingWidth);
   }
 
   @Override
   void run(Request request) {
-    evaluate(request, request.tag);
+    evaluate(request);
   }
 }

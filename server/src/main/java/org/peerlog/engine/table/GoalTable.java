@@ -3,6 +3,7 @@ package org.peerlog.engine.table;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.Expansion;
 import org.peerlog.engine.evaluation.Paused;
@@ -103,7 +104,7 @@ public class GoalTable implements Subgoal.Owner {
   public final void apply(Expansion expansion, Subgoal subgoal) {
     context.agenda.spend(expansion.fuel());
     expansion.replay(subgoal);
-    if (!expansion.errors().isEmpty() || !expansion.paused().isEmpty()) {
+    if (!expansion.isWhole()) {
       for (String error : expansion.errors()) {
         context.router.fail(
             level, evaluator.peer().missing(Missing.Reason.EVALUATION_ERROR, error));
@@ -124,19 +125,20 @@ public class GoalTable implements Subgoal.Owner {
   }
 
   @Override
-  public final void park(Subgoal subgoal, Branch branch, Row arguments, Row frame) {
+  public final void park(Subgoal subgoal, int callSite, Arguments arguments, Row frame) {
     if (callTables == null) {
       context.memory.reserve((long) Long.BYTES * plan().callSites());
       callTables = new CallTable[plan().callSites()];
     }
-    CallTable table = callTables[branch.callSite()];
+    CallTable table = callTables[callSite];
     if (table == null) {
+      Branch branch = plan().callSite(callSite);
       var caller = new CallingGoal(context, evaluator, negated);
       table =
           branch.step() instanceof Step.Await await
               ? new AwaitTable(caller, branch, await)
               : new JoinTable(caller, branch, (Step.Call) branch.step());
-      callTables[branch.callSite()] = table;
+      callTables[callSite] = table;
     }
     if (subgoal.number == 0) {
       subgoal.number = ++parkedSubgoals;

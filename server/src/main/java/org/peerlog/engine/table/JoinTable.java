@@ -2,6 +2,7 @@ package org.peerlog.engine.table;
 
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.ResumePoint;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.plan.Branch;
@@ -58,11 +59,11 @@ final class JoinTable extends CallTable {
   }
 
   @Override
-  void park(Subgoal subgoal, Row arguments, Row frame) {
+  void park(Subgoal subgoal, Arguments arguments, Row frame) {
     int added = addSeed(arguments);
     int seed = RowSet.numberOf(added);
     int key = keyOf(seed, frame);
-    if (parked.add(key, subgoal, frame.after(probes))) {
+    if (parked.add(key, subgoal, probes == 0 ? frame : new Row().wrap(frame).dropFirst(probes))) {
       joinAnswers(parked.newest(key), answersByKey.newest(key));
     }
     if (RowSet.isNew(added)) {
@@ -133,6 +134,7 @@ final class JoinTable extends CallTable {
   private final class QueryRows implements Inbox {
     private final int width;
     private final Projection projection;
+    private final Row view = new Row();
 
     QueryRows(int width, Projection projection) {
       this.width = width;
@@ -146,7 +148,7 @@ final class JoinTable extends CallTable {
 
     @Override
     public void answer(long tag, Row answer) {
-      context.router.row(projection.apply(answer));
+      context.router.row(projection.apply(answer, view));
     }
   }
 
@@ -157,6 +159,7 @@ final class JoinTable extends CallTable {
   private final class PushedFilter implements Inbox {
     private final Callee filter;
     private final CallHeader filterHeader;
+    private final Arguments arguments = new Arguments();
     private final Row ownName = Row.of(caller.evaluator().peer().name());
 
     PushedFilter(Plan refinement) {
@@ -171,7 +174,8 @@ final class JoinTable extends CallTable {
 
     @Override
     public void answer(long tag, Row answer) {
-      context.router.call(caller.evaluator(), filter, filterHeader, tag, ownName.concat(answer));
+      arguments.wrap(answer.concat(ownName), answer.length(), caller.evaluator().peer().id());
+      context.router.call(caller.evaluator(), filter, filterHeader, tag, arguments);
     }
 
     @Override

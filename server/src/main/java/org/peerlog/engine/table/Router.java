@@ -1,6 +1,7 @@
 package org.peerlog.engine.table;
 
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.wire.CallHeader;
@@ -14,10 +15,14 @@ public interface Router {
   /** Returns the inbox's number, for a {@link ReturnAddress}. Numbers are consecutive. */
   long register(Plan caller, Inbox inbox);
 
+  void call(Evaluator caller, Callee callee, CallHeader header, long tag, Arguments arguments);
+
   /**
-   * @param arguments the name of the peer to ask, and then the binding
+   * Makes a tail call whose arguments are also an answer, as one tuple. Returns false, having done
+   * nothing, if that answer is not to be offered to the same peer.
    */
-  void call(Evaluator caller, Callee callee, CallHeader header, long tag, Row arguments);
+  boolean offerAndCall(
+      Evaluator caller, Callee callee, CallHeader header, long tag, Arguments arguments);
 
   /** Sends an answer of that call on its way, by the peer that its continuation names if any. */
   void answer(PeerContext from, CallHeader call, long tag, Row answer);

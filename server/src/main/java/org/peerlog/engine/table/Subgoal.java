@@ -1,8 +1,7 @@
 package org.peerlog.engine.table;
 
+import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.Expansion;
-import org.peerlog.plan.Branch;
-import org.peerlog.plan.Target;
 import org.peerlog.value.Row;
 
 /** One goal with one binding, being evaluated. Each subclass sends its answers somewhere else. */
@@ -13,7 +12,7 @@ abstract class Subgoal implements Expansion.Handler {
     void apply(Expansion expansion, Subgoal subgoal);
 
     /** See {@link Expansion.Handler#suspend}. */
-    void park(Subgoal subgoal, Branch branch, Row arguments, Row frame);
+    void park(Subgoal subgoal, int callSite, Arguments arguments, Row frame);
   }
 
   final Owner owner;
@@ -26,12 +25,18 @@ abstract class Subgoal implements Expansion.Handler {
   }
 
   @Override
-  public void forward(Target target, Row arguments) {
+  public void forward(int callSite, Arguments arguments) {
     throw new IllegalStateException("a tail call from a subgoal that has no return address");
   }
 
   @Override
-  public final void suspend(Branch branch, Row arguments, Row frame) {
-    owner.park(this, branch, arguments, frame);
+  public void answerAndForward(int callSite, Arguments arguments) {
+    answer(arguments.all());
+    forward(callSite, arguments);
+  }
+
+  @Override
+  public final void suspend(int callSite, Arguments arguments, Row frame) {
+    owner.park(this, callSite, arguments, frame);
   }
 }

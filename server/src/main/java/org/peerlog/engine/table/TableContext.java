@@ -2,13 +2,16 @@ package org.peerlog.engine.table;
 
 import java.util.BitSet;
 import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.exchange.Waits;
 import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Row;
 
 /** What all the tables of one site share. */
 public final class TableContext {
   final int node;
+  final Workspace workspace;
   final MemoryAccount memory;
   final Agenda agenda;
   final Router router;
@@ -23,14 +26,37 @@ public final class TableContext {
 
   int goalTables;
 
-  public TableContext(int node, MemoryAccount memory, Agenda agenda, Router router, Waits waits) {
+  private final Row view = new Row();
+
+  public TableContext(
+      int node,
+      Workspace workspace,
+      MemoryAccount memory,
+      Agenda agenda,
+      Router router,
+      Waits waits) {
     this.node = node;
+    this.workspace = workspace;
     this.memory = memory;
     this.agenda = agenda;
     this.router = router;
     this.headers = new CallHeaders(memory);
     this.waits = waits;
     this.bindings = new RowSet(memory);
+  }
+
+  /** Gets ready for a batch of about so many bindings. */
+  public void prefetch(int bindingCount) {
+    bindings.prefetch(bindingCount);
+  }
+
+  /**
+   * One of the {@link #bindings}, in a view that is valid until the next call.
+   *
+   * @param kept what {@link RowSet#add} gave for it
+   */
+  Row keptRow(int kept) {
+    return bindings.row(RowSet.numberOf(kept), view);
   }
 
   public MemoryAccount memory() {

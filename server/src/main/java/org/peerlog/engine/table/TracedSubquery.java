@@ -10,17 +10,16 @@ import org.peerlog.value.Row;
  * that is called a vertex, and the caller is told which tags lead to that vertex. The caller's
  * {@link CallGraph} works out from those edges which answers belong to which of its bindings.
  */
-public final class TracedSubquery extends Subquery {
+public final class TracedSubquery extends QueuedSubquery {
   public TracedSubquery(GoalTable table, CallHeader header, boolean discloses) {
     super(table, header, discloses, 2);
   }
 
   @Override
   public void add(long tag, Row binding) {
-    int kept = keep(ANY_TAG, binding);
-    int number = RowSet.numberOf(kept);
-    if (!context.barren.get(number)) {
-      enqueue(tag, kept, context.bindings.row(number));
+    int kept = keep(ANY_TAG, binding, binding);
+    if (!context.barren.get(RowSet.numberOf(kept))) {
+      enqueue(tag, kept);
     }
   }
 
@@ -28,12 +27,13 @@ public final class TracedSubquery extends Subquery {
   @Override
   void run(Request request) {
     int number = RowSet.numberOf(request.kept);
-    long vertex = CallGraph.vertexTag(context.node, number);
-    if (RowSet.isNew(request.kept) && evaluate(request, vertex) == GoalTable.Outcome.EMPTY) {
+    long parent = request.tag;
+    request.tag = CallGraph.vertexTag(context.node, number);
+    if (RowSet.isNew(request.kept) && evaluate(request) == GoalTable.Outcome.EMPTY) {
       context.barren.set(number);
     }
     if (!context.barren.get(number)) {
-      context.router.edge(peer, header.address(), request.tag, vertex);
+      context.router.edge(evaluator.peer(), header.address(), parent, request.tag);
     }
   }
 }

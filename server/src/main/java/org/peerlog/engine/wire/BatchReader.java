@@ -11,7 +11,7 @@ public final class BatchReader {
   private final ByteReader in;
   private final CallHeaders interned;
   private final List<CallHeader> headers = new ArrayList<>(2);
-  private Row lastRow = Row.EMPTY;
+  private final Row row = new Row();
 
   private BatchReader(byte[] batch, CallHeaders interned) {
     this.in = new ByteReader(batch);
@@ -38,7 +38,7 @@ public final class BatchReader {
           CallHeader header = header(subject);
           receiver.call(header, in.getInt(), in.getInt(), tag(header), row(header));
         }
-        case BatchWriter.ANSWER -> receiver.answer(site + subject, in.getVarint(), in.getRow());
+        case BatchWriter.ANSWER -> receiver.answer(site + subject, in.getVarint(), in.getRow(row));
         case BatchWriter.EDGE -> receiver.edge(site + subject, in.getVarint(), in.getVarint());
         case BatchWriter.COMPLETE -> receiver.complete(site + subject, in.getVarint());
         case BatchWriter.SITE -> site = in.getLong();
@@ -53,8 +53,8 @@ public final class BatchReader {
     }
     if (number == headers.size()) {
       CallHeader.Kind kind = BatchWriter.KINDS.get(in.getInt(BatchWriter.KINDS.size() - 1));
-      Row goal = in.getRow();
-      Row address = in.getRow();
+      Row goal = in.getRow(new Row());
+      Row address = in.getRow(row);
       boolean repeats = address.length() == 0 && number > 0;
       headers.add(interned.read(kind, goal, repeats ? headers.getLast().encodedAddress : address));
     }
@@ -67,13 +67,8 @@ public final class BatchReader {
         : in.getInt((1 << ReturnAddress.TAG_BITS) - 1);
   }
 
-  /** A row may be repeated only once, so that a small batch can't stand for a vast one. */
   private Row row(CallHeader header) {
-    int code = in.getInt();
-    boolean repeats = (code & 1) == 1;
-    Row row = (repeats ? lastRow.reader() : in).getRow(code >> 1);
-    lastRow = repeats ? Row.EMPTY : row;
-    row.checkWidth(header.rowWidth());
+    in.getRow(row).checkWidth(header.rowWidth());
     return row;
   }
 }

@@ -29,22 +29,19 @@ public final class BatchWriter implements Batch {
   /** More than an entry takes, apart from its row and its header. */
   private static final int ENTRY_BYTES = 48;
 
-  private static final int FIRST_BYTES = 256;
-
   /** The buffer doubles as it grows, and is then copied into a frame. */
   private static final long COPIES = 3;
 
   private final MemoryAccount memory;
-  private final ByteWriter out = new ByteWriter(FIRST_BYTES);
+  private final BufferPool buffers;
+  private final ByteWriter out;
   private final List<CallHeader> headers = new ArrayList<>(2);
-  private long reservedFor = FIRST_BYTES;
+  private long reservedFor = BufferPool.FIRST_BYTES;
   private long lastSite;
 
-  // Where the last call's row lies in the buffer, if it was written out.
-  private int lastRowFrom;
-  private int lastRowLength;
-
-  public BatchWriter(MemoryAccount memory) {
+  public BatchWriter(BufferPool buffers, MemoryAccount memory) {
+    this.buffers = buffers;
+    this.out = buffers.take();
     this.memory = memory;
   }
 
@@ -56,17 +53,7 @@ public final class BatchWriter implements Batch {
     if (number == headers.size()) {
       define(header);
     }
-    out.putVarint(caller).putVarint(callee).putVarint(tag);
-    // A part is often offered to its maker, and then called about at the same peer. The low bit of
-    // the length says that the row is the start of the last one.
-    if (binding.length() <= lastRowLength && binding.isAt(out.array(), lastRowFrom)) {
-      out.putVarint(2L * binding.length() + 1);
-      lastRowLength = 0;
-    } else {
-      lastRowFrom = out.putVarint(2L * binding.length()).size();
-      lastRowLength = binding.length();
-      out.putRaw(binding);
-    }
+    out.putVarint(caller).putVarint(callee).putVarint(tag).putRow(binding);
   }
 
   @Override
@@ -91,10 +78,12 @@ public final class BatchWriter implements Batch {
     return out.size();
   }
 
-  /** Returns the batch, and gives the writer's memory back to the query's account. */
+  /** Returns the batch, and gives the writer's memory back. Nothing more may be written. */
   public byte[] finish() {
-    memory.release(COPIES * (reservedFor - FIRST_BYTES));
-    return out.toArray();
+    memory.release(COPIES * (reservedFor - BufferPool.FIRST_BYTES));
+    byte[] batch = out.toArray();
+    buffers.giveBack(out);
+    return batch;
   }
 
   private int numberOf(CallHeader header) {

@@ -1,6 +1,7 @@
 package org.peerlog.engine.wire;
 
 import org.jspecify.annotations.Nullable;
+import org.peerlog.plan.Continuation;
 import org.peerlog.plan.Goal;
 import org.peerlog.value.Row;
 
@@ -18,7 +19,12 @@ public final class CallHeader {
      * The rows are not bindings but answers, on their way to the return address. The callee is
      * offered the chance to run that address's continuation, whose goal this header has.
      */
-    OFFER
+    OFFER,
+    /**
+     * Each row is both: it is offered, and without its last column, which names the callee, it is
+     * the binding of a tail call to this header's goal.
+     */
+    OFFER_AND_FORWARD
   }
 
   private final int number;
@@ -26,13 +32,16 @@ public final class CallHeader {
   private final Goal goal;
   private final ReturnAddress address;
   private final int addressNumber;
+  private final int level;
   private final int rowWidth;
+  private final boolean canCarryOffers;
   final Row encodedAddress;
   final Row encodedGoal;
 
   // The headers that were last derived from this one.
   @Nullable CallHeader forward;
   @Nullable CallHeader offer;
+  @Nullable CallHeader offerAndForward;
   @Nullable CallHeader withoutContinuation;
 
   CallHeader(
@@ -45,15 +54,22 @@ public final class CallHeader {
       Row encodedGoal) {
     this.number = number;
     this.kind = kind;
+    this.level = address.level();
     this.goal = goal;
     this.address = address;
     this.addressNumber = addressNumber;
     this.encodedAddress = encodedAddress;
     this.encodedGoal = encodedGoal;
+    int given = goal.adornment().given();
+    this.canCarryOffers =
+        address.continuation() instanceof Continuation continuation
+            && !address.traced()
+            && continuation.width() == given + 1
+            && continuation.peerColumn() == given;
     this.rowWidth =
-        kind == Kind.OFFER && address.continuation() != null
+        (kind == Kind.OFFER || kind == Kind.OFFER_AND_FORWARD) && address.continuation() != null
             ? address.continuation().width()
-            : goal.adornment().given();
+            : given;
   }
 
   /** Unique at this site. */
@@ -73,9 +89,19 @@ public final class CallHeader {
     return address;
   }
 
+  /** That of its address. */
+  public int level() {
+    return level;
+  }
+
   /** The same for all of this site's headers with an equal address. */
   public int addressNumber() {
     return addressNumber;
+  }
+
+  /** Whether this call's arguments, if they are an answer too, would be offered to its callee. */
+  public boolean canCarryOffers() {
+    return canCarryOffers;
   }
 
   int rowWidth() {

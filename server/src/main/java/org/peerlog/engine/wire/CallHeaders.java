@@ -56,6 +56,16 @@ public final class CallHeaders {
     return call.offer;
   }
 
+  /** For a tail call that {@link CallHeader#canCarryOffers}. */
+  public CallHeader offerAndForward(CallHeader forward) {
+    if (forward.offerAndForward == null) {
+      int goal = goals.numberOf(forward.encodedGoal);
+      forward.offerAndForward =
+          of(CallHeader.Kind.OFFER_AND_FORWARD, goal, forward.addressNumber());
+    }
+    return forward.offerAndForward;
+  }
+
   public CallHeader withoutContinuation(CallHeader call) {
     if (call.withoutContinuation == null) {
       call.withoutContinuation =
@@ -76,7 +86,7 @@ public final class CallHeaders {
         kind == CallHeader.Kind.OFFER
             ? continuation != null && continuation.goal().equals(header.goal())
             : continuation == null || continuation.width() == header.goal().answerWidth();
-    if (!fits) {
+    if (!fits || (kind == CallHeader.Kind.OFFER_AND_FORWARD && !header.canCarryOffers())) {
       throw new MalformedException("a continuation that does not fit its call");
     }
     return header;

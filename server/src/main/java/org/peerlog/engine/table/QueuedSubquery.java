@@ -1,0 +1,164 @@
+package org.peerlog.engine.table;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.evaluation.Arguments;
+import org.peerlog.engine.evaluation.Evaluator;
+import org.peerlog.engine.evaluation.Workspace;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.plan.Callee;
+import org.peerlog.plan.Step;
+import org.peerlog.value.Row;
+
+/** A subquery whose bindings wait on the agenda, and are then evaluated by a goal's table. */
+public abstract class QueuedSubquery implements Subquery {
+  /** Stands for the tag of a binding that is kept once, whatever tags it comes with. */
+  static final int ANY_TAG = 0;
+
+  private static final int NUMBER_BITS = 17;
+
+  final TableContext context;
+  final GoalTable table;
+  final Evaluator evaluator;
+  final CallHeader header;
+
+  /** Whether answers go to another peer or to an auditor, and so into the disclosure log. */
+  final boolean discloses;
+
+  /** With a binding's own tag, this is its tag in the site's set of bindings. */
+  private final long keyBits;
+
+  private @Nullable TailCall lastTailCall;
+
+  private record TailCall(int callSite, Callee callee, CallHeader header) {}
+
+  /**
+   * @param kind a number below 4 for the subclass, since each has its own idea of a repeat
+   */
+  QueuedSubquery(GoalTable table, CallHeader header, boolean discloses, int kind) {
+    this.context = table.context;
+    this.table = table;
+    this.evaluator = table.evaluator;
+    this.header = header;
+    this.discloses = discloses;
+    // A binding is a repeat whether or not the continuation has come with it.
+    long address = context.headers.withoutContinuation(header).addressNumber();
+    if ((address | table.number) >> NUMBER_BITS != 0) {
+      throw MemoryLimitException.tooLarge();
+    }
+    keyBits =
+        (((long) kind << NUMBER_BITS | table.number) << NUMBER_BITS | address)
+            << ReturnAddress.TAG_BITS;
+  }
+
+  @Override
+  public void countRequest() {
+    table.bindingsFromOthers++;
+  }
+
+  public final boolean discloses() {
+    return discloses;
+  }
+
+  /** Called when a request that was {@link #enqueue}d has its turn. */
+  abstract void run(Request request);
+
+  /** The binding of a row that was kept. It may change the view that it is given. */
+  Row bindingOf(Row kept) {
+    return kept;
+  }
+
+  /** Sends one answer of a request on its way. */
+  void reply(Request request, Row answer) {
+    countAnswer();
+    context.router.answer(evaluator.peer(), header, request.tag, answer);
+  }
+
+  /** Keeps a row for as long as the site lasts. The rest is as for {@link RowSet#add}. */
+  final int keep(long tag, Row key, Row row) {
+    return context.bindings.add(keyBits | tag, key, row);
+  }
+
+  /**
+   * @param kept what {@link #keep} gave
+   */
+  final void enqueue(long tag, int kept) {
+    long hash = evaluator.hash(bindingOf(context.keptRow(kept)));
+    context.agenda.add(new Request(tag, kept, hash));
+  }
+
+  final GoalTable.Outcome evaluate(Request request) {
+    return table.evaluate(bindingOf(context.keptRow(request.kept)), request.hash, request);
+  }
+
+  final void countAnswer() {
+    if (discloses) {
+      table.tuplesToOthers++;
+    }
+  }
+
+  private TailCall tailCall(int callSite) {
+    if (lastTailCall == null || lastTailCall.callSite != callSite) {
+      Callee callee = ((Step.Forward) table.plan().callSite(callSite).step()).target().callee();
+      lastTailCall = new TailCall(callSite, callee, context.headers.forward(header, callee.goal()));
+    }
+    return lastTailCall;
+  }
+
+  /**
+   * One binding. It keeps no answers: they go to the return address, and its tail calls pass that
+   * address on.
+   */
+  final class Request extends Subgoal implements Task {
+    final int kept;
+    final long hash;
+
+    /** What its answers are tagged with. */
+    long tag;
+
+    private Request(long tag, int kept, long hash) {
+      super(table);
+      this.tag = tag;
+      this.kept = kept;
+      this.hash = hash;
+    }
+
+    @Override
+    public int level() {
+      return table.level;
+    }
+
+    @Override
+    public void expect(Workspace workspace) {
+      workspace.expect(hash);
+    }
+
+    @Override
+    public void run() {
+      QueuedSubquery.this.run(this);
+    }
+
+    @Override
+    public void answer(Row answer) {
+      reply(this, answer);
+    }
+
+    @Override
+    public void forward(int callSite, Arguments arguments) {
+      TailCall call = tailCall(callSite);
+      context.router.call(evaluator, call.callee, call.header, tag, arguments);
+    }
+
+    @Override
+    public void answerAndForward(int callSite, Arguments arguments) {
+      TailCall call = tailCall(callSite);
+      if (context.router.offerAndCall(evaluator, call.callee, call.header, tag, arguments)) {
+        countAnswer();
+      } else {
+        super.answerAndForward(callSite, arguments);
+      }
+    }
+  }
+}
