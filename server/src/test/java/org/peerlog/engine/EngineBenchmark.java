@@ -63,21 +63,21 @@ import org.peerlog.value.Value;
  * afresh.
  */
 public final class EngineBenchmark implements Snapshots {
-  private static final Keelworks WORLD = new Keelworks(1, new Scale(400, 20_000_000));
+  static final Keelworks WORLD = new Keelworks(1, new Scale(400, 20_000_000));
   private static final int AUDITS = 200;
   private static final long CACHE_BYTES = Long.getLong("cache", 128 << 20);
   private static final int AT_ONCE = 8;
   private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final List<Store> copies;
-  private final Directory directory;
+  final Directory directory;
   private final List<Machine> machines = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Verdict.Stats> finished = new ArrayList<>();
   private long micros;
   private long frames;
 
-  private EngineBenchmark(Stores stores, Path folder, int nodes) {
+  EngineBenchmark(Stores stores, Path folder, int nodes) {
     int peers = WORLD.scale().peers();
     copies =
         IntStream.range(0, peers)
@@ -145,7 +145,7 @@ public final class EngineBenchmark implements Snapshots {
         finished.stream().mapToLong(Verdict.Stats::bytes).sum() / count);
   }
 
-  private Question read(Ask ask) {
+  Question read(Ask ask) {
     Program rules = Program.parse(WORLD.practice(ask.origin()).rules());
     return new Question(
         directory.peers().get(ask.origin()),

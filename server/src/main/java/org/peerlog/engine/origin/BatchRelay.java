@@ -15,15 +15,16 @@ import org.peerlog.engine.wire.Message;
  * frame to a node. A hub that forty peers call then wakes once, and answers once.
  *
  * <p>A round leaves when nearly all the nodes of the last one have reported, so it keeps pace with
- * the network whatever that is. Stragglers join a later round. Nothing here affects the answer: the
- * ledger counts each sealed batch as a message from its sender to its addressee.
+ * the network whatever that is. It also leaves soon after half of them have, so a slow node or a
+ * lost packet does not hold it up. Stragglers join a later round. Nothing here affects the answer:
+ * the ledger counts each sealed batch as a message from its sender to its addressee.
  */
 final class BatchRelay {
   /** The next round does not wait for the last one in so many. */
   private static final int STRAGGLERS = 16;
 
-  /** Nor for any that takes this long, and three times as long as the median did. */
-  private static final long SLACK_MILLIS = 20;
+  /** Nor for any that takes a quarter longer than the median node did, and this much more. */
+  private static final long SLACK_MILLIS = 5;
 
   private static final long LONGEST_ROUND_MILLIS = 200;
 
@@ -47,6 +48,10 @@ final class BatchRelay {
   private long heldBackBytes;
   private long retryAt = Long.MAX_VALUE;
   private boolean isWide;
+
+  /** The quickest reply so far, which measures distance and not load. Negative before the first. */
+  private long roundTripMillis = -1;
+
   private int lastRoundNodes;
   private long leftAt;
   private long givesUpAt;
@@ -68,8 +73,12 @@ final class BatchRelay {
   /** For each report, even one without sealed batches. */
   void receive(
       int sender, List<Message.SealedBatch> reported, CriticalPath criticalPath, long now) {
-    if (awaited.remove(sender) && awaited.size() == lastRoundNodes / 2) {
-      givesUpAt = Math.min(givesUpAt, leftAt + 3 * (now - leftAt) + SLACK_MILLIS);
+    if (awaited.remove(sender)) {
+      long took = now - leftAt;
+      roundTripMillis = roundTripMillis < 0 ? took : Math.min(roundTripMillis, took);
+      if (awaited.size() == lastRoundNodes / 2) {
+        givesUpAt = Math.min(givesUpAt, now + took / 4 + SLACK_MILLIS);
+      }
     }
     for (Message.SealedBatch sealedBatch : reported) {
       Outgoing bundle = gathering.computeIfAbsent(sealedBatch.node(), Outgoing::new);
@@ -114,7 +123,11 @@ final class BatchRelay {
     return leaving;
   }
 
-  /** Whether the last round saved enough frames for the extra hop to be worth taking again. */
+  /**
+   * Whether the last round saved enough for the next to come by way of the origin too. The detour
+   * costs half a round trip, so it must save a third of the frames, and at least one frame for each
+   * millisecond of a round trip.
+   */
   boolean isWide() {
     return isWide;
   }
@@ -134,7 +147,8 @@ final class BatchRelay {
   private List<Outgoing> takeRound(long now) {
     List<Outgoing> leaving = new ArrayList<>(full);
     leaving.addAll(gathering.values());
-    isWide = 2 * sealedBatches >= 3 * leaving.size();
+    int framesSaved = sealedBatches - leaving.size();
+    isWide = 2 * framesSaved >= leaving.size() && framesSaved >= roundTripMillis;
     awaited.clear();
     leaving.forEach(bundle -> awaited.add(bundle.node));
     lastRoundNodes = awaited.size();
