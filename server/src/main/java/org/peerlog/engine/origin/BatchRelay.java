@@ -24,7 +24,7 @@ final class BatchRelay {
   private static final int STRAGGLERS = 16;
 
   /** Nor for any that takes a quarter longer than the median node did, and this much more. */
-  private static final long SLACK_MILLIS = 5;
+  private static final long SLACK_MILLIS = 10;
 
   private static final long LONGEST_ROUND_MILLIS = 200;
 
@@ -48,10 +48,6 @@ final class BatchRelay {
   private long heldBackBytes;
   private long retryAt = Long.MAX_VALUE;
   private boolean isWide;
-
-  /** The quickest reply so far, which measures distance and not load. Negative before the first. */
-  private long roundTripMillis = -1;
-
   private int lastRoundNodes;
   private long leftAt;
   private long givesUpAt;
@@ -73,12 +69,8 @@ final class BatchRelay {
   /** For each report, even one without sealed batches. */
   void receive(
       int sender, List<Message.SealedBatch> reported, CriticalPath criticalPath, long now) {
-    if (awaited.remove(sender)) {
-      long took = now - leftAt;
-      roundTripMillis = roundTripMillis < 0 ? took : Math.min(roundTripMillis, took);
-      if (awaited.size() == lastRoundNodes / 2) {
-        givesUpAt = Math.min(givesUpAt, now + took / 4 + SLACK_MILLIS);
-      }
+    if (awaited.remove(sender) && awaited.size() == lastRoundNodes / 2) {
+      givesUpAt = Math.min(givesUpAt, now + (now - leftAt) / 4 + SLACK_MILLIS);
     }
     for (Message.SealedBatch sealedBatch : reported) {
       Outgoing bundle = gathering.computeIfAbsent(sealedBatch.node(), Outgoing::new);
@@ -123,11 +115,7 @@ final class BatchRelay {
     return leaving;
   }
 
-  /**
-   * Whether the last round saved enough for the next to come by way of the origin too. The detour
-   * costs half a round trip, so it must save a third of the frames, and at least one frame for each
-   * millisecond of a round trip.
-   */
+  /** Whether the last round saved enough frames for the extra hop to be worth taking again. */
   boolean isWide() {
     return isWide;
   }
@@ -147,8 +135,7 @@ final class BatchRelay {
   private List<Outgoing> takeRound(long now) {
     List<Outgoing> leaving = new ArrayList<>(full);
     leaving.addAll(gathering.values());
-    int framesSaved = sealedBatches - leaving.size();
-    isWide = 2 * framesSaved >= leaving.size() && framesSaved >= roundTripMillis;
+    isWide = 2 * sealedBatches >= 3 * leaving.size();
     awaited.clear();
     leaving.forEach(bundle -> awaited.add(bundle.node));
     lastRoundNodes = awaited.size();
