@@ -60,6 +60,7 @@ changeable while it ran. Each row is 16 or 20 s of one `tools/bench run --timeli
 
 The count above gives 544 for this cluster, without certifiers, so there is little left to merge. A fixed hold runs out under load, and
 the extra rounds are more load. So since 3dfc7aa a round leaves when 15 in 16 have replied, or at three times the median's reply.
+[That wait was later shortened](relay-rounds.md).
 
 On one 8-core machine (3dfc7aa, 10 million facts, three alternate pairs of 12 s):
 
