@@ -248,8 +248,10 @@ final class RuleWriter {
     String count = known(INT);
     String name = known(TEXT);
     return switch (dice.below(stratum == ABOVE_ALL ? 6 : 4)) {
+      // The oracle may guess a number for a date that it can't know. Counted from today, the result
+      // is a date even then, so that the bounds still end a recursion.
       case 0 ->
-          "%s = %s %s %s, %1$s >= 2026-12-31, %1$s <= 2027-01-08"
+          "%s = today + (%s - today) %s %s, %1$s >= 2026-12-31, %1$s <= 2027-01-08"
               .formatted(fresh(DATE), date, dice.pick("+", "-"), count);
       case 1 -> "%s = %s - %s, %1$s >= -1, %1$s <= 6".formatted(fresh(INT), date, other);
       case 2 ->
