@@ -9,7 +9,7 @@ import org.peerlog.transport.Seals;
  * Seals that check the two ends and the context, but neither hide nor guard the contents. So a test
  * can search a sealed batch, and can damage it as its sender could have.
  */
-record ClearSeals(int self) implements Seals {
+public record ClearSeals(int self) implements Seals {
   @Override
   public byte[] seal(int node, long context, byte[] contents) {
     return ByteBuffer.allocate(Integer.BYTES + contents.length)

@@ -13,7 +13,7 @@ import org.peerlog.value.MalformedException;
  * least recent difference stands for offset and distance together, and the rest is queueing. Safe
  * for many threads.
  */
-final class OneWayDelay {
+public final class OneWayDelay {
   private static final int STAMP_BYTES = Short.BYTES;
 
   /** The least is that of the last two periods, since clocks drift and routes change. */
@@ -27,7 +27,7 @@ final class OneWayDelay {
   /**
    * @param dueAt when it would have come with nothing in its way, by this node's clock
    */
-  record Arrival(byte[] frame, long dueAt) {}
+  public record Arrival(byte[] frame, long dueAt) {}
 
   /** Differences wrap round, so only their distance from each other means anything. */
   private static final class Baseline {
@@ -57,7 +57,7 @@ final class OneWayDelay {
     }
   }
 
-  static byte[] stamp(byte[] frame, long now) {
+  public static byte[] stamp(byte[] frame, long now) {
     byte[] stamped = Arrays.copyOf(frame, frame.length + STAMP_BYTES);
     stamped[frame.length] = (byte) (now >> 8);
     stamped[frame.length + 1] = (byte) now;
@@ -67,7 +67,7 @@ final class OneWayDelay {
   /**
    * @throws MalformedException if there is no room for a stamp
    */
-  Arrival open(int sender, byte[] stamped, long now) {
+  public Arrival open(int sender, byte[] stamped, long now) {
     int length = stamped.length - STAMP_BYTES;
     if (length < 0) {
       throw new MalformedException("a frame has no time stamp");

@@ -26,6 +26,11 @@ public final class Dice {
     return random.nextDouble() < probability;
   }
 
+  /** From 0, and below 1. */
+  public double unit() {
+    return random.nextDouble();
+  }
+
   public int below(int bound) {
     return random.nextInt(bound);
   }

@@ -1,0 +1,238 @@
+package org.peerlog.simulation;
+
+import static org.peerlog.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.peerlog.simulation.LoadedAudit.Fate;
+import org.peerlog.simulation.LoadedCluster.Conditions;
+
+/**
+ * The rows of the benchmark that concern admission, each run on a {@link LoadedCluster}. {@link
+ * LoadTest} asserts on them. As a program, with a seed and a pattern for the names of the rows, it
+ * prints the tables in journal/admission.md.
+ *
+ * @param capacity the audits a second that keep the busiest node working all the time
+ */
+record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) {
+  /** The load before and around a scenario, as a share of the capacity. */
+  private static final double USUAL_LOAD = 0.5;
+
+  /** What became of some audits. */
+  record Outcome(List<LoadedAudit> audits) {
+    long count(Fate fate) {
+      return audits.stream().filter(audit -> audit.fate == fate).count();
+    }
+
+    /** Those that started, and were then refused or late. */
+    long missed() {
+      return count(Fate.WITHDRAWN) + count(Fate.LATE);
+    }
+
+    /** The share of the refusals that took over a second. */
+    double slowRefusals() {
+      return audits.stream()
+          .filter(audit -> audit.fate == Fate.REFUSED || audit.fate == Fate.WITHDRAWN)
+          .mapToInt(audit -> audit.seconds() > 1 ? 1 : 0)
+          .average()
+          .orElse(0);
+    }
+
+    /** Answers in time, for each second from the first question to the last answer. */
+    double goodput() {
+      long last = answered().mapToLong(audit -> audit.endedAt).max().orElse(0);
+      return (double) count(Fate.ON_TIME) * SECOND / (last - audits.getFirst().askedAt);
+    }
+
+    /** Of those that were answered in time. */
+    double seconds(double quantile) {
+      long rank = (long) (quantile * Math.max(0, count(Fate.ON_TIME) - 1));
+      return answered().mapToDouble(LoadedAudit::seconds).sorted().skip(rank).findFirst().orElse(0);
+    }
+
+    private Stream<LoadedAudit> answered() {
+      return audits.stream().filter(audit -> audit.fate == Fate.ON_TIME);
+    }
+
+    @Override
+    public String toString() {
+      return String.format(
+          Locale.ROOT,
+          "%5d on time, %6d refused (%5.2f%% slowly), %3d withdrawn, %3d late; %4.0f a second;"
+              + " p50 %.2f, p99 %.2f, most %.2f s",
+          count(Fate.ON_TIME),
+          count(Fate.REFUSED),
+          100 * slowRefusals(),
+          count(Fate.WITHDRAWN),
+          count(Fate.LATE),
+          goodput(),
+          seconds(0.5),
+          seconds(0.99),
+          seconds(1));
+    }
+  }
+
+  /** Audits from the first moment after every node has started. */
+  Outcome fromCold() {
+    LoadedCluster cluster = start();
+    return outcome(cluster, cluster.run(USUAL_LOAD * capacity, 10));
+  }
+
+  /** The audits just after a near network has changed to the scenario's conditions. */
+  Outcome afterNetworkChange() {
+    LoadedCluster cluster = start();
+    cluster.conditions = Conditions.NEAR;
+    cluster.run(USUAL_LOAD * capacity, 10);
+    cluster.conditions = conditions;
+    return outcome(cluster, cluster.run(USUAL_LOAD * capacity, 15));
+  }
+
+  /** Every node starts ten times slower than usual, and takes ten seconds to reach its speed. */
+  Outcome fifteenSecondsAfterRestart() {
+    LoadedCluster cluster = start();
+    for (int second = 0; second < 15; second++) {
+      double slowness = Math.max(1, Math.pow(10, 1 - second / 10.0));
+      cluster.nodes.forEach(node -> node.slowness = slowness);
+      cluster.run(USUAL_LOAD * capacity, 1);
+    }
+    return outcome(cluster, cluster.run(USUAL_LOAD * capacity, 10));
+  }
+
+  /** The busiest node stands still for a second, which is about how long a failover takes. */
+  Outcome aroundPause() {
+    LoadedCluster cluster = warm(start());
+    cluster.nodes.getFirst().pausedUntil = cluster.scheduler.now() + SECOND;
+    return outcome(cluster, cluster.run(USUAL_LOAD * capacity, 10));
+  }
+
+  /** The largest audit alone, which shows whether the costs are like those of real machines. */
+  Outcome largestAlone() {
+    LoadedCluster cluster = start();
+    return outcome(
+        cluster, List.of(cluster.ask(cluster.quietPeer, "all", cluster.mix.largestSubject())));
+  }
+
+  Outcome steady(double load, int seconds) {
+    LoadedCluster cluster = warm(start());
+    return outcome(cluster, cluster.run(load * capacity, seconds));
+  }
+
+  /** An overload of the network, which makes no worker busy. */
+  Outcome networkOverload(double load, int seconds) {
+    LoadedCluster cluster = LoadedCluster.withNetworkCapacity(seed, nodes, capacity);
+    cluster.conditions = conditions;
+    return outcome(cluster, warm(cluster).run(load * capacity, seconds));
+  }
+
+  /** The usual load, from five seconds after an overload has ended. */
+  Outcome afterOverload() {
+    LoadedCluster cluster = warm(start());
+    cluster.run(5 * capacity, 10);
+    return outcome(cluster, warm(cluster).run(USUAL_LOAD * capacity, 10));
+  }
+
+  /** Five seconds' work, which is 2,000 audits at 400 a second, asked within so many seconds. */
+  Outcome burst(double seconds) {
+    LoadedCluster cluster = warm(start());
+    cluster.finish();
+    return outcome(cluster, cluster.run(5 * capacity / seconds, seconds));
+  }
+
+  /** A twentieth of the capacity at one origin, whose token also asks a huge audit every 5 s. */
+  Outcome besideLargeAudits() {
+    LoadedCluster cluster = warm(start());
+    List<LoadedAudit> audits =
+        cluster.offer(
+            capacity / 40.0,
+            20,
+            () -> cluster.ask(cluster.quietPeer, "all", cluster.mix.anySubject()));
+    for (int round = 0; round < 4; round++) {
+      audits.add(cluster.ask(cluster.quietPeer, "all", cluster.mix.largestSubject()));
+      cluster.run(USUAL_LOAD * capacity, 5);
+    }
+    return outcome(cluster, audits);
+  }
+
+  /** The audits of other tokens, at an origin where one token floods the largest audit there is. */
+  Outcome besideFlood(int otherTokens) {
+    LoadedCluster cluster = warm(start());
+    cluster.offer(
+        100, 20, () -> cluster.ask(cluster.quietPeer, "greedy", cluster.mix.largestSubject()));
+    List<LoadedAudit> others =
+        cluster.offer(
+            capacity / 40.0,
+            20,
+            () ->
+                cluster.ask(
+                    cluster.quietPeer,
+                    "t" + cluster.dice.below(otherTokens),
+                    cluster.mix.anySubject()));
+    cluster.run(USUAL_LOAD * capacity, 20);
+    return outcome(cluster, others);
+  }
+
+  private LoadedCluster start() {
+    LoadedCluster cluster = LoadedCluster.withCapacity(seed, nodes, capacity);
+    cluster.conditions = conditions;
+    return cluster;
+  }
+
+  private LoadedCluster warm(LoadedCluster cluster) {
+    cluster.run(USUAL_LOAD * capacity, 5);
+    return cluster;
+  }
+
+  private static Outcome outcome(LoadedCluster cluster, List<LoadedAudit> audits) {
+    cluster.finish();
+    return new Outcome(audits);
+  }
+
+  private record Row(String name, Supplier<Outcome> run) {}
+
+  private Stream<Row> rows() {
+    String shape =
+        "%3d nodes, %4d/s, %2.0f ms%s: "
+            .formatted(
+                nodes,
+                capacity,
+                conditions.roundTripMillis(),
+                conditions.loss() > 0 ? "+loss" : "");
+    return Stream.of(
+        new Row(shape + "alone", this::largestAlone),
+        new Row(shape + "cold", this::fromCold),
+        new Row(shape + "change", this::afterNetworkChange),
+        new Row(shape + "restart", this::fifteenSecondsAfterRestart),
+        new Row(shape + "pause", this::aroundPause),
+        new Row(shape + "0.8x", () -> steady(0.8, 15)),
+        new Row(shape + "1.2x", () -> steady(1.2, 30)),
+        new Row(shape + "3x", () -> steady(3, 30)),
+        new Row(shape + "10x", () -> steady(10, 30)),
+        new Row(shape + "network", () -> networkOverload(3, 30)),
+        new Row(shape + "after", this::afterOverload),
+        new Row(shape + "burst", () -> burst(0.2)),
+        new Row(shape + "slow burst", () -> burst(1)),
+        new Row(shape + "large", this::besideLargeAudits),
+        new Row(shape + "flood, 1", () -> besideFlood(1)),
+        new Row(shape + "flood, 50", () -> besideFlood(50)));
+  }
+
+  public static void main(String[] arguments) {
+    long seed = Long.parseLong(arguments[0]);
+    var wanted = Pattern.compile(arguments.length > 1 ? arguments[1] : "");
+    Stream.of(
+            new LoadScenarios(seed, 12, 200, Conditions.NEAR),
+            new LoadScenarios(seed, 100, 200, Conditions.NEAR),
+            new LoadScenarios(seed, 100, 200, Conditions.LOSSY),
+            new LoadScenarios(seed, 400, 400, Conditions.NEAR),
+            new LoadScenarios(seed, 400, 400, Conditions.LOSSY))
+        .flatMap(LoadScenarios::rows)
+        .filter(row -> wanted.matcher(row.name).find())
+        .toList()
+        .parallelStream()
+        .map(row -> "%-42s %s".formatted(row.name, row.run.get()))
+        .forEachOrdered(System.out::println);
+  }
+}

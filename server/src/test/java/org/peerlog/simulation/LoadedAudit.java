@@ -1,0 +1,91 @@
+package org.peerlog.simulation;
+
+import static org.peerlog.simulation.Scheduler.SECOND;
+
+import java.util.List;
+import org.peerlog.engine.api.Queries;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.value.Row;
+
+/** One audit in a {@link LoadedCluster}, as its client sees it. */
+final class LoadedAudit implements Queries.Client {
+  enum Fate {
+    OPEN,
+    ON_TIME,
+    /** Refused before it started. */
+    REFUSED,
+    /** Refused after it had started. */
+    WITHDRAWN,
+    /** It had a verdict that was incomplete, or that came after its deadline. */
+    LATE
+  }
+
+  final long askedAt;
+  Fate fate = Fate.OPEN;
+  long endedAt;
+
+  private final LoadedNode origin;
+  private final int expectedRows;
+  private int rows;
+  private boolean isConfirmed;
+
+  LoadedAudit(LoadedNode origin, Question question, int expectedRows, long now) {
+    this.origin = origin;
+    this.expectedRows = expectedRows;
+    askedAt = now;
+    var _ =
+        origin
+            .admissions
+            .admit(question)
+            .thenAccept(
+                admission -> {
+                  switch (admission) {
+                    case Queries.Admitted admitted -> admitted.start(this);
+                    case Queries.Busy _ -> end(Fate.REFUSED);
+                  }
+                });
+  }
+
+  boolean isOpen() {
+    return fate == Fate.OPEN;
+  }
+
+  double seconds() {
+    return (double) (endedAt - askedAt) / SECOND;
+  }
+
+  @Override
+  public void confirmed() {
+    isConfirmed = true;
+  }
+
+  @Override
+  public void refused(Queries.Busy busy) {
+    if (!isConfirmed) {
+      end(Fate.WITHDRAWN);
+    }
+  }
+
+  @Override
+  public void rows(List<Row> batch) {
+    rows += batch.size();
+    origin.writeRows(batch.size());
+  }
+
+  @Override
+  public void verdict(Verdict verdict) {
+    if (verdict.isComplete() && rows != expectedRows) {
+      throw new AssertionError(rows + " rows are not the whole answer of " + expectedRows);
+    }
+    boolean isInTime = origin.nowNanos() - askedAt <= LoadedCluster.DEADLINE.toNanos();
+    end(verdict.isComplete() && isInTime ? Fate.ON_TIME : Fate.LATE);
+  }
+
+  private void end(Fate reached) {
+    if (isOpen()) {
+      fate = reached;
+      endedAt = origin.nowNanos();
+    }
+  }
+}
