@@ -78,14 +78,7 @@ public final class Engine {
    * @throws MalformedException if the frame is; nothing has changed then
    */
   public void receive(int node, byte[] frame) {
-    receive(node, frame, 0);
-  }
-
-  /**
-   * @param heldUpMillis how much sooner it would have come with nothing in its way
-   */
-  public void receive(int node, byte[] frame, long heldUpMillis) {
-    dispatch(node, Codec.decode(frame, heldUpMillis), frame.length);
+    dispatch(node, Codec.decode(frame), frame.length);
     drainLoopback();
   }
 

@@ -8,11 +8,6 @@ public interface EngineHost {
   /** The engine never flushes them; the host does. */
   Links links();
 
-  /** The engine's frames leave by this alone, so that the host can add to them. */
-  default void send(int node, byte[] frame) {
-    links().send(node, frame);
-  }
-
   /** Never goes back. Shared with no other node. */
   long nowMillis();
 

@@ -34,6 +34,7 @@ final class RunQueue {
 
   void add(SiteSlot slot, boolean isFresh, long now) {
     if (!slot.isQueued) {
+      slot.countWait(now);
       slot.isQueued = true;
       slot.dueAt = now - headStartMillis(slot, now);
       slot.arrival = arrivals++;
@@ -47,13 +48,14 @@ final class RunQueue {
         : Math.clamp(now - slot.askedAt, 0, OLDEST_MILLIS) / AGE_DIVISOR;
   }
 
-  @Nullable SiteSlot next() {
+  @Nullable SiteSlot next(long now) {
     boolean backlogsTurn = !backlog.isEmpty() && (fresh.isEmpty() || freshFuel >= 2 * sliceFuel);
     SiteSlot next = backlogsTurn ? backlog.poll() : fresh.poll();
     if (backlogsTurn) {
       freshFuel = -sliceFuel;
     }
     if (next != null) {
+      next.countWait(now);
       next.isQueued = false;
     }
     return next;

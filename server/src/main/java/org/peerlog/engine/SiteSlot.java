@@ -2,6 +2,7 @@ package org.peerlog.engine;
 
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.site.Site;
+import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.memory.MemoryAccount;
 
@@ -36,6 +37,12 @@ final class SiteSlot {
 
   boolean isQueued;
 
+  /** The longest chain that led here. Its waits in the {@link RunQueue} are added to it. */
+  CriticalPath criticalPath = CriticalPath.START;
+
+  /** While it is queued, the time up to which its wait has been added. */
+  long countedUntil;
+
   /** With {@link #arrival}, its place in the {@link RunQueue}. */
   long dueAt;
 
@@ -46,6 +53,19 @@ final class SiteSlot {
     this.attempt = attempt;
     this.originNode = originNode;
     this.deadline = deadline;
+  }
+
+  /** A message has come, at the end of that chain. */
+  void follow(CriticalPath sendersPath, long now) {
+    countWait(now);
+    criticalPath = criticalPath.longest(sendersPath.next());
+  }
+
+  void countWait(long now) {
+    if (isQueued) {
+      criticalPath = criticalPath.after(now - countedUntil);
+    }
+    countedUntil = now;
   }
 
   boolean hasSentTo(int node) {

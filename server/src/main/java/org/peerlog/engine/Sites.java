@@ -204,17 +204,17 @@ final class Sites {
 
   /** Gives one site one slice. */
   void work() {
-    SiteSlot slot = runQueue.next();
+    long now = host.nowMillis();
+    SiteSlot slot = runQueue.next(now);
     // A site that was sent only a duplicate has no work, and its report could outlive the query.
     if (slot == null || !(slot.site instanceof Site site) || !site.hasWork()) {
       return;
     }
-    long now = host.nowMillis();
     long spent = site.fuelSpent();
     try {
       Fuel.runPaidBy(
           new SliceFuel(requireNonNull(slot.memory), site::spendFuel),
-          () -> site.work(sink, now, Math.max(0, slot.deadline - now)));
+          () -> site.work(sink, slot.criticalPath, Math.max(0, slot.deadline - now)));
     } catch (FaultException e) {
       giveUp(slot, e.kind(), e.subject());
     } catch (MemoryLimitException _) {
@@ -225,7 +225,6 @@ final class Sites {
     }
     runQueue.spent(site.fuelSpent() - spent);
     if (slot.site != null && site.hasWork()) {
-      site.pause(host.nowMillis());
       continueUnlessCongested(slot);
     }
   }
@@ -285,7 +284,10 @@ final class Sites {
   private void deliver(SiteSlot slot, int sender, Message.Ledgered message) {
     try {
       if (slot.site != null) {
-        slot.site.receive(sender, message, host.nowMillis());
+        slot.site.receive(sender, message);
+        if (message instanceof Message.Work work) {
+          slot.follow(work.criticalPath(), host.nowMillis());
+        }
         schedule(slot, true);
       }
     } catch (MemoryLimitException _) {

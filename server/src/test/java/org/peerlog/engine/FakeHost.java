@@ -16,9 +16,6 @@ abstract class FakeHost implements EngineHost, PerfectLinks {
   }
 
   @Override
-  public abstract void send(int node, byte[] frame);
-
-  @Override
   public Links links() {
     return this;
   }

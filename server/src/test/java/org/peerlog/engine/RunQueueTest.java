@@ -40,6 +40,6 @@ class RunQueueTest {
   }
 
   private void assertNext(long query) {
-    assertThat(queue.next()).extracting(slot -> slot.query).isEqualTo(query);
+    assertThat(queue.next(NOW)).extracting(slot -> slot.query).isEqualTo(query);
   }
 }

@@ -16,7 +16,6 @@ import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.admission.Admissions;
-import org.peerlog.node.query.OneWayDelay;
 import org.peerlog.simulation.workload.AuditMix;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -54,7 +53,6 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   private final Scheduler scheduler;
   private final Engine engine;
   private final Queue<Consumer<Engine>> events = new ArrayDeque<>();
-  private final OneWayDelay transit = new OneWayDelay();
 
   /** When the work that it has done so far will be over. */
   private long freeAt;
@@ -106,11 +104,10 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   }
 
   void receive(int sender, byte[] frame) {
-    var arrival = transit.open(sender, frame, scheduler.now() / MILLISECOND);
     submit(
         running -> {
           spend(FRAME_NANOS);
-          running.receive(sender, arrival.frame(), nowMillis() - arrival.dueAt());
+          running.receive(sender, frame);
         });
   }
 
@@ -160,7 +157,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   private void tick() {
     submit(
         running -> {
-          admissions.tick(running.footprint().sites());
+          admissions.tick();
           scheduler.after(Admissions.TICK_MILLIS * MILLISECOND, this::tick);
         });
   }
@@ -168,7 +165,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   @Override
   public void send(int node, byte[] frame) {
     spend(FRAME_NANOS);
-    cluster.carry(this, node, OneWayDelay.stamp(frame, nowMillis()));
+    cluster.carry(this, node, frame);
   }
 
   @Override

@@ -56,11 +56,9 @@ public final class Site {
 
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(4);
   private int lastSender;
-  private CriticalPath criticalPath = CriticalPath.START;
   private long flushAtFuel;
-  private long pausedAt = Long.MAX_VALUE;
 
-  private record Arrival(int sender, Message.Ledgered message, long at) {}
+  private record Arrival(int sender, Message.Ledgered message) {}
 
   /**
    * @param terms of a query whose origin is in the directory
@@ -123,13 +121,13 @@ public final class Site {
   }
 
   /** Queues a message, unless it is a duplicate. */
-  public void receive(int sender, Message.Ledgered message, long now) {
+  public void receive(int sender, Message.Ledgered message) {
     if (!terms.pins().isEmpty()) { // Without pins, the terms are too short to be worth leaving out.
       reporter.informed(sender);
     }
     if (seen.add(message.id())) {
       memory.reserve(MESSAGE_BYTES + batchBytes(message));
-      arrivals.add(new Arrival(sender, message, now));
+      arrivals.add(new Arrival(sender, message));
     }
   }
 
@@ -148,16 +146,12 @@ public final class Site {
    *
    * @throws FaultException if the attempt can't go on
    */
-  public void work(MessageSink sink, long now, long millisLeft) {
-    if (now > pausedAt) {
-      criticalPath = criticalPath.after(now - pausedAt);
-    }
-    pausedAt = Long.MAX_VALUE;
+  public void work(MessageSink sink, CriticalPath criticalPath, long millisLeft) {
     agenda.refuel(limits.sliceFuel());
     // Messages first: a release or an answer must not wait behind a recursion that never ends.
     do {
       if (arrivals.poll() instanceof Arrival arrival) {
-        take(arrival, now);
+        take(arrival);
       } else if (!agenda.isEmpty()) {
         runNextTask();
       }
@@ -175,11 +169,6 @@ public final class Site {
               millisLeft);
       reporter.send(outbox, progress, sink);
     }
-  }
-
-  /** A slice has ended with work left, so the time until the next counts as queueing. */
-  public void pause(long now) {
-    pausedAt = now;
   }
 
   /** The nodes that this site has sent to. */
@@ -214,7 +203,7 @@ public final class Site {
     flushAtFuel = 0;
   }
 
-  private void take(Arrival arrival, long now) {
+  private void take(Arrival arrival) {
     if (arrival.sender != node) {
       lastSender = arrival.sender;
     }
@@ -222,10 +211,7 @@ public final class Site {
     agenda.spend(1);
     try {
       switch (arrival.message) {
-        case Message.Work work -> {
-          criticalPath = criticalPath.longest(work.criticalPath().next(now - arrival.at));
-          router.receive(arrival.sender, work.batch());
-        }
+        case Message.Work work -> router.receive(arrival.sender, work.batch());
         case Message.Release release ->
             reporter.waits().release(release.level(), release.throughReport());
       }

@@ -97,13 +97,6 @@ public final class Codec {
    * @throws MalformedException if the frame is not a message
    */
   public static Message decode(byte[] frame) {
-    return decode(frame, 0);
-  }
-
-  /**
-   * @param heldUpMillis how long the frame queued on its way, which is added to its critical path
-   */
-  public static Message decode(byte[] frame, long heldUpMillis) {
     var in = new ByteReader(frame);
     long query = in.getLong();
     int attempt = in.getInt();
@@ -114,7 +107,7 @@ public final class Codec {
               attempt,
               in.getLong(),
               in.getBytes(),
-              criticalPath(in, heldUpMillis),
+              criticalPath(in),
               in.getInt(),
               in.getBytes());
       case RELEASE ->
@@ -124,7 +117,7 @@ public final class Codec {
               query,
               attempt,
               in.getBytes(),
-              criticalPath(in, heldUpMillis),
+              criticalPath(in),
               in.getInt(),
               in.getInt(1) == 1,
               sealedBatches(in));
@@ -135,7 +128,7 @@ public final class Codec {
               in.getBytes(),
               in.getInt(),
               list(in, () -> new Message.Version(in.getInt(), in.getVarint())));
-      case REPORT -> decodeReport(query, attempt, in, heldUpMillis);
+      case REPORT -> decodeReport(query, attempt, in);
       case TROUBLE -> {
         Message.Fault.Cause cause = CAUSES.get(in.getInt(CAUSES.size() - 1));
         yield new Message.Fault(
@@ -196,11 +189,10 @@ public final class Codec {
     }
   }
 
-  private static Message.Report decodeReport(
-      long query, int attempt, ByteReader in, long heldUpMillis) {
+  private static Message.Report decodeReport(long query, int attempt, ByteReader in) {
     long site = in.getLong();
     int sequence = in.getInt();
-    CriticalPath criticalPath = criticalPath(in, heldUpMillis);
+    CriticalPath criticalPath = criticalPath(in);
     var consumed = new long[in.getCount()];
     for (int i = 0; i < consumed.length; i++) {
       consumed[i] = in.getLong();
@@ -261,7 +253,7 @@ public final class Codec {
     return items;
   }
 
-  private static CriticalPath criticalPath(ByteReader in, long heldUpMillis) {
-    return new CriticalPath(in.getInt(Integer.MAX_VALUE / 2), in.getInt() + heldUpMillis);
+  private static CriticalPath criticalPath(ByteReader in) {
+    return new CriticalPath(in.getInt(Integer.MAX_VALUE / 2), in.getInt());
   }
 }

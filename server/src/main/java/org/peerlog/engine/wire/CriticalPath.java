@@ -3,18 +3,19 @@ package org.peerlog.engine.wire;
 /**
  * The longest chain of messages that led to this one, by two measures.
  *
- * @param queuedMillis the time that it spent in queues, on the way and for workers: the signal for
- *     admission
+ * @param queuedMillis how long it waited for workers that were busy with other queries. This is the
+ *     load signal for admission. Each node measures its own part by its own clock, so neither
+ *     distance nor a lost packet adds to it.
  */
 public record CriticalPath(int hops, long queuedMillis) {
   public static final CriticalPath START = new CriticalPath(0, 0);
 
-  /** After one more message has been received, and has waited that long. */
-  public CriticalPath next(long waitedMillis) {
-    return new CriticalPath(hops + 1, queuedMillis + waitedMillis);
+  /** After one more message. */
+  public CriticalPath next() {
+    return new CriticalPath(hops + 1, queuedMillis);
   }
 
-  /** After unfinished work has waited that long for its next turn. */
+  /** After waiting that long for a worker. */
   public CriticalPath after(long waitedMillis) {
     return new CriticalPath(hops, queuedMillis + waitedMillis);
   }

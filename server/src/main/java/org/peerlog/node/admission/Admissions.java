@@ -97,11 +97,8 @@ public final class Admissions implements Queries {
     return admission;
   }
 
-  /**
-   * @param passing how many queries have tables on this node
-   */
-  public void tick(long passing) {
-    update(now -> admissionQueue.tick(passing, now));
+  public void tick() {
+    update(admissionQueue::tick);
   }
 
   private void update(LongConsumer event) {
@@ -220,7 +217,7 @@ public final class Admissions implements Queries {
       }
       requireNonNull(client).verdict(verdict);
       queued.record(verdict.stats().queuedMillis(), TimeUnit.MILLISECONDS);
-      update(now -> admissionQueue.finish(requireNonNull(ticket), now));
+      update(now -> admissionQueue.finish(requireNonNull(ticket), verdict.stats().hops(), now));
     }
 
     private void leave() {

@@ -5,30 +5,29 @@ package org.peerlog.node.admission;
  * #progress}.
  */
 final class Ticket {
-  final Object auditor;
+  /** A query's target for queueing is this share of its time, within limits. */
+  private static final int TARGET_SHARE = 40;
+
+  private static final long LEAST_TARGET_MILLIS = 50;
+  private static final long MOST_TARGET_MILLIS = 500;
+
+  /** However long one query queues, it takes no more places than this from a window. */
+  private static final double MOST_PLACES = 7;
+
+  final Object token;
   final long arrivedAt;
   final long deadline;
   final Decision decision;
 
-  /** Whether it came during a lasting overload, and so is not kept waiting. */
-  boolean isHurried;
-
   long startedAt;
-
-  double windowAtStart;
-  int runningAtStart;
-
   boolean isConfirmed;
 
-  /** Whether so many other queries were about that its delays can't be put down to itself. */
-  boolean hadCompany;
-
+  private double placesTaken;
   private volatile long queuedMillis;
-  private volatile long heardAt;
 
   /** A query hears {@code refuse}, or else {@code admit} and then at most one of the two. */
   interface Decision {
-    /** It may run, on {@link ProvisionalAdmission}. */
+    /** It may run, but its client must be told nothing yet. */
     void admit(Ticket ticket);
 
     /** It will not be refused now. */
@@ -37,36 +36,47 @@ final class Ticket {
     void refuse();
   }
 
-  Ticket(Object auditor, long millisLeft, Decision decision, long now) {
-    this.auditor = auditor;
+  Ticket(Object token, long millisLeft, Decision decision, long now) {
+    this.token = token;
     this.arrivedAt = now;
     this.deadline = now + millisLeft;
     this.decision = decision;
-    this.heardAt = now;
   }
 
   /** A site has reported. For the query's worker alone, which need not hold the lock. */
   void progress(long queuedSoFarMillis, long now) {
     // Others measured it, so it is not believed beyond what this node's own clock allows.
-    queuedMillis =
-        Math.clamp(queuedSoFarMillis, queuedMillis, Math.max(queuedMillis, now - startedAt));
-    heardAt = now;
+    queuedMillis = Math.max(queuedMillis, Math.min(queuedSoFarMillis, now - startedAt));
   }
 
-  /** Before it started. */
-  long waitedMillis() {
-    return startedAt - arrivedAt;
+  /** One for each multiple of its target that it has queued, after the first; each counted once. */
+  double newPlacesToTake() {
+    double before = placesTaken;
+    placesTaken = Math.clamp(targetsQueued() - 1, before, MOST_PLACES);
+    return placesTaken - before;
   }
 
-  long queuedMillis() {
-    return queuedMillis;
+  /** At its end: one if it did not queue at all, and none if it queued for its target. */
+  double placesToAdd() {
+    return Math.max(0, 1 - targetsQueued());
   }
 
-  long silentMillis(long now) {
-    return now - Math.max(startedAt, heardAt);
+  double slowHops(int hops, long now) {
+    double perHop = (now - startedAt - queuedMillis) / (hops + 1.0);
+    return Math.max(-1, 2 * (1 - perHop / Math.max(100, allowedMillis() / 100)));
+  }
+
+  /** The time that load has cost it, before and after its start. */
+  long lostMillis() {
+    return startedAt - arrivedAt + queuedMillis;
   }
 
   long allowedMillis() {
     return deadline - arrivedAt;
+  }
+
+  private double targetsQueued() {
+    return (double) queuedMillis
+        / Math.clamp(allowedMillis() / TARGET_SHARE, LEAST_TARGET_MILLIS, MOST_TARGET_MILLIS);
   }
 }

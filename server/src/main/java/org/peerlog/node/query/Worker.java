@@ -121,11 +121,6 @@ final class Worker implements EngineHost, Jobs.Job {
   }
 
   @Override
-  public void send(int node, byte[] frame) {
-    links.send(node, OneWayDelay.stamp(frame, clockMillis()));
-  }
-
-  @Override
   public long nowMillis() {
     return clockMillis();
   }

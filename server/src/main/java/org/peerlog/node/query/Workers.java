@@ -38,7 +38,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private final List<Worker> workers = new ArrayList<>();
 
   private final FrameQuota quota;
-  private final OneWayDelay transit = new OneWayDelay();
   private final Counter malformed;
   private final Counter bundles;
 
@@ -104,22 +103,14 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   }
 
   @Override
-  public void received(int node, byte[] stamped) {
-    OneWayDelay.Arrival arrival;
-    try {
-      arrival = transit.open(node, stamped, Worker.clockMillis());
-    } catch (MalformedException e) {
-      drop(node, e);
-      return;
-    }
-    byte[] frame = arrival.frame();
+  public void received(int node, byte[] frame) {
     quota.enter(node, frame);
     workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame))
         .submit(
             engine -> {
               quota.leave(node, frame);
               try {
-                engine.receive(node, frame, Worker.clockMillis() - arrival.dueAt());
+                engine.receive(node, frame);
                 if (Codec.isBundle(frame)) {
                   bundles.increment();
                 }
@@ -131,7 +122,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void lost(int node) {
-    transit.forget(node);
     workers.forEach(worker -> worker.submit(engine -> engine.lost(node)));
   }
 
@@ -166,7 +156,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   private void afterTick(Worker worker) {
     if (worker.equals(workers.getFirst())) {
-      admissions.tick(total(Engine.Footprint::sites));
+      admissions.tick();
     }
   }
 

@@ -253,7 +253,7 @@ class AdmissionQueueTest {
   void aQueryThatHearsNothingIsLeftToNameThePeerThatFailed() {
     Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
     for (; now < DEADLINE; now += 25) {
-      admissionQueue.tick(100, now);
+      admissionQueue.tick(now);
     }
     assertThat(client.confirmations).isOne();
     assertThat(client.refusals).isZero();
@@ -283,7 +283,7 @@ class AdmissionQueueTest {
     Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
     for (; now < DEADLINE; now += 25) {
       client.tickets.getFirst().progress((long) (now * queuedShare), now);
-      admissionQueue.tick(passing, now);
+      admissionQueue.tick(now);
     }
     return client;
   }
@@ -311,11 +311,11 @@ class AdmissionQueueTest {
               return false;
             }
             client.tickets.getFirst().progress(client.queued, now);
-            admissionQueue.finish(client.tickets.getFirst(), now);
+            admissionQueue.finish(client.tickets.getFirst(), 60, now);
             return true;
           });
       if (now % 25 == 0) {
-        admissionQueue.tick(running.size(), now);
+        admissionQueue.tick(now);
       }
       admissionQueue.admit(now);
     }
