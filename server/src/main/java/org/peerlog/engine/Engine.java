@@ -192,8 +192,10 @@ public final class Engine {
     if (!(ownQueries.get(query) instanceof OwnQuery own)) {
       return;
     }
+    long began = host.nowMillis();
     try {
       event.accept(own.coordinator);
+      sites.countWork(query, host.nowMillis() - began);
     } catch (MemoryLimitException _) {
       own.coordinator.shed();
     } catch (RuntimeException e) {

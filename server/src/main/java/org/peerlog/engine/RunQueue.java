@@ -1,32 +1,44 @@
 package org.peerlog.engine;
 
-import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Load;
 
 /**
- * Whose turn it is. A site that has just been given work goes before those that used up a slice, as
- * in fair queueing, so a small audit's sixty hops do not each wait behind a large one. The large
- * ones still get every other turn's worth of fuel.
+ * Decides whose turn it is at one worker, and measures how many are waiting.
  *
- * <p>Among the small, an older query gets a head start. So one that has waited to be admitted, or
- * has had to start over, catches up, and the slowest origins are helped at the cost of the fastest.
- * The head start is bounded, so nothing starves and a member gains little by lying.
+ * <p>A site that has just been given work is <em>fresh</em>, and one that has used up a slice is in
+ * the <em>backlog</em>. Fresh sites go first, as in fair queueing, so a small audit's sixty hops do
+ * not each wait behind a large one. The backlog still gets a third of the fuel.
+ *
+ * <p>Within each class, a query that is falling behind gets a head start. Among the fresh, that is
+ * an older one, which may have waited to be admitted or had to start over. In the backlog, it is
+ * one that has waited for far longer than it has worked, as the largest do in an overload. The head
+ * start is bounded, so nothing starves and a member gains little by lying.
  */
 final class RunQueue {
-  /** The head start is this fraction of a query's age. */
-  private static final int AGE_DIVISOR = 16;
+  /** The head start is this fraction of how far a query is behind. */
+  private static final int HEAD_START_DIVISOR = 16;
 
-  private static final long OLDEST_MILLIS = 4000;
+  private static final long MOST_BEHIND_MILLIS = 4000;
+
+  /** A queue that is gone within about this time is a passing one, and says nothing about load. */
+  private static final long INTERVAL_MILLIS = 100;
 
   /** A site that has used more slices than this is old because it is large. */
   private static final int SMALL_SLICES = 4;
 
   private final PriorityQueue<SiteSlot> fresh = new PriorityQueue<>(RunQueue::compare);
-  private final ArrayDeque<SiteSlot> backlog = new ArrayDeque<>();
+  private final PriorityQueue<SiteSlot> backlog = new PriorityQueue<>(RunQueue::compare);
   private final long sliceFuel;
   private long freshFuel;
   private long arrivals;
+  private long turns;
+
+  // The shortest that the queue has been in this interval, and in the one before.
+  private int shortest;
+  private int shortestBefore;
+  private long intervalEndsAt = Long.MIN_VALUE;
 
   RunQueue(int sliceFuel) {
     this.sliceFuel = sliceFuel;
@@ -34,18 +46,25 @@ final class RunQueue {
 
   void add(SiteSlot slot, boolean isFresh, long now) {
     if (!slot.isQueued) {
-      slot.countWait(now);
+      slot.countedUntil = now;
+      slot.turnsAtArrival = turns;
       slot.isQueued = true;
-      slot.dueAt = now - headStartMillis(slot, now);
+      slot.dueAt =
+          now
+              - Math.clamp(millisBehind(slot, isFresh, now), 0, MOST_BEHIND_MILLIS)
+                  / HEAD_START_DIVISOR;
       slot.arrival = arrivals++;
       (isFresh ? fresh : backlog).add(slot);
     }
   }
 
-  private long headStartMillis(SiteSlot slot, long now) {
-    return slot.site != null && slot.site.fuelSpent() > SMALL_SLICES * sliceFuel
-        ? 0
-        : Math.clamp(now - slot.askedAt, 0, OLDEST_MILLIS) / AGE_DIVISOR;
+  private long millisBehind(SiteSlot slot, boolean isFresh, long now) {
+    if (!isFresh) {
+      Load load = slot.criticalPath.load();
+      return load.queuedMillis() - 2 * load.workedMillis();
+    }
+    boolean isLarge = slot.site != null && slot.site.fuelSpent() > SMALL_SLICES * sliceFuel;
+    return isLarge ? 0 : now - slot.askedAt;
   }
 
   @Nullable SiteSlot next(long now) {
@@ -55,10 +74,36 @@ final class RunQueue {
       freshFuel = -sliceFuel;
     }
     if (next != null) {
-      next.countWait(now);
+      countWait(next, now);
+      next.add(new Load(standingLength(now), 0, 0));
       next.isQueued = false;
+      turns++;
     }
     return next;
+  }
+
+  /** A wait counts only if another query had a turn in it, so a query alone is never queued. */
+  void countWait(SiteSlot slot, long now) {
+    if (slot.isQueued && turns > slot.turnsAtArrival) {
+      slot.add(new Load(0, now - slot.countedUntil, 0));
+      slot.countedUntil = now;
+    }
+  }
+
+  /**
+   * The <em>standing queue</em>, as in CoDel (RFC 8289): the fewest that have lately been left
+   * waiting at the start of a turn. One large audit adds at most one to it, and a pause or a clump
+   * of frames adds nothing if the worker soon catches up.
+   */
+  private int standingLength(long now) {
+    int length = fresh.size() + backlog.size();
+    if (now >= intervalEndsAt) {
+      shortestBefore = shortest;
+      shortest = length;
+      intervalEndsAt = now + INTERVAL_MILLIS;
+    }
+    shortest = Math.min(shortest, length);
+    return Math.min(shortest, shortestBefore);
   }
 
   void spent(long fuel) {

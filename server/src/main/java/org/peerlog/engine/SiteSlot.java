@@ -1,6 +1,7 @@
 package org.peerlog.engine;
 
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Load;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
@@ -37,10 +38,13 @@ final class SiteSlot {
 
   boolean isQueued;
 
-  /** The longest chain that led here. Its waits in the {@link RunQueue} are added to it. */
+  /** The longest chain that led here. The load that it meets here is added to it. */
   CriticalPath criticalPath = CriticalPath.START;
 
-  /** While it is queued, the time up to which its wait has been added. */
+  /** While it is queued: how many turns the worker had given when it was added. */
+  long turnsAtArrival;
+
+  /** While it is queued: the time up to which its wait has been added to its critical path. */
   long countedUntil;
 
   /** With {@link #arrival}, its place in the {@link RunQueue}. */
@@ -55,17 +59,8 @@ final class SiteSlot {
     this.deadline = deadline;
   }
 
-  /** A message has come, at the end of that chain. */
-  void follow(CriticalPath sendersPath, long now) {
-    countWait(now);
-    criticalPath = criticalPath.longest(sendersPath.next());
-  }
-
-  void countWait(long now) {
-    if (isQueued) {
-      criticalPath = criticalPath.after(now - countedUntil);
-    }
-    countedUntil = now;
+  void add(Load step) {
+    criticalPath = criticalPath.then(step);
   }
 
   boolean hasSentTo(int node) {

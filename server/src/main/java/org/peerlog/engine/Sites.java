@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.NodeHealth;
@@ -223,9 +224,17 @@ final class Sites {
       host.crashed(slot.query, e);
       giveUp(slot, Cause.INTERNAL_ERROR, site.busiestPeer());
     }
+    slot.add(new Load(0, 0, host.nowMillis() - now));
     runQueue.spent(site.fuelSpent() - spent);
     if (slot.site != null && site.hasWork()) {
       continueUnlessCongested(slot);
+    }
+  }
+
+  /** The origin has spent this long on a query outside its site: on reports, relays and rows. */
+  void countWork(long query, long millis) {
+    if (millis > 0 && slots.get(query) instanceof SiteSlot slot) {
+      slot.add(new Load(0, 0, millis));
     }
   }
 
@@ -286,7 +295,8 @@ final class Sites {
       if (slot.site != null) {
         slot.site.receive(sender, message);
         if (message instanceof Message.Work work) {
-          slot.follow(work.criticalPath(), host.nowMillis());
+          runQueue.countWait(slot, host.nowMillis());
+          slot.criticalPath = slot.criticalPath.longest(work.criticalPath().next());
         }
         schedule(slot, true);
       }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.api.Load;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 
@@ -92,7 +93,9 @@ class OriginTest {
   void aMemberCannotCloseTheOriginsDoorsByClaimingHoursOfQueueing() {
     var peers = new Peers("", ".export p. p(1).");
     peers.tamper(
-        firstAttempts(report -> edited(report, new CriticalPath(1, 10_000_000), report.peers())));
+        firstAttempts(
+            report ->
+                edited(report, new CriticalPath(1, new Load(0, 10_000_000, 0)), report.peers())));
     var stats = peers.asAuditor("?- p@b(X).").verdict().stats();
     assertThat(stats.queuedMillis()).isLessThanOrEqualTo(stats.elapsedMillis());
   }

@@ -134,11 +134,11 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     return outcome(cluster, warm(cluster).run(USUAL_LOAD * capacity, 10));
   }
 
-  /** Five seconds' work, which is 2,000 audits at 400 a second, asked within so many seconds. */
-  Outcome burst(double seconds) {
+  /** So many audits, asked within so many seconds, in a cluster that has nothing else to do. */
+  Outcome burst(int audits, double seconds) {
     LoadedCluster cluster = warm(start());
     cluster.finish();
-    return outcome(cluster, cluster.run(5 * capacity / seconds, seconds));
+    return outcome(cluster, cluster.run(audits / seconds, seconds));
   }
 
   /** A twentieth of the capacity at one origin, whose token also asks a huge audit every 5 s. */
@@ -196,10 +196,7 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     String shape =
         "%3d nodes, %4d/s, %2.0f ms%s: "
             .formatted(
-                nodes,
-                capacity,
-                conditions.roundTripMillis(),
-                conditions.loss() > 0 ? "+loss" : "");
+                nodes, capacity, conditions.roundTripMillis, conditions.loss > 0 ? "+loss" : "");
     return Stream.of(
         new Row(shape + "alone", this::largestAlone),
         new Row(shape + "cold", this::fromCold),
@@ -212,8 +209,8 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
         new Row(shape + "10x", () -> steady(10, 30)),
         new Row(shape + "network", () -> networkOverload(3, 30)),
         new Row(shape + "after", this::afterOverload),
-        new Row(shape + "burst", () -> burst(0.2)),
-        new Row(shape + "slow burst", () -> burst(1)),
+        new Row(shape + "burst", () -> burst(5 * capacity, 0.2)),
+        new Row(shape + "slow burst", () -> burst(5 * capacity, 1)),
         new Row(shape + "large", this::besideLargeAudits),
         new Row(shape + "flood, 1", () -> besideFlood(1)),
         new Row(shape + "flood, 50", () -> besideFlood(50)));

@@ -38,14 +38,24 @@ final class LoadedCluster {
   private static final int PEERS = 400;
   private static final long RETRANSMISSION_MILLIS = 200;
 
-  /**
-   * @param jitterMillis the most that is added to a round trip
-   * @param loss the share of packets that are lost, each way
-   */
-  record Conditions(double roundTripMillis, double jitterMillis, double loss) {
-    static final Conditions NEAR = new Conditions(2, 0, 0);
-    static final Conditions FAR = new Conditions(40, 0, 0);
-    static final Conditions LOSSY = new Conditions(40, 10, 0.005);
+  /** The network between any two nodes. */
+  enum Conditions {
+    NEAR(2, 0, 0),
+    LOSSY(40, 10, 0.005);
+
+    final double roundTripMillis;
+
+    /** The most that is added to a round trip. */
+    final double jitterMillis;
+
+    /** The share of packets that are lost, each way. */
+    final double loss;
+
+    Conditions(double roundTripMillis, double jitterMillis, double loss) {
+      this.roundTripMillis = roundTripMillis;
+      this.jitterMillis = jitterMillis;
+      this.loss = loss;
+    }
   }
 
   final Scheduler scheduler = new Scheduler(false);

@@ -157,7 +157,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   private void tick() {
     submit(
         running -> {
-          admissions.tick();
+          admissions.tick(running.footprint().sites());
           scheduler.after(Admissions.TICK_MILLIS * MILLISECOND, this::tick);
         });
   }

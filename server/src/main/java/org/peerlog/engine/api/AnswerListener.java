@@ -17,8 +17,8 @@ public interface AnswerListener {
 
   void verdict(Verdict verdict);
 
-  /** A site has reported, at the end of a chain of messages that has queued for so long. */
-  default void progress(long queuedMillis) {}
+  /** A site has reported, at the end of a chain of messages that has met this load. */
+  default void progress(Load load) {}
 
   /** The peers that the query now waits for, in place of any earlier list. It may be empty. */
   default void waiting(List<Wait> peers) {}

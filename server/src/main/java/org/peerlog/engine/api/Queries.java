@@ -24,8 +24,8 @@ public interface Queries {
   }
 
   /**
-   * A query starts on provisional admission. Until it is confirmed or has its verdict, it may yet
-   * be refused, so its rows must not be passed on. Any thread may call.
+   * A query's admission is provisional at first. Until it is confirmed or has its verdict, it may
+   * yet be refused, so its rows must not be passed on. Any thread may call.
    */
   interface Client extends AnswerListener {
     void confirmed();

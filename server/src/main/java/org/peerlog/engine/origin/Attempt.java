@@ -120,7 +120,7 @@ final class Attempt {
         }
       }
       results.deliver(applied.rows(), listener);
-      listener.progress(applied.criticalPath().queuedMillis());
+      listener.progress(applied.criticalPath().load());
     }
     for (Ledger.Release release : ledger.takeReleases()) {
       long id = nextId++;

@@ -120,7 +120,7 @@ final class ResultCollector {
             criticalPath.hops(),
             attempts,
             Math.min(
-                criticalPath.queuedMillis(),
+                criticalPath.load().queuedMillis(),
                 elapsedMillis), // Others measured it, and admission trusts it.
             elapsedMillis),
         work);

@@ -3,6 +3,7 @@ package org.peerlog.engine.wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -51,26 +52,18 @@ public final class Codec {
     out.clear();
     out.putLong(message.query()).putVarint(message.attempt());
     switch (message) {
-      case Message.Work work ->
-          out.putByte(WORK)
-              .putLong(work.id())
-              .putBytes(work.terms())
-              .putVarint(work.criticalPath().hops())
-              .putVarint(work.criticalPath().queuedMillis())
-              .putVarint(work.millisLeft())
-              .putBytes(work.batch());
+      case Message.Work work -> {
+        out.putByte(WORK).putLong(work.id()).putBytes(work.terms());
+        put(work.criticalPath()).putVarint(work.millisLeft()).putBytes(work.batch());
+      }
       case Message.Release release ->
           out.putByte(RELEASE)
               .putLong(release.id())
               .putVarint(release.level())
               .putVarint(release.throughReport());
       case Message.Bundle bundle -> {
-        out.putByte(BUNDLE)
-            .putBytes(bundle.terms())
-            .putVarint(bundle.criticalPath().hops())
-            .putVarint(bundle.criticalPath().queuedMillis())
-            .putVarint(bundle.millisLeft())
-            .putByte(bundle.isWide() ? 1 : 0);
+        out.putByte(BUNDLE).putBytes(bundle.terms());
+        put(bundle.criticalPath()).putVarint(bundle.millisLeft()).putByte(bundle.isWide() ? 1 : 0);
         encodeSealedBatches(bundle.sealedBatches());
       }
       case Message.VersionPins versionPins -> {
@@ -143,11 +136,8 @@ public final class Codec {
   }
 
   private void encodeReport(Message.Report report) {
-    out.putByte(REPORT)
-        .putLong(report.site())
-        .putVarint(report.sequence())
-        .putVarint(report.criticalPath().hops())
-        .putVarint(report.criticalPath().queuedMillis());
+    out.putByte(REPORT).putLong(report.site()).putVarint(report.sequence());
+    put(report.criticalPath());
     out.putVarint(report.consumed().length);
     for (long id : report.consumed()) {
       out.putLong(id);
@@ -253,7 +243,15 @@ public final class Codec {
     return items;
   }
 
+  private ByteWriter put(CriticalPath path) {
+    return out.putVarint(path.hops())
+        .putVarint(path.load().queueLength())
+        .putVarint(Math.min(Integer.MAX_VALUE, path.load().queuedMillis()))
+        .putVarint(Math.min(Integer.MAX_VALUE, path.load().workedMillis()));
+  }
+
   private static CriticalPath criticalPath(ByteReader in) {
-    return new CriticalPath(in.getInt(Integer.MAX_VALUE / 2), in.getInt());
+    return new CriticalPath(
+        in.getInt(Integer.MAX_VALUE / 2), new Load(in.getInt(), in.getInt(), in.getInt()));
   }
 }

@@ -1,26 +1,26 @@
 package org.peerlog.engine.wire;
 
+import org.peerlog.engine.api.Load;
+
 /**
- * The longest chain of messages that led to this one, by two measures.
+ * The worst that any chain of messages has met on its way to this one.
  *
- * @param queuedMillis how long it waited for workers that were busy with other queries. This is the
- *     load signal for admission. Each node measures its own part by its own clock, so neither
- *     distance nor a lost packet adds to it.
+ * @param hops the length of the longest chain
  */
-public record CriticalPath(int hops, long queuedMillis) {
-  public static final CriticalPath START = new CriticalPath(0, 0);
+public record CriticalPath(int hops, Load load) {
+  public static final CriticalPath START = new CriticalPath(0, Load.NONE);
 
   /** After one more message. */
   public CriticalPath next() {
-    return new CriticalPath(hops + 1, queuedMillis);
+    return new CriticalPath(hops + 1, load);
   }
 
-  /** After waiting that long for a worker. */
-  public CriticalPath after(long waitedMillis) {
-    return new CriticalPath(hops, queuedMillis + waitedMillis);
+  /** After one more step at a worker. */
+  public CriticalPath then(Load step) {
+    return new CriticalPath(hops, load.then(step));
   }
 
   public CriticalPath longest(CriticalPath other) {
-    return new CriticalPath(Math.max(hops, other.hops), Math.max(queuedMillis, other.queuedMillis));
+    return new CriticalPath(Math.max(hops, other.hops), load.worst(other.load));
   }
 }

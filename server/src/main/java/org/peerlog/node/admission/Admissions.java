@@ -20,6 +20,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.api.AnswerListener;
+import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
@@ -97,8 +98,11 @@ public final class Admissions implements Queries {
     return admission;
   }
 
-  public void tick() {
-    update(admissionQueue::tick);
+  /**
+   * @param sites how many queries have tables on this node
+   */
+  public void tick(long sites) {
+    update(now -> admissionQueue.tick(sites, now));
   }
 
   private void update(LongConsumer event) {
@@ -193,8 +197,8 @@ public final class Admissions implements Queries {
     }
 
     @Override
-    public void progress(long queuedMillis) {
-      requireNonNull(ticket).progress(queuedMillis, clockMillis.getAsLong());
+    public void progress(Load load) {
+      requireNonNull(ticket).progress(load);
     }
 
     @Override
@@ -217,7 +221,14 @@ public final class Admissions implements Queries {
       }
       requireNonNull(client).verdict(verdict);
       queued.record(verdict.stats().queuedMillis(), TimeUnit.MILLISECONDS);
-      update(now -> admissionQueue.finish(requireNonNull(ticket), verdict.stats().hops(), now));
+      update(
+          now -> {
+            if (verdict.stats().attempts() == 1) {
+              admissionQueue.finish(requireNonNull(ticket), verdict.stats().hops(), now);
+            } else { // Its time went on a fault, which says nothing about load.
+              admissionQueue.leave(requireNonNull(ticket));
+            }
+          });
     }
 
     private void leave() {

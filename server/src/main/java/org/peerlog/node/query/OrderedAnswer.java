@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
@@ -201,8 +202,8 @@ final class OrderedAnswer implements Queries.Admitted, Queries.Client {
   }
 
   @Override
-  public void progress(long queuedMillis) {
-    client().progress(queuedMillis);
+  public void progress(Load load) {
+    client().progress(load);
   }
 
   @Override

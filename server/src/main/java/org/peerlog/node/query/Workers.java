@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Workers.class);
 
-  /** What an origin lets in before it has heard how the consortium is coping. */
+  /** What a token may start before it has heard how the consortium is coping. */
   private static final int FIRST_QUERIES_PER_THREAD = 2;
 
   private final List<Worker> workers = new ArrayList<>();
@@ -156,7 +156,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   private void afterTick(Worker worker) {
     if (worker.equals(workers.getFirst())) {
-      admissions.tick();
+      admissions.tick(total(Engine.Footprint::sites));
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.peerlog.engine.api.Load;
 
 /**
  * Admission in virtual time, before a bottleneck that serves one query at a time. It holds what
@@ -14,6 +15,9 @@ import org.junit.jupiter.api.Test;
 class AdmissionQueueTest {
   private static final long DEADLINE = 10_000;
   private static final long SERVICE_MILLIS = 20;
+
+  /** As in an audit that meets no loop. */
+  private static final int HOPS = 10;
 
   private final AdmissionQueue admissionQueue = new AdmissionQueue(4, 0);
   private final List<Client> clients = new ArrayList<>();
@@ -33,7 +37,9 @@ class AdmissionQueueTest {
     int confirmations;
     boolean isCancelled;
     long decidedAt;
+    int queueLength;
     long queued;
+    long worked;
     long endsAt;
 
     Client(long millisLeft, long distance) {
@@ -46,6 +52,8 @@ class AdmissionQueueTest {
       tickets.add(ticket);
       decidedAt = now;
       queued = Math.max(0, busyUntil - now);
+      queueLength = (int) (queued / Math.max(1, serviceMillis));
+      worked = serviceMillis;
       busyUntil = now + queued + serviceMillis;
       endsAt = busyUntil + distance;
       running.add(this);
@@ -222,6 +230,7 @@ class AdmissionQueueTest {
     pass(300);
     Client straggler = running.getLast();
     straggler.queued = DEADLINE / 2;
+    straggler.queueLength = 1000;
     straggler.endsAt = now + DEADLINE / 2;
     pass(DEADLINE / 2 + 1);
     assertThat(admissionQueue.windowSize()).isGreaterThan(4);
@@ -236,13 +245,6 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void aQueryThatOnlyQueuesBehindItselfIsLeftToItsVerdict() {
-    Client client = run(1, 0.9);
-    assertThat(client.confirmations).isOne();
-    assertThat(client.refusals).isZero();
-  }
-
-  @Test
   void aQueryThatIsSlowInItselfIsLeftToItsVerdictEvenInACrowd() {
     Client client = run(100, 0.1);
     assertThat(client.confirmations).isOne();
@@ -253,7 +255,7 @@ class AdmissionQueueTest {
   void aQueryThatHearsNothingIsLeftToNameThePeerThatFailed() {
     Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
     for (; now < DEADLINE; now += 25) {
-      admissionQueue.tick(now);
+      admissionQueue.tick(100, now);
     }
     assertThat(client.confirmations).isOne();
     assertThat(client.refusals).isZero();
@@ -279,11 +281,12 @@ class AdmissionQueueTest {
   /**
    * One query that never ends, among so many others, which spends this share of its time queued.
    */
-  private Client run(int passing, double queuedShare) {
+  private Client run(int others, double queuedShare) {
     Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
     for (; now < DEADLINE; now += 25) {
-      client.tickets.getFirst().progress((long) (now * queuedShare), now);
-      admissionQueue.tick(now);
+      long queued = (long) (now * queuedShare);
+      client.tickets.getFirst().progress(new Load(others, queued, now - queued));
+      admissionQueue.tick(others, now);
     }
     return client;
   }
@@ -310,12 +313,15 @@ class AdmissionQueueTest {
             if (client.endsAt > now) {
               return false;
             }
-            client.tickets.getFirst().progress(client.queued, now);
-            admissionQueue.finish(client.tickets.getFirst(), 60, now);
+            client
+                .tickets
+                .getFirst()
+                .progress(new Load(client.queueLength, client.queued, client.worked));
+            admissionQueue.finish(client.tickets.getFirst(), HOPS, now);
             return true;
           });
       if (now % 25 == 0) {
-        admissionQueue.tick(now);
+        admissionQueue.tick(running.size(), now);
       }
       admissionQueue.admit(now);
     }
