@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -138,22 +137,21 @@ public final class HashIndexes {
             .map(StoredIndex::id)
             .collect(Collectors.toSet());
     delete(file -> Collections.disjoint(file.layout().indexes(), live));
-    Map<Integer, Long> chosen =
-        policy.choose(
-            live,
-            layouts(),
-            this::isWornOut,
-            id -> database.bytesBetween(MetadataKeys.space(id), MetadataKeys.space(id + 1)));
+    Set<Integer> chosen = policy.choose(live, layouts(), this::isWornOut, this::storedBytes);
     if (!chosen.isEmpty()) {
-      long bytes = chosen.values().stream().mapToLong(Long::longValue).sum();
+      long bytes = IndexPolicy.sum(chosen, this::storedBytes);
       inBackground(
           bytes,
           () -> {
-            policy.tried(chosen.keySet(), !build(chosen.keySet(), bytes));
+            policy.tried(chosen, !build(chosen, bytes));
             return choose();
           });
     }
     return !chosen.isEmpty();
+  }
+
+  private long storedBytes(int indexId) {
+    return database.bytesBetween(MetadataKeys.space(indexId), MetadataKeys.space(indexId + 1));
   }
 
   private boolean isWornOut(HashIndexLayout layout) {

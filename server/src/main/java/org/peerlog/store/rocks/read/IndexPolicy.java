@@ -1,7 +1,7 @@
 package org.peerlog.store.rocks.read;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +26,11 @@ final class IndexPolicy {
   /** If a file still serves, or the last was in vain, misses must first cost as much as a build. */
   private static final int BYTES_PER_MISS_AGAIN = 256;
 
-  /** One that is within this factor of being due goes along with those that are. */
+  /** Indexes whose counts are within this factor are taken to be read together. */
   private static final int NEARLY = 8;
 
-  private record Candidate(List<Integer> indexes, boolean stillServes) {}
+  /** A file that still serves is not worth building again for fewer, however small it is. */
+  private static final int FEWEST_MISSES_AGAIN = 1024;
 
   private final Map<Integer, AtomicLong> misses = new ConcurrentHashMap<>();
   private final Set<Integer> triedInVain = new HashSet<>();
@@ -41,56 +42,55 @@ final class IndexPolicy {
   }
 
   /**
-   * The indexes for the next file, with their sizes; none if it is too early. It has all or none of
-   * the live indexes of each present file.
+   * The indexes for the next file; none if it is too early. It has all or none of the live indexes
+   * of each present file.
    *
    * @param live the indexes of the newest rules
    * @param isWornOut whether writes have made a file useless, or soon will
    */
-  Map<Integer, Long> choose(
+  Set<Integer> choose(
       Set<Integer> live,
       List<HashIndexLayout> files,
       Predicate<HashIndexLayout> isWornOut,
       IntToLongFunction storedBytes) {
     misses.keySet().retainAll(live);
-    List<Candidate> candidates = new ArrayList<>();
-    Set<Integer> inNoFile = new HashSet<>(misses.keySet());
+    Set<Integer> unserved = new HashSet<>(misses.keySet());
+    Set<Integer> chosen = new HashSet<>();
     for (HashIndexLayout file : files) {
-      file.indexes().forEach(inNoFile::remove);
-      candidates.add(new Candidate(file.indexes(), !isWornOut.test(file)));
-    }
-    inNoFile.forEach(index -> candidates.add(new Candidate(List.of(index), false)));
-
-    Map<Integer, Long> chosen = new HashMap<>();
-    boolean isDue = false;
-    for (Candidate candidate : candidates) {
-      Map<Integer, Long> sizes = new HashMap<>();
-      long count = 0;
-      long needed = 0;
-      for (int index : candidate.indexes()) {
-        long bytes = storedBytes.applyAsLong(index);
-        sizes.put(index, bytes);
-        count += misses.get(index) instanceof AtomicLong some ? some.get() : 0;
-        boolean isPatient = candidate.stillServes() || triedInVain.contains(index);
-        needed += bytes / (isPatient ? BYTES_PER_MISS_AGAIN : BYTES_PER_MISS);
-      }
-      isDue |= count >= Math.max(candidate.stillServes() ? 1024 : MISSES_PER_LOOK, needed);
-      if (NEARLY * count >= needed) {
-        chosen.putAll(sizes);
+      if (!isWornOut.test(file)) {
+        file.indexes().forEach(unserved::remove);
+        long needed = Math.max(FEWEST_MISSES_AGAIN, file.storedBytes() / BYTES_PER_MISS_AGAIN);
+        if (sum(file.indexes(), this::count) >= needed) {
+          chosen.addAll(file.indexes());
+        }
       }
     }
-    if (!isDue) {
-      return Map.of();
+    IntToLongFunction needed =
+        index ->
+            storedBytes.applyAsLong(index)
+                / (triedInVain.contains(index) ? BYTES_PER_MISS_AGAIN : BYTES_PER_MISS);
+    long most = unserved.stream().mapToLong(this::count).max().orElse(0);
+    unserved.removeIf(index -> NEARLY * count(index) < Math.min(most, needed.applyAsLong(index)));
+    if (sum(unserved, this::count) >= Math.max(MISSES_PER_LOOK, sum(unserved, needed))) {
+      chosen.addAll(unserved);
     }
-    // A smaller file came due sooner only because it is small. Its indexes join these.
-    long total = chosen.values().stream().mapToLong(Long::longValue).sum();
+    // A much smaller file came due sooner only because it is small. Its indexes join these.
+    long bytes = sum(chosen, storedBytes);
     for (HashIndexLayout file : files) {
-      if (2 * file.storedBytes() < total) {
-        file.indexes().forEach(index -> chosen.put(index, storedBytes.applyAsLong(index)));
+      if (2 * file.storedBytes() < bytes || !Collections.disjoint(file.indexes(), chosen)) {
+        chosen.addAll(file.indexes());
       }
     }
-    chosen.keySet().retainAll(live);
+    chosen.retainAll(live);
     return chosen;
+  }
+
+  private long count(int index) {
+    return misses.get(index) instanceof AtomicLong count ? count.get() : 0;
+  }
+
+  static long sum(Collection<Integer> indexes, IntToLongFunction measure) {
+    return indexes.stream().mapToLong(measure::applyAsLong).sum();
   }
 
   /** A build has ended. It was in vain if it failed, or if writes overtook it. */
