@@ -65,7 +65,7 @@ public interface Snapshot {
   /**
    * Snapshots of one process with the same generation are of the same history, and have the same
    * {@link #program} and {@link #currentProgram}. So it changes with the rules, and whenever a
-   * version could come to mean other facts: when a store is reopened, discarded or replaced.
+   * version could come to mean other facts: when a store is reopened, or replaced by a checkpoint.
    */
   long generation();
 }

@@ -77,9 +77,6 @@ public interface Store extends AutoCloseable {
    */
   void keepLogAfter(long version);
 
-  /** Drops the entries up to and including a version from the log. Their effects stay. */
-  void trimLog(long throughVersion);
-
   /** What {@link #saveMetadata} last saved; empty at first. */
   byte[] metadata();
 
@@ -93,12 +90,6 @@ public interface Store extends AutoCloseable {
 
   /** Starts to receive a checkpoint. An earlier installation must have been closed. */
   Installation install();
-
-  /**
-   * Goes back to version 0, atomically and durably, keeping only the {@link #metadata}. Snapshots
-   * taken before become unreadable.
-   */
-  void discard();
 
   /**
    * {@code Ready}; {@code VersionGone} below {@link #oldestVersion}; or {@code Unavailable} if the

@@ -284,17 +284,7 @@ final class SimulatedStore implements Store {
   }
 
   @Override
-  public void trimLog(long throughVersion) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
   public Checkpoint checkpoint() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void discard() {
     throw new UnsupportedOperationException();
   }
 

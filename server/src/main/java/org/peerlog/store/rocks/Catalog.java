@@ -93,7 +93,7 @@ final class Catalog {
       int count = 0;
       while (from != null && cells.size() < BUILD_BYTES) {
         Scan scan = Scan.of(database, source, prefix, from, version, version);
-        for (Value cell : Scan.cells(scan.events(), source)) {
+        for (Value cell : scan.cells(source)) {
           cells.putValue(cell);
         }
         count += scan.events().size();

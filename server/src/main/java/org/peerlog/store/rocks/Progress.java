@@ -57,11 +57,6 @@ record Progress(
             last, oldestVersion, Math.max(firstLogged, newerHalf), lastVersion + 1, bytes, mac);
   }
 
-  Progress trimmed(long throughVersion) {
-    long first = Math.max(firstLogged, Math.min(throughVersion, lastVersion) + 1);
-    return new Progress(lastVersion, oldestVersion, first, newerHalf, newerHalfBytes, lastMac);
-  }
-
   Progress retaining(long version) {
     return new Progress(lastVersion, version, firstLogged, newerHalf, newerHalfBytes, lastMac);
   }

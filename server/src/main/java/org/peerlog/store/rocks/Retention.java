@@ -21,8 +21,8 @@ import org.rocksdb.RocksIterator;
  * newest version with the time; a mark that has grown old says that all before it may go.
  *
  * <p>Invariant: the oldest version is raised, durably, before any event is dropped, and dropping
- * changes no fact at any version from there on. So a sweep may stop anywhere, and leaves the cache
- * right.
+ * changes no fact at any version from there on. So a sweep may stop anywhere, and leaves cached
+ * scans and hash indexes right.
  */
 final class Retention {
   /** A sweep reads every fact, so it waits until this part of the retention time is overdue. */

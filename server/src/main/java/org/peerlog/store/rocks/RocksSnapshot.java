@@ -111,12 +111,12 @@ final class RocksSnapshot implements Snapshot {
 
   private Page scan(StoredIndex index, int keyHash, byte[] prefix, byte[] from, boolean distinct) {
     try {
-      ScanCache.Facts facts = state.scans().read(index, keyHash, prefix, from, version);
+      Scan facts = state.scans().read(index, keyHash, prefix, from, version);
       state.checkReadable(version);
       facts = distinct ? facts.distinctAfter(prefix) : facts;
       byte[] resume = facts.resume();
       return new Page(
-          Scan.cells(facts.events(), index),
+          facts.cells(index),
           facts.events().size(),
           resume == null ? null : () -> scan(index, keyHash, prefix, resume, distinct));
     } catch (StoreFailedException e) {

@@ -182,11 +182,6 @@ final class RocksStore implements Store {
   }
 
   @Override
-  public void trimLog(long throughVersion) {
-    inTurn(() -> state.trimLog(throughVersion));
-  }
-
-  @Override
   public byte[] metadata() {
     return metadata.clone();
   }
@@ -216,11 +211,6 @@ final class RocksStore implements Store {
     } catch (IOException e) {
       throw health.stop(e);
     }
-  }
-
-  @Override
-  public void discard() {
-    inTurn(() -> replaceState(folder.newScratch()));
   }
 
   private void replaceState(Path replacement) throws IOException {

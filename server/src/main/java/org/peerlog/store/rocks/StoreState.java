@@ -236,14 +236,6 @@ final class StoreState {
     logKeptAfter = version;
   }
 
-  void trimLog(long throughVersion) {
-    Progress next = progress.trimmed(throughVersion);
-    if (!next.equals(progress)) {
-      database.write(batch -> record(batch, next));
-      progress = next;
-    }
-  }
-
   /** Gives up the versions before one. Only after this may their events be dropped. */
   void retainFrom(long version) {
     Progress next = progress.retaining(version);

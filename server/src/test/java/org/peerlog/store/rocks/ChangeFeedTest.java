@@ -9,6 +9,7 @@ import static org.peerlog.store.rocks.Fixtures.remove;
 import static org.peerlog.store.rocks.Fixtures.row;
 import static org.peerlog.store.rocks.Fixtures.write;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +106,8 @@ class ChangeFeedTest {
   }
 
   @Test
-  void theGenerationChangesWithTheRulesAndWheneverAVersionCouldMeanOtherFacts() {
+  void theGenerationChangesWithTheRulesAndWheneverAVersionCouldMeanOtherFacts(@TempDir Path empty)
+      throws IOException {
     List<Long> generations = new ArrayList<>(List.of(latest(store).generation()));
     long early = write(store, add("s", row("x")));
     assertThat(latest(store).generation()).isEqualTo(generations.getFirst());
@@ -116,7 +118,7 @@ class ChangeFeedTest {
     store.close();
     store = stores.open(folder);
     generations.add(latest(store).generation());
-    store.discard();
+    Fixtures.replace(store, stores.open(empty));
     generations.add(latest(store).generation());
     install(store, RULES);
     generations.add(latest(store).generation());

@@ -99,6 +99,14 @@ final class Fixtures {
     return rows;
   }
 
+  static void replace(Store store, Store source) throws IOException {
+    try (Checkpoint checkpoint = source.checkpoint();
+        Installation installation = store.install()) {
+      send(checkpoint, installation);
+      installation.commit();
+    }
+  }
+
   /** Each file in two pieces. */
   static void send(Checkpoint checkpoint, Installation installation) throws IOException {
     for (Path file : checkpoint.files()) {

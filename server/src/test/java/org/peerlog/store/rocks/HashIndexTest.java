@@ -183,6 +183,28 @@ class HashIndexTest {
     assertThat(folder.resolve("scratch")).doesNotExist();
   }
 
+  /** A mapped page that the disk can't give is a signal, which compiled code reports late. */
+  @Test
+  void aMappedFileThatVanishesUnderBusyReadersCostsThemNothing(@TempDir Path folder)
+      throws IOException, InterruptedException, ExecutionException {
+    try (RocksStores stores = stores(32 << 20);
+        var threads = Executors.newCachedThreadPool()) {
+      Store store = loaded(stores.open(folder));
+      Path file = awaitListedFile(store, folder);
+      IntStream.range(0, 100).forEach(_ -> checkAll(store));
+      Runnable reading = () -> IntStream.range(0, 20).forEach(_ -> checkAll(store));
+      List<Future<?>> readers = List.of(threads.submit(reading), threads.submit(reading));
+
+      Files.write(file, new byte[0]);
+
+      for (Future<?> reader : readers) {
+        reader.get();
+      }
+      reading.run();
+      assertThat(file).doesNotExist();
+    }
+  }
+
   @Test
   void aFileServesAgainAfterARestartAndKnowsOfTheWritesSince(@TempDir Path folder)
       throws IOException {
@@ -208,11 +230,15 @@ class HashIndexTest {
       Store store = loaded(stores.open(folder));
       Path file = awaitListedFile(store, folder);
       writeNext(store);
-      store.trimLog(store.lastVersion());
+      long written = store.lastVersion();
+      while (store.firstLoggedVersion() <= written) {
+        Fixtures.write(store, Fixtures.add("r", row("x".repeat(10_000), store.lastVersion())));
+      }
       store.close();
 
-      checkAll(stores.open(folder));
+      Snapshot reopened = Fixtures.at(stores.open(folder), written);
 
+      IntStream.range(0, KEYS).forEach(key -> check(reopened, key));
       assertThat(file).doesNotExist();
     }
   }
@@ -240,12 +266,13 @@ class HashIndexTest {
   }
 
   @Test
-  void aFileDoesNotOutliveTheStateThatItWasBuiltFrom(@TempDir Path folder) throws IOException {
+  void aFileDoesNotOutliveTheStateThatItWasBuiltFrom(@TempDir Path folder, @TempDir Path empty)
+      throws IOException {
     try (RocksStores stores = stores(32 << 20)) {
       Store store = loaded(stores.open(folder));
       Path file = awaitListedFile(store, folder);
 
-      store.discard();
+      Fixtures.replace(store, stores.open(empty));
       Fixtures.install(store, RULES);
       Fixtures.write(store, Fixtures.add("r", row("only", 1)));
 

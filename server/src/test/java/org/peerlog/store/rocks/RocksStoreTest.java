@@ -13,6 +13,7 @@ import static org.peerlog.store.rocks.Fixtures.remove;
 import static org.peerlog.store.rocks.Fixtures.row;
 import static org.peerlog.store.rocks.Fixtures.write;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -130,9 +131,6 @@ class RocksStoreTest {
     long first = store.firstLoggedVersion();
     assertThat(store.readLog(first - 1, 1 << 20)).isEmpty();
     assertThat(store.readLog(first, 1 << 20)).hasSize((int) (42 - first)).hasSizeBetween(6, 13);
-    store.trimLog(41);
-    assertThat(store.firstLoggedVersion()).isEqualTo(42);
-    assertThat(store.readLog(41, 1 << 20)).isEmpty();
     assertThat(store.epochAt(1)).isEqualTo(1);
     assertThat(store.relationSizes()).isEqualTo(Map.of("e", 40L));
   }
@@ -152,12 +150,12 @@ class RocksStoreTest {
   }
 
   @Test
-  void discardingKeepsOnlyTheMetadata() {
+  void installingAnEmptyStateKeepsOnlyTheMetadata(@TempDir Path empty) throws IOException {
     write(store, add("e", row(1, "a")));
     store.saveMetadata(new byte[] {1, 2});
     Snapshot before = latest(store);
     assertThat(read(before, "e", 1)).hasSize(1);
-    store.discard();
+    Fixtures.replace(store, stores.open(empty));
     assertThatThrownBy(() -> read(before, "e", 1)).isInstanceOf(UnreadableException.class);
     install(store, RULES);
     assertThat(read(latest(store), "e", 1)).isEmpty();

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +46,23 @@ class SmallWritesTest {
                 .toList());
         compare(store, store.lastVersion() - random.nextInt(2), random);
         compare(store, Math.max(1, store.lastVersion() - (1L << random.nextInt(8))), random);
+      }
+    }
+  }
+
+  /** One fact to a version, so that the feed's last events reach further back than a scan does. */
+  @Test
+  void oldVersionsReadAsTheyWereWrittenInAnyOrder(@TempDir Path folder) {
+    var random = new Random(1);
+    try (var stores = new RocksStores(Fixtures.SMALL)) {
+      Store store = stores.open(folder);
+      Fixtures.install(store, ".decl r(key: int, n: int).");
+      for (int step = 0; step < 700; step++) {
+        int removals = step % 3 / 2;
+        store.append(List.of(change(store, random, 1000, removals, 1 - removals)));
+      }
+      for (int read = 0; read < 300; read++) {
+        compare(store, random.nextLong(1, store.lastVersion() + 1), random);
       }
     }
   }

@@ -1,5 +1,7 @@
 package org.peerlog.store.rocks.facts;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -108,8 +110,8 @@ public record Scan(
     return new Scan(floor, through, List.copyOf(kept), end, isOneBucket);
   }
 
-  /** The event that added each fact that holds at a version. */
-  public List<byte[]> facts(long version) {
+  /** The scan of one of its versions alone, whose events are just the facts that hold then. */
+  public Scan at(long version) {
     List<byte[]> facts = new ArrayList<>(events.size());
     boolean holds = false;
     for (byte[] event : events) {
@@ -121,17 +123,50 @@ public record Scan(
         facts.removeLast();
       }
     }
-    return facts;
+    return new Scan(version, version, facts, resume, isOneBucket);
   }
 
-  /** Some {@link #facts} one after another, each in declared order. */
-  public static Value[] cells(List<byte[]> facts, StoredIndex index) {
-    var cells = new Value[facts.size() * index.arity()];
+  /**
+   * Of a scan of one version, only the first fact for each value of the column after a key. The
+   * next page then starts beyond all the facts of the last such value.
+   *
+   * @param prefix that of the key, which has at least one column
+   */
+  public Scan distinctAfter(byte[] prefix) {
+    List<byte[]> firsts = new ArrayList<>();
+    byte[] group = null;
+    for (byte[] event : events) {
+      if (group == null || !MetadataKeys.startsWith(event, group)) {
+        firsts.add(event);
+        var cells = new ByteReader(event, prefix.length, event.length);
+        cells.skipValue();
+        group = Arrays.copyOf(event, cells.position());
+      }
+    }
+    boolean goesOn = group != null && resume != null && MetadataKeys.startsWith(resume, group);
+    return new Scan(
+        floor, through, firsts, goesOn ? beyond(requireNonNull(group)) : resume, isOneBucket);
+  }
+
+  /** The least string above all that start with these bytes. Every value has a byte below 0xFF. */
+  private static byte[] beyond(byte[] group) {
+    int last = group.length - 1;
+    while (group[last] == (byte) 0xFF) {
+      last--;
+    }
+    byte[] next = Arrays.copyOf(group, last + 1);
+    next[last]++;
+    return next;
+  }
+
+  /** The facts of a scan of one version, one after another, each in declared order. */
+  public Value[] cells(StoredIndex index) {
+    var cells = new Value[events.size() * index.arity()];
     Value lead = Events.NO_LEAD;
     int rest = 0;
-    for (int row = 0; row < facts.size(); row++) {
-      byte[] fact = facts.get(row);
-      if (row == 0 || Arrays.mismatch(fact, facts.get(row - 1)) < rest) {
+    for (int row = 0; row < events.size(); row++) {
+      byte[] fact = events.get(row);
+      if (row == 0 || Arrays.mismatch(fact, events.get(row - 1)) < rest) {
         lead = Events.lead(fact);
         rest = Events.bucketLength(fact) + 1;
       }

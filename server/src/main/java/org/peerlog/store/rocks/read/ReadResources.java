@@ -14,9 +14,6 @@ public final class ReadResources implements AutoCloseable {
   /** Indexes of up to this many stored bytes are copied in a second or two. */
   private static final long SMALL_BUILD_BYTES = 32 << 20;
 
-  /** For measuring rival designs: only the "cache", only the "files", or "unmapped" files. */
-  private static final String RIVAL = System.getProperty("peerlog.store.rival", "");
-
   private final StoreSettings settings;
   private final IntSupplier openCopies;
   private final Cache<ScanCache.Key, Scan> scans;
@@ -32,11 +29,7 @@ public final class ReadResources implements AutoCloseable {
   public ReadResources(StoreSettings settings, IntSupplier openCopies) {
     this.settings = settings;
     this.openCopies = openCopies;
-    this.scans =
-        ScanCache.newSharedCache(
-            RIVAL.equals("cache")
-                ? settings.memoryBytes() / 2
-                : settings.factCache() && !RIVAL.equals("files") ? heapBytes() / 2 : 0);
+    this.scans = ScanCache.newSharedCache(settings.factCache() ? heapBytes() / 2 : 0);
   }
 
   private long heapBytes() {
@@ -54,7 +47,7 @@ public final class ReadResources implements AutoCloseable {
   }
 
   boolean allowsHashIndexes() {
-    return settings.factCache() && !RIVAL.equals("cache");
+    return settings.factCache();
   }
 
   Cache<ScanCache.Key, Scan> scans() {
@@ -71,7 +64,6 @@ public final class ReadResources implements AutoCloseable {
    */
   synchronized long reserveMapping(long leastBytes, long mostBytes) {
     long bytes = Math.clamp(settings.memoryBytes() / 2 - mappedBytes, leastBytes, mostBytes);
-    bytes = RIVAL.equals("unmapped") ? leastBytes : bytes;
     mappedBytes += bytes;
     return bytes;
   }

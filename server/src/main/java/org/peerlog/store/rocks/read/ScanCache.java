@@ -1,18 +1,13 @@
 package org.peerlog.store.rocks.read;
 
-import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.Scan;
 import org.peerlog.store.rocks.facts.StoredIndex;
-import org.peerlog.value.ByteReader;
 
 /**
  * One copy's way to read RocksDB, through a cache that the node's copies share. It serves what no
@@ -81,49 +76,13 @@ public final class ScanCache {
     return Math.clamp(bytes, 0, Integer.MAX_VALUE);
   }
 
-  /** Some facts of one version, as {@link Scan#facts} gives them, and where the next ones start. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Facts(List<byte[]> events, byte @Nullable [] resume) {
-    /**
-     * Only the first fact for each value of the column after a key. The next page then starts
-     * beyond all the facts of the last such value.
-     *
-     * @param prefix that of the key, which has at least one column
-     */
-    public Facts distinctAfter(byte[] prefix) {
-      List<byte[]> firsts = new ArrayList<>();
-      byte[] group = null;
-      for (byte[] event : events) {
-        if (group == null || !MetadataKeys.startsWith(event, group)) {
-          firsts.add(event);
-          var cells = new ByteReader(event, prefix.length, event.length);
-          cells.skipValue();
-          group = Arrays.copyOf(event, cells.position());
-        }
-      }
-      boolean goesOn = group != null && resume != null && MetadataKeys.startsWith(resume, group);
-      return new Facts(firsts, goesOn ? beyond(requireNonNull(group)) : resume);
-    }
-
-    /**
-     * The least string above all that start with these bytes. Every value has a byte below 0xFF.
-     */
-    private static byte[] beyond(byte[] group) {
-      int last = group.length - 1;
-      while (group[last] == (byte) 0xFF) {
-        last--;
-      }
-      byte[] next = Arrays.copyOf(group, last + 1);
-      next[last]++;
-      return next;
-    }
-  }
-
   /**
+   * Gives a page of the facts of one version, as {@link Scan#at} does.
+   *
    * @param keyHash that of the lookup which has this prefix
    * @param from the prefix itself, or where an earlier page said to resume
    */
-  public Facts read(StoredIndex index, int keyHash, byte[] prefix, byte[] from, long version) {
+  public Scan read(StoredIndex index, int keyHash, byte[] prefix, byte[] from, long version) {
     long last = feed.lastVersion();
     long wanted = feed.isUnchanged(keyHash, version, last) ? last : version;
     boolean isPast = wanted < last - RECENT_VERSIONS;
@@ -132,7 +91,7 @@ public final class ScanCache {
     if (scan != null) {
       long nearest = Math.clamp(wanted, scan.floor(), scan.through());
       if (feed.isUnchanged(keyHash, wanted, nearest)) {
-        return new Facts(scan.facts(nearest), scan.resume());
+        return scan.at(nearest);
       }
     }
     long floor = isPast ? wanted : Math.max(0, last - RECENT_VERSIONS);
@@ -150,6 +109,6 @@ public final class ScanCache {
       }
     }
     scans.put(key, scan);
-    return new Facts(scan.facts(wanted), scan.resume());
+    return scan.at(wanted);
   }
 }
