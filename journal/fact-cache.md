@@ -1,5 +1,7 @@
 # The fact cache
 
+The caches described here have been replaced: see [the read path](read-path.md). The rest of this note is as it was before that.
+
 Busy indexes are now read from [packs](packs.md), which replaced the warming described here. This cache serves the rest: keys that have
 been written since, indexes that are seldom read, and [scans](#scans).
 

@@ -1,5 +1,7 @@
 # Packs: one read for a key, whatever the relation
 
+Packs have since become files that survive a restart: see [the read path](read-path.md).
+
 ## The problem
 
 At full size a node holds 40 to 110 million facts, and [the fact cache](fact-cache.md) holds a few million. With the cache off an audit cost

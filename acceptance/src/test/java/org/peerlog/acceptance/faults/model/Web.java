@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * A {@link Ring} with tiers of parts under each core. A step calls many peers at once, so its
- * batches are worth sorting. Most parts are seldom written, so a pack of them stays in use.
+ * batches are worth sorting. Most parts are seldom written, so their hash index is used.
  */
 public final class Web implements Graph {
   private static final int TIERS = 6;
