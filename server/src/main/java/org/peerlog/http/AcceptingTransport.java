@@ -37,15 +37,6 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
   public io.vertx.core.spi.transport.Transport implementation() {
     if (name().equals("epoll")) {
       return new EpollTransport() {
-        // A trial: with -Dpeerlog.share-loop=true, clients are served by the first link thread.
-        @Override
-        public io.netty.channel.EventLoopGroup eventLoopGroup(
-            int type, int threads, java.util.concurrent.ThreadFactory factory, int ioRatio) {
-          return type == IO_EVENT_LOOP_GROUP && Boolean.getBoolean("peerlog.share-loop")
-              ? java.util.Objects.requireNonNull(org.peerlog.transport.netty.socket.IoThread.first)
-              : super.eventLoopGroup(type, threads, factory, ioRatio);
-        }
-
         @Override
         public void configure(TcpConfig config, boolean isDomainSocket, ServerBootstrap server) {
           super.configure(config, isDomainSocket, server);

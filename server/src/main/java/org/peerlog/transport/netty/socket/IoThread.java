@@ -23,9 +23,6 @@ public final class IoThread implements Executor {
     boolean tick(long now);
   }
 
-  /** For a trial in the HTTP server. */
-  public static volatile @org.jspecify.annotations.Nullable EventLoop first;
-
   private final JobLoop loop;
   private final WakingClock clock = new WakingClock(System::nanoTime, 2 * TICK_NANOS);
   private final Set<Watched> watched = new LinkedHashSet<>();
@@ -33,9 +30,6 @@ public final class IoThread implements Executor {
 
   public IoThread(String name, IoHandlerFactory handlers) {
     loop = new JobLoop(name, handlers);
-    if (name.equals("peerlog-links-0")) {
-      first = loop;
-    }
   }
 
   /** From any thread. See {@link Jobs#add}. */
