@@ -63,7 +63,27 @@ first ping, and stays too short after a route has grown longer. With the default
 any loss was a suspicion. Now the kernel's own estimate counts too, if it is larger. A paused process can't inflate it, since its kernel still acknowledges.
 By this arithmetic it takes two losses in a row to be suspected with the default timer, and three with ours.
 
+## On real machines
+
+20 machines with one core each ran both versions, with 100 peers and 4 million facts, and we measured them alternately: 20 audits and 100 writes a second, for 40 s a run,
+with the same audits in each pair. "Before" is 8672c47 with CUBIC, the usual default, though these machines come with BBR; "after" is 2dc3e21. The machines' network is a tunnel, and it added the delay and loss.
+
+| 40 ms round trips, 10 ms of jitter | before: p50, ms | p99 | after: p50 | p99 |
+|---|---|---|---|---|
+| 0.5% loss, first pair ("after" ran in the first 40 s of the delay, and "before" in the next) | 631 | 2,815 | 610 | 2,971 |
+| 0.5% loss, second pair | 677 | 3,080 | 562 | 2,306 |
+| 0.5% loss, third pair | 686 | 2,864 | 569 | 2,331 |
+| no loss, the second pair's audits | 469 | 2,191 | 465 | 2,068 |
+
+So loss now adds about 100 ms to the median and 240 to p99, where it added 210 and 890. What remains is the length of the chains. No audit was refused or wrong.
+Before, one healthy node was suspected; after, none was. The price was 4% more packets, nearly all of them acknowledgements, and needless retransmissions rose from
+0.05% of the data packets to 0.14%.
+
+**Not explained:** in one more run the delay and loss began in the middle, and 10 to 20 s later p99 was 7 s. We suspected that BBR kept its estimate of the old route, but neither
+`LossTrial` nor an 8-node cluster on one machine showed that: there, p99 after the change was 1.5 to 1.7 s with BBR and 2.1 to 4.1 s with CUBIC. The admission control of that day is
+[known](full-size.md) to take a longer route for load, and is the likelier cause.
+
 ## Wrong guesses
 
 - The options for "thin streams" sound made for this. They only stop the timer from doubling, and do nothing for the first loss.
-- We expected that a sender with a short timer would retransmit needlessly to a receiver that delays its acknowledgements. On these quiet, one-way links it did not.
+- We expected that a sender with a short timer would retransmit needlessly to a receiver that delays its acknowledgements. On the trial's quiet, one-way links it did not. On the real machines both ends had the option.

@@ -22,8 +22,8 @@ gives each worker that has work a turn, and then makes one write to each neighbo
 arrives at an idle node wakes one thread. `JobLoop` is that loop.
 
 A node with several cores has several workers. While they only have short work, the link thread does all of it. When a turn ends with
-work left over and another worker is waiting too, all but one move to threads of their own until they are idle again. Their frames then
-cost what they used to.
+work left over and another worker is waiting too, all but one move to threads of their own until they are idle again, or for 50 ms. Their frames then
+cost what they used to. So does a worker whose last turn took over 10 ms, as turns do that wait for the disk.
 
 ## A busy node must still answer pings
 
@@ -57,6 +57,21 @@ the next. So we built the variants into one JVM behind a switch (not kept), and 
 
 So the link thread saves about a tenth of this CPU, of which the engine of that day was two thirds, and 70% of the switches. Longer turns save a
 little more near the peak. A frame may wait a turn to be read and another to be answered, at each of 60 hops, so we chose 2 ms.
+
+## Clients on the same thread
+
+We also gave the HTTP server the link thread as its event loop (commit SHARE), and ran that beside the usual design: two clusters of 4 nodes on 2 cores
+each, at 45 audits and 200 writes a second, once. Context switches of those threads fell from 1,880 a second to 1,710. Their CPU was 710 ms a second
+against 630, but the replication threads, whose code was the same, differed as much (146 against 126), so we saw no gain. An audit has a hundred frames and only one
+request. It would also let a stranger's TLS handshake or a large body delay pings, out of the standby's reach. Clients keep their own threads.
+
+## What is left
+
+Sockets, TLS and sleeping are now about a fifth of a node's CPU: the kernel's sending 5%, its receiving 1%, TLS 4%, going to sleep and waking 3%, and the
+rest in small parts of Netty. All of that is paid for each write to a socket, so further gains must come from fewer writes.
+
+A small write of facts costs roughly 1.3 ms, by the profile, over both copies at 40 writes a second to a node. RocksDB, the sync of the commit log, and HTTP each take a sixth to a third,
+and no part stood out, so we changed nothing there.
 
 ## Wrong guesses
 

@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,7 +98,25 @@ class JobsTest {
             })
         .wake();
     await("thirty turns", () -> turns.get() >= 30);
-    assertThat(threads).containsExactly("peerlog-links-0");
+    assertThat(threads).contains("peerlog-links-0");
+  }
+
+  @Test
+  void aJobLeavesTheSocketsThreadWhileItsTurnsAreLongAndThenComesBack() {
+    Running node = nodes.start(0, ONE_THREAD);
+    var isSlow = new AtomicBoolean(true);
+    var where = new AtomicReference<Thread>(Thread.currentThread());
+    node.mesh
+        .add(
+            "slow",
+            () -> {
+              LockSupport.parkNanos(isSlow.get() ? MILLISECONDS.toNanos(20) : 0);
+              return note(where);
+            })
+        .wake();
+    await("its own thread", () -> where.get().getName().equals("slow"));
+    isSlow.set(false);
+    await("the sockets' thread", () -> where.get().getName().equals("peerlog-links-0"));
   }
 
   @Test

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A Netty event loop that also runs {@link Jobs}. Its main thread reads the sockets, gives each job
  * that is ready a turn, writes what the jobs sent, and sleeps. A job moves to a thread of its own
- * only while it competes with another job for the main thread.
+ * only while it competes with another job for the main thread, or while its turns are long.
  *
  * <p>Invariant: whoever holds {@code sockets} is the event loop, as far as Netty and the links can
  * tell. The main thread lets go of that lock during each turn. If a turn takes long, a standby
@@ -34,7 +34,6 @@ final class JobLoop extends SingleThreadIoEventLoop {
    */
   private static final long STANDBY_PERIOD_NANOS = MILLISECONDS.toNanos(40);
 
-  private static final long LONG_TURN_NANOS = MILLISECONDS.toNanos(10);
   private static final Logger LOG = LoggerFactory.getLogger(JobLoop.class);
 
   private final String name;
@@ -131,7 +130,8 @@ final class JobLoop extends SingleThreadIoEventLoop {
       areCompeting |= job.isReady() && job.isBehind();
     }
     for (JobRunner job : jobs) {
-      if (job.isReady() && (isStandingBy || (areCompeting && !job.equals(first)))) {
+      if (job.isReady()
+          && (isStandingBy || job.wasSlow() || (areCompeting && !job.equals(first)))) {
         job.runOnOwnThread();
       }
     }
@@ -173,7 +173,7 @@ final class JobLoop extends SingleThreadIoEventLoop {
   private void standBy() {
     while (!isShutdown()) {
       LockSupport.parkNanos(STANDBY_PERIOD_NANOS);
-      if (System.nanoTime() - turnStartedAt >= LONG_TURN_NANOS && sockets.tryLock()) {
+      if (System.nanoTime() - turnStartedAt >= JobRunner.LONG_TURN_NANOS && sockets.tryLock()) {
         serveUntilTheTurnEnds();
       }
     }

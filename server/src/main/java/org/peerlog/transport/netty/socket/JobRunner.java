@@ -1,5 +1,6 @@
 package org.peerlog.transport.netty.socket;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.ScheduledFuture;
@@ -17,12 +18,19 @@ import org.peerlog.transport.Jobs;
  * turns at once.
  */
 final class JobRunner implements Jobs.Waker {
+  /** A turn that lasts this long has probably waited for the disk, and the next may do so too. */
+  static final long LONG_TURN_NANOS = MILLISECONDS.toNanos(10);
+
+  /** After this long on its own thread, a job returns, and the loop decides afresh. */
+  private static final long LONGEST_AWAY_NANOS = MILLISECONDS.toNanos(50);
+
   private final JobLoop loop;
   private final Jobs.Job job;
   private final ExecutorService ownThread;
   private volatile boolean isWoken;
   private boolean isRunning;
   private boolean isBehind;
+  private boolean wasSlow;
   private @Nullable ScheduledFuture<?> timer;
   private long timerDueAt;
 
@@ -49,13 +57,21 @@ final class JobRunner implements Jobs.Waker {
     return isBehind;
   }
 
+  /** Whether its last turn was long. */
+  boolean wasSlow() {
+    return wasSlow;
+  }
+
   void begin() {
     isRunning = true;
   }
 
   long runTurn() {
     isWoken = false;
-    return job.runTurn();
+    long start = System.nanoTime();
+    long nextTurnAt = job.runTurn();
+    wasSlow = System.nanoTime() - start >= LONG_TURN_NANOS;
+    return nextTurnAt;
   }
 
   void end(long nextTurnAt) {
@@ -72,15 +88,18 @@ final class JobRunner implements Jobs.Waker {
     }
   }
 
-  /** Gives the job turns on its own thread, until it has nothing to do. */
+  /** Gives the job turns on its own thread, while it has work. */
   void runOnOwnThread() {
     begin();
     ownThread.execute(
         () -> {
+          long start = System.nanoTime();
           long nextTurnAt;
+          long now;
           do {
             nextTurnAt = runTurn();
-          } while ((isWoken || nextTurnAt - System.nanoTime() <= 0) && !loop.isShuttingDown());
+            now = System.nanoTime();
+          } while ((isWoken || nextTurnAt - now <= 0) && now - start < LONGEST_AWAY_NANOS);
           returnToLoop(nextTurnAt);
         });
   }
