@@ -1,6 +1,5 @@
 package org.peerlog.store.rocks.read;
 
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
