@@ -15,6 +15,9 @@ import org.peerlog.engine.api.Load;
  * an older one, which may have waited to be admitted or had to start over. In the backlog, it is
  * one that has waited for far longer than it has worked, as the largest do in an overload. The head
  * start is bounded, so nothing starves and a member gains little by lying.
+ *
+ * <p>The sites of {@linkplain TimeShares heavy askers} wait in a queue of their own, which works in
+ * the same way. While others are waiting it gets a third of the fuel, however many sites it holds.
  */
 final class RunQueue {
   /** The head start is this fraction of how far a query is behind. */
@@ -28,17 +31,17 @@ final class RunQueue {
   /** A site that has used more slices than this is old because it is large. */
   private static final int SMALL_SLICES = 4;
 
-  private final PriorityQueue<SiteSlot> fresh = new PriorityQueue<>(RunQueue::compare);
-  private final PriorityQueue<SiteSlot> backlog = new PriorityQueue<>(RunQueue::compare);
+  private final Queues light = new Queues();
+  private final Queues heavy = new Queues();
+  private final Division lightOrHeavy = new Division();
+  private final TimeShares shares = new TimeShares();
   private final long sliceFuel;
-  private long freshFuel;
+
+  /** Where the last site to have a turn came from. */
+  private Queues served = light;
+
   private long arrivals;
   private long turns;
-
-  // The shortest that the queue has been in this interval, and in the one before.
-  private int shortest;
-  private int shortestBefore;
-  private long intervalEndsAt = Long.MIN_VALUE;
 
   RunQueue(int sliceFuel) {
     this.sliceFuel = sliceFuel;
@@ -54,7 +57,8 @@ final class RunQueue {
               - Math.clamp(millisBehind(slot, isFresh, now), 0, MOST_BEHIND_MILLIS)
                   / HEAD_START_DIVISOR;
       slot.arrival = arrivals++;
-      (isFresh ? fresh : backlog).add(slot);
+      Queues queues = shares.isHeavy(slot.member, slot.asker, now) ? heavy : light;
+      (isFresh ? queues.fresh : queues.backlog).add(slot);
     }
   }
 
@@ -68,14 +72,16 @@ final class RunQueue {
   }
 
   @Nullable SiteSlot next(long now) {
-    boolean backlogsTurn = !backlog.isEmpty() && (fresh.isEmpty() || freshFuel >= 2 * sliceFuel);
-    SiteSlot next = backlogsTurn ? backlog.poll() : fresh.poll();
-    if (backlogsTurn) {
-      freshFuel = -sliceFuel;
-    }
+    served = lightOrHeavy.isSecondsTurn(light.size(), heavy.size()) ? heavy : light;
+    boolean isBacklogsTurn =
+        served.freshOrBacklog.isSecondsTurn(served.fresh.size(), served.backlog.size());
+    SiteSlot next = isBacklogsTurn ? served.backlog.poll() : served.fresh.poll();
     if (next != null) {
       countWait(next, now);
-      next.add(new Load(standingLength(now), 0, 0));
+      // The heavy queue counts as one site to the others, since that is all that it costs them.
+      int ofLight = light.standingLength(now);
+      int ofHeavy = heavy.standingLength(now);
+      next.add(new Load(ofLight + (served == heavy ? ofHeavy : Math.min(1, ofHeavy)), 0, 0));
       next.isQueued = false;
       turns++;
     }
@@ -90,28 +96,71 @@ final class RunQueue {
     }
   }
 
-  /**
-   * The <em>standing queue</em>, as in CoDel (RFC 8289): the fewest that have lately been left
-   * waiting at the start of a turn. One large audit adds at most one to it, and a pause or a clump
-   * of frames adds nothing if the worker soon catches up.
-   */
-  private int standingLength(long now) {
-    int length = fresh.size() + backlog.size();
-    if (now >= intervalEndsAt) {
-      shortestBefore = shortest;
-      shortest = length;
-      intervalEndsAt = now + INTERVAL_MILLIS;
-    }
-    shortest = Math.min(shortest, length);
-    return Math.min(shortest, shortestBefore);
+  void countWork(SiteSlot slot, long millis, long now) {
+    slot.add(new Load(0, 0, millis));
+    shares.add(slot.member, slot.asker, millis, now);
   }
 
+  /** The fuel that the last turn took. */
   void spent(long fuel) {
-    freshFuel += fuel;
+    lightOrHeavy.spent(fuel);
+    served.freshOrBacklog.spent(fuel);
   }
 
   boolean isEmpty() {
-    return fresh.isEmpty() && backlog.isEmpty();
+    return light.size() + heavy.size() == 0;
+  }
+
+  private final class Queues {
+    final PriorityQueue<SiteSlot> fresh = new PriorityQueue<>(RunQueue::compare);
+    final PriorityQueue<SiteSlot> backlog = new PriorityQueue<>(RunQueue::compare);
+    final Division freshOrBacklog = new Division();
+
+    // The shortest that they have been in this interval, and in the one before.
+    private int shortest;
+    private int shortestBefore;
+    private long intervalEndsAt = Long.MIN_VALUE;
+
+    int size() {
+      return fresh.size() + backlog.size();
+    }
+
+    /**
+     * The <em>standing queue</em>, as in CoDel (RFC 8289): the fewest that have lately been left
+     * waiting at the start of a turn. One large audit adds at most one to it, and a pause or a
+     * clump of frames adds nothing if the worker soon catches up.
+     */
+    int standingLength(long now) {
+      if (now >= intervalEndsAt) {
+        shortestBefore = shortest;
+        shortest = size();
+        intervalEndsAt = now + INTERVAL_MILLIS;
+      }
+      shortest = Math.min(shortest, size());
+      return Math.min(shortest, shortestBefore);
+    }
+  }
+
+  /**
+   * Divides fuel between two queues, so that the second gets a third of it while both have sites.
+   */
+  private final class Division {
+    /** What the first has had beyond its share. It is negative after a long turn of the second. */
+    private long lead;
+
+    private boolean wasSeconds;
+
+    boolean isSecondsTurn(int firstSize, int secondSize) {
+      if (firstSize == 0 || secondSize == 0) {
+        lead = 0;
+      }
+      wasSeconds = secondSize > 0 && (firstSize == 0 || lead >= 2 * sliceFuel);
+      return wasSeconds;
+    }
+
+    void spent(long fuel) {
+      lead += wasSeconds ? -2 * fuel : fuel;
+    }
   }
 
   private static int compare(SiteSlot one, SiteSlot other) {

@@ -22,6 +22,11 @@ final class SiteSlot {
   /** When the client asked, by this node's clock. */
   long askedAt;
 
+  /** Whose query it is: the id of the peer where it was asked, and the name of the token. */
+  int member;
+
+  String asker = "";
+
   @Nullable Site site;
 
   /** For all that the site holds. Null in a tombstone, which never had one. */

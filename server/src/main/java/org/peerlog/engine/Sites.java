@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
-import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.NodeHealth;
@@ -224,7 +223,7 @@ final class Sites {
       host.crashed(slot.query, e);
       giveUp(slot, Cause.INTERNAL_ERROR, site.busiestPeer());
     }
-    slot.add(new Load(0, 0, host.nowMillis() - now));
+    runQueue.countWork(slot, host.nowMillis() - now, now);
     runQueue.spent(site.fuelSpent() - spent);
     if (slot.site != null && site.hasWork()) {
       continueUnlessCongested(slot);
@@ -234,7 +233,7 @@ final class Sites {
   /** The origin has spent this long on a query outside its site: on reports, relays and rows. */
   void countWork(long query, long millis) {
     if (millis > 0 && slots.get(query) instanceof SiteSlot slot) {
-      slot.add(new Load(0, 0, millis));
+      runQueue.countWork(slot, millis, host.nowMillis());
     }
   }
 
@@ -275,6 +274,8 @@ final class Sites {
     }
     long deadline = host.nowMillis() + first.millisLeft();
     var slot = new SiteSlot(first.query(), first.attempt(), route.originNode(), deadline);
+    slot.member = origin.id();
+    slot.asker = terms.asker();
     slot.askedAt = deadline - terms.allowedMillis();
     slot.memory = accounts.open(origin.id(), terms.asker(), () -> giveUpAsTooBig(slot));
     slot.expiry = timers.newTimer(() -> remove(slot));

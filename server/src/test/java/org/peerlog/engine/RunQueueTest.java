@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,31 @@ class RunQueueTest {
     queue.add(askedAt(1, NOW), true, NOW);
     queue.add(askedAt(2, 0), true, NOW + 300);
     assertNext(1);
+  }
+
+  @Test
+  void aHeavyMembersManySitesAndTokensGetOnlyAThirdOfTheTurnsFromAModestOne() {
+    for (int query = 1; query <= 100; query++) {
+      SiteSlot slot = askedAt(query, NOW);
+      slot.asker = "token " + query % 20;
+      queue.countWork(slot, 10, NOW);
+    }
+    for (int query = 1; query <= 100; query++) {
+      SiteSlot slot = askedAt(query, NOW);
+      slot.asker = "token " + query % 20;
+      queue.add(slot, false, NOW);
+    }
+    SiteSlot modest = askedAt(0, NOW);
+    modest.asker = "modest";
+    queue.add(modest, false, NOW);
+    int turns = 0;
+    for (int i = 0; i < 30; i++) {
+      SiteSlot next = requireNonNull(queue.next(NOW));
+      turns += next.query == 0 ? 1 : 0;
+      queue.spent(4096);
+      queue.add(next, false, NOW);
+    }
+    assertThat(turns).isEqualTo(20);
   }
 
   private static SiteSlot askedAt(long query, long millis) {

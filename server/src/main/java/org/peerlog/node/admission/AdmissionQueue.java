@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A query starts when there is room in two {@link Window}s. The node's shrinks when queries
  *       meet long queues at the nodes that they need. Its token's shrinks when that token's queries
- *       are costly enough to hold others up. Tokens take turns.
+ *       are costly enough to hold others up. Tokens take turns, and there are {@link Exemptions}
+ *       for those that met no such queue.
  *   <li>A waiting query is refused in its first second if a window is congested and the queue is
  *       outgrowing it. Otherwise it is part of a burst, and waits for as long as it could finish.
  *   <li>A running query's reply is held back while load threatens it. So if load does make it late,
@@ -48,6 +49,7 @@ final class AdmissionQueue {
   private static final long OVERLOAD_MILLIS = 10_000;
 
   private final Window window;
+  private final Exemptions exemptions = new Exemptions();
   private final int tokenWindow;
   private final Map<Object, Token> tokens = new HashMap<>();
   private final Map<Ticket, Running> running = new LinkedHashMap<>();
@@ -67,11 +69,16 @@ final class AdmissionQueue {
   private double startsPerSecond;
 
   private final class Token {
+    final Object name;
     final Window window = new Window(tokenWindow);
     final Deque<Ticket> waiting = new ArrayDeque<>();
 
     /** One costly query at a time is ordinary use, and costs the token nothing. */
     @Nullable Ticket excused;
+
+    Token(Object name) {
+      this.name = name;
+    }
   }
 
   private record Running(Token token, Window.Place inNode, Window.Place inToken) {}
@@ -88,7 +95,7 @@ final class AdmissionQueue {
 
   /** Follow this, and the other events, with {@link #admit}. */
   void arrive(Object name, long millisLeft, Ticket.Decision decision, long now) {
-    Token token = tokens.computeIfAbsent(name, _ -> new Token());
+    Token token = tokens.computeIfAbsent(name, Token::new);
     if (token.waiting.isEmpty()) {
       turns.add(token);
     } else if (waiting >= MAX_WAITING) {
@@ -101,10 +108,14 @@ final class AdmissionQueue {
 
   /** Starts as many of the waiting queries as there is room for. */
   void admit(long now) {
-    for (int passedOver = 0; passedOver < turns.size() && window.hasRoom(); ) {
+    for (int passedOver = 0;
+        passedOver < turns.size() && (window.hasRoom() || exemptions.hasRoom()); ) {
       Token token = turns.remove();
-      passedOver = token.window.hasRoom() ? 0 : passedOver + 1;
-      if (token.window.hasRoom()) {
+      boolean starts =
+          token.window.hasRoom()
+              && (window.hasRoom() || exemptions.take(token.name, token.waiting.element(), now));
+      passedOver = starts ? 0 : passedOver + 1;
+      if (starts) {
         Ticket ticket = token.waiting.remove();
         waiting--;
         startsPerSecond++;
@@ -122,7 +133,10 @@ final class AdmissionQueue {
   void finish(Ticket ticket, int hops, long now) {
     if (running.get(ticket) instanceof Running run) {
       report(ticket, run, now);
-      run.inNode.report(ticket.networkPressure(hops, now), now);
+      double ofNetwork = ticket.networkPressure(hops, now);
+      run.inNode.report(ofNetwork, now);
+      exemptions.report(run.token.name, Math.max(ofNetwork, ticket.nodePressure(now)), true, now);
+      exemptions.leave(ticket);
       running.remove(ticket);
       run.inNode.release(true);
       run.inToken.release(true);
@@ -132,6 +146,7 @@ final class AdmissionQueue {
   /** A query no longer runs, though it has not finished. Harmless to repeat. */
   void leave(Ticket ticket) {
     if (running.remove(ticket) instanceof Running run) {
+      exemptions.leave(ticket);
       run.inNode.release(false);
       run.inToken.release(false);
     }
@@ -144,6 +159,7 @@ final class AdmissionQueue {
     isQuiet = sites < FEW_SITES;
     long millis = now - tickedAt;
     tickedAt = now;
+    exemptions.tick(now);
     window.pass(millis);
     tokens.values().forEach(token -> token.window.pass(millis));
     startsPerSecond *= Math.exp(-millis / 1000.0);
@@ -183,6 +199,7 @@ final class AdmissionQueue {
 
   private void report(Ticket ticket, Running run, long now) {
     run.inNode.report(ticket.nodePressure(now), now);
+    exemptions.report(run.token.name, ticket.nodePressure(now), false, now);
     double pressure = ticket.tokenPressure(now);
     if (pressure > 1 && !running.containsKey(run.token.excused)) {
       run.token.excused = ticket;

@@ -1,0 +1,73 @@
+package org.peerlog.node.admission;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a few queries start although the node's {@link Window} is full, if it was another token that
+ * shrank it. Workers give a heavy token's sites a queue of their own, so the queues that such a
+ * token meets say little about those that others will meet.
+ *
+ * <p>A token is exempt while its own queries meet no queue. In a real overload they do, and so
+ * nobody is exempt but for one probe a second. Guarded as the {@link AdmissionQueue} is.
+ */
+final class Exemptions {
+  private static final int MOST_RUNNING = 2;
+
+  /** Below this pressure, a query is taken to have met no queue. */
+  private static final double LOW_PRESSURE = 0.25;
+
+  /** How long it is remembered what pressure a token last met. */
+  private static final long EVIDENCE_MILLIS = 5000;
+
+  /** How often a token about which nothing is known may be exempt. */
+  private static final long PROBE_MILLIS = 1000;
+
+  private record Evidence(boolean metNoQueue, long expiresAt) {}
+
+  private final Map<Object, Evidence> evidence = new HashMap<>();
+  private final Set<Ticket> running = new HashSet<>();
+  private @Nullable Object lastToShrink;
+  private long nextProbeAt = Long.MIN_VALUE;
+
+  boolean hasRoom() {
+    return running.size() < MOST_RUNNING;
+  }
+
+  /** Returns whether the query is exempt. If so, it must start, and later {@link #leave}. */
+  boolean take(Object token, Ticket ticket, long now) {
+    if (lastToShrink == null || lastToShrink.equals(token)) {
+      return false;
+    }
+    if (evidence.get(token) instanceof Evidence known) {
+      return known.metNoQueue && running.add(ticket);
+    }
+    if (now < nextProbeAt) {
+      return false;
+    }
+    nextProbeAt = now + PROBE_MILLIS;
+    return running.add(ticket);
+  }
+
+  /** Low pressure is believed only once the query has finished, since it may have yet to report. */
+  void report(Object token, double pressure, boolean hasFinished, long now) {
+    if (pressure > 1) {
+      lastToShrink = token;
+    }
+    if (pressure >= LOW_PRESSURE || hasFinished) {
+      evidence.put(token, new Evidence(pressure < LOW_PRESSURE, now + EVIDENCE_MILLIS));
+    }
+  }
+
+  /** Harmless for a query that was not exempt. */
+  void leave(Ticket ticket) {
+    running.remove(ticket);
+  }
+
+  void tick(long now) {
+    evidence.values().removeIf(each -> each.expiresAt <= now);
+  }
+}
