@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.util.concurrent.CancellationException;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.LanguageLimits;
+import org.peerlog.memory.Fuel;
 
 class LimitsTest {
   record Shape(String name, int limit, IntFunction<String> text) {
@@ -76,6 +78,20 @@ class LimitsTest {
     assertThat(Query.parse(query.apply(128), Program.EMPTY).columns()).hasSize(128);
     assertThatThrownBy(() -> Query.parse(query.apply(129), Program.EMPTY))
         .hasMessageContaining("more than 128 columns");
+  }
+
+  @Test
+  void readingCanBeStoppedInTheMiddleOfALongText() {
+    Fuel.Payer impatient =
+        (steps, _) -> {
+          if (steps > 100) {
+            throw new CancellationException();
+          }
+        };
+    String unclosed = "?- X = \"" + "€".repeat(10_000);
+    assertThrows(
+        CancellationException.class,
+        () -> Fuel.paidBy(impatient, () -> Query.parse(unclosed, Program.EMPTY)));
   }
 
   private static String refusal(String text) {

@@ -6,6 +6,7 @@ import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.UnbufferedTokenStream;
+import org.antlr.v4.runtime.atn.LexerATNSimulator;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.language.error.Span;
@@ -23,11 +24,13 @@ public final class StatementParser extends DatalogParser {
 
   private static final int TOKEN_BYTES = 64;
 
+  private static final int CHARACTERS_PER_PAYMENT = 1024;
+
   private int tokens;
   private int nesting;
 
   private StatementParser(DatalogLexer lexer) {
-    super(new UnbufferedTokenStream<>(lexer));
+    super(new UnbufferedTokenStream<>(paying(lexer)));
     removeErrorListeners();
     setErrorHandler(new SyntaxErrors());
     getInterpreter().setPredictionMode(PredictionMode.SLL);
@@ -63,7 +66,7 @@ public final class StatementParser extends DatalogParser {
     }
     Token token = getCurrentToken();
     long length = (long) token.getStopIndex() - token.getStartIndex();
-    Fuel.spend(TOKEN_STEPS + length / 16, TOKEN_BYTES + 2 * length);
+    Fuel.spend(TOKEN_STEPS, TOKEN_BYTES + 2 * length);
     return super.consume();
   }
 
@@ -86,6 +89,23 @@ public final class StatementParser extends DatalogParser {
       nesting--;
     }
     super.exitRule();
+  }
+
+  /** Makes the lexer spend fuel inside a token, since one text in quotes may take it seconds. */
+  private static DatalogLexer paying(DatalogLexer lexer) {
+    LexerATNSimulator usual = lexer.getInterpreter();
+    lexer.setInterpreter(
+        new LexerATNSimulator(
+            lexer, usual.atn, usual.decisionToDFA, usual.getSharedContextCache()) {
+          @Override
+          public void consume(CharStream input) {
+            if (input.index() % CHARACTERS_PER_PAYMENT == CHARACTERS_PER_PAYMENT - 1) {
+              Fuel.spend(CHARACTERS_PER_PAYMENT / 4, 0);
+            }
+            super.consume(input);
+          }
+        });
+    return lexer;
   }
 
   /** Every cycle in the grammar passes through one of these. */
