@@ -33,12 +33,15 @@ final class RunQueue {
 
   private final Queues light = new Queues();
   private final Queues heavy = new Queues();
-  private final Division lightOrHeavy = new Division();
+
   private final TimeShares shares = new TimeShares();
   private final long sliceFuel;
 
   /** Where the last site to have a turn came from. */
   private Queues served = light;
+
+  /** The fuel that the light have had beyond two thirds. It is negative after a long heavy turn. */
+  private long lightLead;
 
   private long arrivals;
   private long turns;
@@ -72,10 +75,11 @@ final class RunQueue {
   }
 
   @Nullable SiteSlot next(long now) {
-    served = lightOrHeavy.isSecondsTurn(light.size(), heavy.size()) ? heavy : light;
-    boolean isBacklogsTurn =
-        served.freshOrBacklog.isSecondsTurn(served.fresh.size(), served.backlog.size());
-    SiteSlot next = isBacklogsTurn ? served.backlog.poll() : served.fresh.poll();
+    if (light.size() == 0 || heavy.size() == 0) {
+      lightLead = 0;
+    }
+    served = heavy.size() > 0 && (light.size() == 0 || lightLead >= 2 * sliceFuel) ? heavy : light;
+    SiteSlot next = served.poll();
     if (next != null) {
       countWait(next, now);
       // The heavy queue counts as one site to the others, since that is all that it costs them.
@@ -103,8 +107,8 @@ final class RunQueue {
 
   /** The fuel that the last turn took. */
   void spent(long fuel) {
-    lightOrHeavy.spent(fuel);
-    served.freshOrBacklog.spent(fuel);
+    lightLead += served == heavy ? -2 * fuel : fuel;
+    served.freshFuel += fuel;
   }
 
   boolean isEmpty() {
@@ -114,12 +118,20 @@ final class RunQueue {
   private final class Queues {
     final PriorityQueue<SiteSlot> fresh = new PriorityQueue<>(RunQueue::compare);
     final PriorityQueue<SiteSlot> backlog = new PriorityQueue<>(RunQueue::compare);
-    final Division freshOrBacklog = new Division();
+    long freshFuel;
 
     // The shortest that they have been in this interval, and in the one before.
     private int shortest;
     private int shortestBefore;
     private long intervalEndsAt = Long.MIN_VALUE;
+
+    @Nullable SiteSlot poll() {
+      if (!backlog.isEmpty() && (fresh.isEmpty() || freshFuel >= 2 * sliceFuel)) {
+        freshFuel = -sliceFuel;
+        return backlog.poll();
+      }
+      return fresh.poll();
+    }
 
     int size() {
       return fresh.size() + backlog.size();
@@ -138,28 +150,6 @@ final class RunQueue {
       }
       shortest = Math.min(shortest, size());
       return Math.min(shortest, shortestBefore);
-    }
-  }
-
-  /**
-   * Divides fuel between two queues, so that the second gets a third of it while both have sites.
-   */
-  private final class Division {
-    /** What the first has had beyond its share. It is negative after a long turn of the second. */
-    private long lead;
-
-    private boolean wasSeconds;
-
-    boolean isSecondsTurn(int firstSize, int secondSize) {
-      if (firstSize == 0 || secondSize == 0) {
-        lead = 0;
-      }
-      wasSeconds = secondSize > 0 && (firstSize == 0 || lead >= 2 * sliceFuel);
-      return wasSeconds;
-    }
-
-    void spent(long fuel) {
-      lead += wasSeconds ? -2 * fuel : fuel;
     }
   }
 

@@ -135,7 +135,7 @@ final class AdmissionQueue {
       report(ticket, run, now);
       double ofNetwork = ticket.networkPressure(hops, now);
       run.inNode.report(ofNetwork, now);
-      exemptions.report(run.token.name, Math.max(ofNetwork, ticket.nodePressure(now)), true, now);
+      exemptions.finished(run.token.name, ofNetwork > 0 ? 1 : ticket.nodePressure(now), now);
       exemptions.leave(ticket);
       running.remove(ticket);
       run.inNode.release(true);
@@ -199,12 +199,14 @@ final class AdmissionQueue {
 
   private void report(Ticket ticket, Running run, long now) {
     run.inNode.report(ticket.nodePressure(now), now);
-    exemptions.report(run.token.name, ticket.nodePressure(now), false, now);
+
     double pressure = ticket.tokenPressure(now);
     if (pressure > 1 && !running.containsKey(run.token.excused)) {
       run.token.excused = ticket;
     }
     run.inToken.report(ticket.equals(run.token.excused) ? 0 : pressure, now);
+    exemptions.report(
+        run.token.name, ticket.nodePressure(now), run.token.window.isCongested(now), now);
   }
 
   private boolean givesUp(Ticket ticket, Token token, long now) {

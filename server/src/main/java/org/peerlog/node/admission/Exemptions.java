@@ -7,12 +7,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a few queries start although the node's {@link Window} is full, if it was another token that
- * shrank it. Workers give a heavy token's sites a queue of their own, so the queues that such a
- * token meets say little about those that others will meet.
+ * Lets a few queries start although the node's {@link Window} is full, if another token's costly
+ * queries shrank it. Workers give a heavy token's sites a queue of their own, so the queues that
+ * such a token meets say little about those that others will meet.
  *
- * <p>A token is exempt while its own queries meet no queue. In a real overload they do, and so
- * nobody is exempt but for one probe a second. Guarded as the {@link AdmissionQueue} is.
+ * <p>A token is exempt while its own queries meet no queue. In a real overload they do, and so it
+ * is not. One of which nothing is known may try, once a second. Guarded as the {@link
+ * AdmissionQueue} is.
  */
 final class Exemptions {
   private static final int MOST_RUNNING = 2;
@@ -30,7 +31,10 @@ final class Exemptions {
 
   private final Map<Object, Evidence> evidence = new HashMap<>();
   private final Set<Ticket> running = new HashSet<>();
-  private @Nullable Object lastToShrink;
+
+  /** The last token to shrink the node's window, if it did so with several costly queries. */
+  private @Nullable Object costlyShrinker;
+
   private long nextProbeAt = Long.MIN_VALUE;
 
   boolean hasRoom() {
@@ -39,7 +43,7 @@ final class Exemptions {
 
   /** Returns whether the query is exempt. If so, it must start, and later {@link #leave}. */
   boolean take(Object token, Ticket ticket, long now) {
-    if (lastToShrink == null || lastToShrink.equals(token)) {
+    if (costlyShrinker == null || costlyShrinker.equals(token)) {
       return false;
     }
     if (evidence.get(token) instanceof Evidence known) {
@@ -52,14 +56,22 @@ final class Exemptions {
     return running.add(ticket);
   }
 
-  /** Low pressure is believed only once the query has finished, since it may have yet to report. */
-  void report(Object token, double pressure, boolean hasFinished, long now) {
+  /**
+   * @param pressure on the node's window, as a running query has met it so far
+   * @param isCostly whether the token's own window is congested, by several costly queries at once
+   */
+  void report(Object token, double pressure, boolean isCostly, long now) {
     if (pressure > 1) {
-      lastToShrink = token;
+      costlyShrinker = isCostly ? token : null;
     }
-    if (pressure >= LOW_PRESSURE || hasFinished) {
-      evidence.put(token, new Evidence(pressure < LOW_PRESSURE, now + EVIDENCE_MILLIS));
+    if (pressure >= LOW_PRESSURE) {
+      finished(token, pressure, now);
     }
+  }
+
+  /** Low pressure is believed only now, since a running query may have yet to report. */
+  void finished(Object token, double pressure, long now) {
+    evidence.put(token, new Evidence(pressure < LOW_PRESSURE, now + EVIDENCE_MILLIS));
   }
 
   /** Harmless for a query that was not exempt. */
