@@ -66,7 +66,7 @@ public final class Compare implements Callable<Integer> {
   @Option(names = "--seconds", description = "Of each trial; a turn has six or more. Default: 5.")
   double seconds = 5;
 
-  @Option(names = "--warm-up", description = "Seconds for Peerlog; a rival's third. Default: 45.")
+  @Option(names = "--warm-up", description = "Seconds; a third for PostgreSQL. Default: 45.")
   double warmUp = 45;
 
   @Option(names = "--common-rate", description = "At which waits are compared. Default: 100.")
@@ -143,9 +143,8 @@ public final class Compare implements Callable<Integer> {
   /** Even a warm system gets a second, in which it does whatever fell due while it was frozen. */
   private void takeTurn(Contender contender) throws IOException, InterruptedException {
     contender.setFrozen(false);
-    boolean isPeerlog = contender.testbed.setup().system() == Setup.Kind.PEERLOG;
-    contender.warmUp(
-        Scenario.seconds(contender.turns.isEmpty() ? warmUp / (isPeerlog ? 1 : 3) : 1));
+    boolean hasJit = contender.testbed.setup().system() != Setup.Kind.POSTGRES;
+    contender.warmUp(Scenario.seconds(contender.turns.isEmpty() ? warmUp / (hasJit ? 1 : 3) : 1));
     Figures figures = contender.takeTurn(Scenario.seconds(seconds), commonRate);
     contender.setFrozen(true);
     String line = Json.MAPPER.writeValueAsString(figures) + "\n";
