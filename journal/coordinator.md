@@ -23,6 +23,8 @@ check ends that query as `evaluation_error` and is logged; it does not stop the 
 Two things are still polled, each by the one query that it concerns: a congested link, every 10 ms, and whether to start over without a suspected
 node, every 25 ms. All queries are visited only when a node is lost or suspected.
 
+Admission still needs a tick, but only the first worker gives it, and only until 10 s after the node's last query. Then the workers sleep until a frame comes.
+
 The simulation no longer ticks either, so a missing timer now shows as a query without a verdict. It also checks that a node which holds nothing has no timer.
 
 ## A node that does not know the origin

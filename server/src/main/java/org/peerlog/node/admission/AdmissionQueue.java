@@ -230,6 +230,10 @@ final class AdmissionQueue {
     return true;
   }
 
+  boolean isEmpty() {
+    return waiting == 0 && running.isEmpty();
+  }
+
   int waiting() {
     return waiting;
   }

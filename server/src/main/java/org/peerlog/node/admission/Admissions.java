@@ -34,6 +34,9 @@ public final class Admissions implements Queries {
   /** How often to call {@link #tick}. */
   public static final long TICK_MILLIS = AdmissionQueue.TICK_MILLIS;
 
+  /** Ticks go on for this long after the last query, while what was learnt from it fades. */
+  private static final long FADE_MILLIS = 10_000;
+
   /** Where admitted queries run. */
   public interface Engines {
     /** Runs the event later, on the thread of that query's engine. */
@@ -50,6 +53,8 @@ public final class Admissions implements Queries {
 
   /** Whoever knows a query's id can send it answers, so ids must not be guessable. */
   private final SecureRandom ids = new SecureRandom();
+
+  private volatile long tickUntil = Long.MIN_VALUE;
 
   /** Decisions are announced outside the lock. */
   private List<Runnable> decided = new ArrayList<>();
@@ -105,6 +110,11 @@ public final class Admissions implements Queries {
     update(now -> admissionQueue.tick(sites, now));
   }
 
+  /** False on a node that has been asked nothing for a while. Only {@link #admit} ends that. */
+  public boolean needsTicks() {
+    return clockMillis.getAsLong() < tickUntil;
+  }
+
   private void update(LongConsumer event) {
     List<Runnable> announcements;
     synchronized (this) {
@@ -112,6 +122,11 @@ public final class Admissions implements Queries {
       event.accept(now);
       if (admissionQueue.waiting() > 0 && hasMemory.getAsBoolean()) {
         admissionQueue.admit(now);
+      }
+      if (!admissionQueue.isEmpty()) {
+        tickUntil = Long.MAX_VALUE;
+      } else if (tickUntil == Long.MAX_VALUE) {
+        tickUntil = now + FADE_MILLIS;
       }
       announcements = decided;
       decided = new ArrayList<>();

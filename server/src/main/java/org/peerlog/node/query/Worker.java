@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
@@ -28,24 +29,31 @@ final class Worker implements EngineHost, Jobs.Job {
   /** The frames that all queries send to one node during a turn share one write. */
   private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** A job must name some time for its next turn, even if it has nothing to do. */
+  private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
+
   /** A flood of frames must not keep deadlines from being noticed. */
   private static final int MAX_EVENTS_IN_A_ROW = 1 << 16;
 
   private final Links links;
   private final Engine engine;
-  private final Consumer<Worker> afterTick;
+  private final Ticked ticked;
   private final Queue<Consumer<Engine>> events = new ConcurrentLinkedQueue<>();
   private final Jobs.Waker waker;
   private volatile boolean running = true;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
   private long nextTick = System.nanoTime();
 
-  /**
-   * @param afterTick runs during this worker's turn
-   */
-  Worker(int number, SiteContext context, Links links, Jobs jobs, Consumer<Worker> afterTick) {
+  private volatile boolean isTicking;
+
+  /** Something that must be told, during this worker's turns, that time has passed. */
+  record Ticked(Runnable tick, BooleanSupplier needsTicks) {
+    static final Ticked NOTHING = new Ticked(() -> {}, () -> false);
+  }
+
+  Worker(int number, SiteContext context, Links links, Jobs jobs, Ticked ticked) {
     this.links = links;
-    this.afterTick = afterTick;
+    this.ticked = ticked;
     this.engine = new Engine(context, this);
     this.waker = jobs.add("query-" + number, this);
   }
@@ -54,12 +62,19 @@ final class Worker implements EngineHost, Jobs.Job {
     waker.wake();
   }
 
+  /** Call it once ticks are needed again. */
+  void resumeTicks() {
+    if (!isTicking) {
+      waker.wake();
+    }
+  }
+
   void submit(Consumer<Engine> event) {
     events.add(event);
     waker.wake();
   }
 
-  /** As of the last tick. */
+  /** As of the last turn. */
   Engine.Footprint footprint() {
     return footprint;
   }
@@ -98,13 +113,19 @@ final class Worker implements EngineHost, Jobs.Job {
       now = System.nanoTime();
       if (now - nextTick >= 0) {
         nextTick = now + TICK_NANOS;
-        footprint = engine.footprint();
-        afterTick.accept(this);
+        ticked.tick.run();
       }
       isIdle = !engine.hasWork() && events.isEmpty();
     } while (!isIdle && now - start < TURN_NANOS);
     links.flush();
-    return isIdle ? Math.min(nextTick, TimeUnit.MILLISECONDS.toNanos(engine.wakesAt())) : now;
+    footprint = engine.footprint();
+    if (!isIdle) {
+      return now;
+    }
+    isTicking = false; // Set first, so that a query that arrives during the check wakes us.
+    isTicking = ticked.needsTicks.getAsBoolean();
+    long wakesAt = TimeUnit.MILLISECONDS.toNanos(engine.wakesAt());
+    return Math.min(wakesAt, isTicking ? nextTick : now + LONGEST_SLEEP_NANOS);
   }
 
   private void guarded(Consumer<Engine> event) {

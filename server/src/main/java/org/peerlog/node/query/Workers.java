@@ -73,7 +73,15 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             memory,
             new ExpansionCache(settings.cacheBytes(), SecretSeed.VALUE));
     for (int i = 0; i < settings.threads(); i++) {
-      workers.add(new Worker(i, context, links, jobs, this::afterTick));
+      workers.add(
+          new Worker(
+              i,
+              context,
+              links,
+              jobs,
+              i == 0
+                  ? new Worker.Ticked(this::tickAdmissions, this::admissionsNeedTicks)
+                  : Worker.Ticked.NOTHING));
     }
     admissions =
         new Admissions(
@@ -99,7 +107,9 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public CompletionStage<Admission> admit(Question question) {
-    return admissions.admit(question);
+    CompletionStage<Admission> admission = admissions.admit(question);
+    workers.getFirst().resumeTicks();
+    return admission;
   }
 
   @Override
@@ -154,10 +164,12 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     return workers.get(Math.floorMod(query, workers.size()));
   }
 
-  private void afterTick(Worker worker) {
-    if (worker.equals(workers.getFirst())) {
-      admissions.tick(total(Engine.Footprint::sites));
-    }
+  private void tickAdmissions() {
+    admissions.tick(total(Engine.Footprint::sites));
+  }
+
+  private boolean admissionsNeedTicks() {
+    return admissions.needsTicks();
   }
 
   private long total(ToLongFunction<Engine.Footprint> measure) {
