@@ -35,6 +35,14 @@ knows its own peer's modes and respects them. It can't know the modes of a peer 
 These were argued, not measured: the first three are wrong or slow by construction. The second attempt uses the same versions and sends no row twice, like any other.
 `ModesTest` has a case for each path above.
 
+## Testing
+
+`tools/simulate --modes` adds modes to the random programs, different at each peer and version. Its oracle treats a call that no order could fit as unreadable,
+and accepts a denial only if some call misses a mode when bodies are run as written. With the second attempt switched off, it failed within 200 seeds. With the current modes
+ignored under `as_of`, it did not fail in 600, so only `ModesTest` and the black-box checks guard that path.
+
+It found one fault. In `?- X > 1, n(X).`, where `n` needs its column, the checker said that nothing gives `X` a value, and did not mention the mode. It now blames the call first.
+
 ## A wrong guess
 
 We first meant to apply the current modes to every call under `as_of`. That would have broken old rules that read their own relation freely, and so made an old

@@ -100,6 +100,7 @@ class RefusalTest {
           ^? n(X).                                  | syntax | `?-`
           .mode ^sorce(+).                          | unknown_relation | did you mean `source`?
           .mode ^e(+).                              | wrong_arity | 2 columns, not 1
+          .mode n(+). p(X) :- X > 1, ^n(X).         | fits_no_mode | n(+)
           .mode n(+). p(X) :- ^n(X).                | fits_no_mode | is n(?), but it must be n(+)
           p(X) :- ^e(X, Y), n(X). .mode n(+). .mode e(+, ?). | fits_no_mode | e(+, ?)
           .mode e(+, ?). .mode e(?, +). p(X) :- ^e(X, X). | fits_no_mode | e(+, ?) or e(?, +)

@@ -72,7 +72,7 @@ public final class Safety {
   private static void check(
       List<Variable> given, List<Term> head, List<Literal> body, Function<Atom, Modes> localModes) {
     var safety = new Safety(given, body, localModes);
-    body.forEach(safety::require);
+    safety.requireAll(body);
     for (Term term : head) {
       safety.require(
           term,
@@ -132,6 +132,16 @@ public final class Safety {
     }
   }
 
+  /** A call that fits no mode binds nothing, so it is blamed before whatever needs its values. */
+  private void requireAll(List<Literal> body) {
+    for (Literal literal : body) {
+      if (literal instanceof Atom atom && atom.peer() == null) {
+        requireInputs(atom);
+      }
+    }
+    body.forEach(this::require);
+  }
+
   private void require(Literal literal) {
     switch (literal) {
       case Atom atom -> requireInputs(atom);
@@ -163,7 +173,7 @@ public final class Safety {
               "bind it outside the braces, or rename it inside them");
         }
         var inside = new Safety(aggregate.groups(), aggregate.body(), localModes);
-        aggregate.body().forEach(inside::require);
+        inside.requireAll(aggregate.body());
         for (Term term : aggregate.terms()) {
           inside.require(term, "before the `:`", "use it in a positive atom inside the braces");
         }
