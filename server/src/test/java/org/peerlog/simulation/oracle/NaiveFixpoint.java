@@ -236,14 +236,15 @@ public final class NaiveFixpoint {
     }
 
     private @Nullable Table workOut(NestedLoops.Call call, Text target) {
-      if (!canCompute(call.atom(), call.known().stream().map(Optional::isPresent).toList())) {
+      if (!canCompute(call.atom(), call.known().get().stream().map(Optional::isPresent).toList())) {
         return null;
       }
       Program program = requireNonNull(peers.get(target)).program();
       var table = new Table();
       for (Rule rule : requireNonNull(program.relation(call.atom().relation())).rules()) {
         table.addAll(
-            new NestedLoops(target, today, new Caller(target, false)).solve(rule, call.known()));
+            new NestedLoops(target, today, new Caller(target, false))
+                .solve(rule, call.known().get()));
       }
       return table;
     }

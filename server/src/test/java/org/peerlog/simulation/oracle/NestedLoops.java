@@ -39,7 +39,7 @@ final class NestedLoops {
       Atom atom,
       Value peer,
       boolean negated,
-      List<Optional<Value>> known,
+      Supplier<List<Optional<Value>>> known,
       Supplier<List<Boolean>> mostGiven) {}
 
   /** Where the rows are. */
@@ -191,7 +191,8 @@ final class NestedLoops {
   private void match(Atom atom, boolean negated, Runnable then) {
     Value peer = atom.peer() == null ? self : requireNonNull(value(atom.peer()));
     List<Term> terms = atom.arguments();
-    List<Optional<Value>> known = terms.stream().map(t -> Optional.ofNullable(value(t))).toList();
+    Supplier<List<Optional<Value>>> known =
+        () -> terms.stream().map(t -> Optional.ofNullable(value(t))).toList();
     Table table =
         tables.read(
             new Call(
