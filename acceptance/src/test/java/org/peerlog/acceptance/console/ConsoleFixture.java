@@ -1,14 +1,12 @@
 package org.peerlog.acceptance.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -40,9 +38,6 @@ abstract class ConsoleFixture {
   /** When the demo's expired certificates ran out. */
   static String expiry = "";
 
-  /** Small, so that a test can use up a node's budget for request bodies. */
-  static final int BODY_LIMIT_BYTES = 64 << 10;
-
   private static final int PATIENCE_MILLIS = 60_000;
 
   static LocalCluster cluster;
@@ -58,8 +53,6 @@ abstract class ConsoleFixture {
     List<Demo.Member> members = Demo.members(today);
     cluster = LocalCluster.init(scratch, members.stream().map(Demo.Member::name).toList(), 4);
     for (LocalNode node : cluster.nodes()) {
-      Files.writeString(
-          node.folder().resolve("node.conf"), "\nhttp.body = " + BODY_LIMIT_BYTES + "\n", APPEND);
       node.start();
     }
     chromium = new Chromium();
