@@ -2,6 +2,7 @@ package org.peerlog.access;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -24,6 +26,9 @@ public final class TokenFile {
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .build();
+
+  /** In the first format, the file was the bare list. */
+  private record Contents(List<Token> tokens) {}
 
   private final Path path;
 
@@ -48,14 +53,19 @@ public final class TokenFile {
       return List.of();
     }
     try {
-      return List.of(JSON.readValue(path.toFile(), Token[].class));
+      JsonNode file = JSON.readTree(path.toFile());
+      return file.isArray()
+          ? Stream.of(JSON.treeToValue(file, Token[].class)).map(Token::fromFirstFormat).toList()
+          : JSON.readValue(path.toFile(), Contents.class).tokens();
     } catch (JsonProcessingException e) {
       throw new IOException(path + " is damaged; restore it from the peer's other copy", e);
     }
   }
 
   public void write(Collection<Token> tokens) throws IOException {
-    replace(path, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(tokens));
+    replace(
+        path,
+        JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(new Contents(List.copyOf(tokens))));
   }
 
   /** The primary's list, which a replica keeps beside its own. Null if there is none. */

@@ -24,8 +24,10 @@ public record OwnerFolder(Path root) {
    */
   public Placement place(
       String peer, JoinRequest primary, JoinRequest replica, boolean keepTokens) {
-    var first = Placement.Host.of(primary);
-    var second = Placement.Host.of(replica);
+    return place(peer, Placement.Host.of(primary), Placement.Host.of(replica), keepTokens);
+  }
+
+  Placement place(String peer, Placement.Host first, Placement.Host second, boolean keepTokens) {
     if (first.key().equals(second.key())) {
       throw new ConfigException("the two copies of " + peer + " must be on different nodes");
     }

@@ -47,17 +47,25 @@ public final class SignedDirectory {
    * @param authority a key of the authority's. No earlier one is believed.
    */
   public static SignedDirectory verify(String text, X509Certificate authority) {
-    int end = text.lastIndexOf("\n" + SIGNATURE) + 1;
-    String body = text.substring(0, end);
-    AuthorityChain chain = AuthorityChain.read(body, authority);
-    if (end == 0
+    AuthorityChain chain = AuthorityChain.read(body(text), authority);
+    return new SignedDirectory(text, Register.parse(signedBody(text, chain.latest())), chain);
+  }
+
+  /** All that comes before the signature, which must be this signer's. */
+  static String signedBody(String text, X509Certificate signer) {
+    String body = body(text);
+    if (body.isEmpty()
         || !Keys.verify(
-            chain.latest().getPublicKey(), body.getBytes(UTF_8), signature(text, end))) {
+            signer.getPublicKey(), body.getBytes(UTF_8), signature(text, body.length()))) {
       throw new TrustException(
           "the directory was changed after signing, or is not signed by this consortium's"
               + " authority; get a fresh copy from the administrator");
     }
-    return new SignedDirectory(text, Register.parse(body), chain);
+    return body;
+  }
+
+  private static String body(String text) {
+    return text.substring(0, text.lastIndexOf("\n" + SIGNATURE) + 1);
   }
 
   private static byte[] signature(String text, int line) {
