@@ -61,6 +61,11 @@ sort, but the engine still finds every row, and still remembers each in order to
 A warning line, an HTTP trailer, or a connection that is dropped at the end would each let rows stream. But a spreadsheet ignores trailers, and many scripts keep
 what they have received. So the node holds the file until the verdict, and an incomplete answer is an error with no rows. The million rows above took 1.8 s as CSV.
 
+## Whether the simulation would notice
+
+The oracle has its own arithmetic, on whole counts of 10^-18. Three faults were put into the engine in turn. Rounding toward zero failed seed 40, and a fixed `today` failed
+seed 4. Allowing an order between kinds failed only at seed 1,881, so `ValuesTest` covers that directly as well.
+
 ## What went wrong
 
 - The JDK's `indexOf` takes quadratic time on texts that are chosen for it, and its case mappings look at a letter's neighbours. A rule's author chooses the

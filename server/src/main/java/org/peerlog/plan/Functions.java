@@ -26,6 +26,9 @@ final class Functions {
   /** Looking at each character costs as much as copying this many bytes. */
   private static final long SEARCH_COST = 16;
 
+  /** One comparison may hold hundreds of functions or operations on decimals, so each pays. */
+  private static final int CALL_STEPS = 2;
+
   private static final int NEXT_LINE = 0x85;
 
   private Functions() {}
@@ -121,6 +124,7 @@ final class Functions {
   }
 
   private static Value onDecimals(Expression.Operator operator, BigDecimal a, BigDecimal b) {
+    Fuel.spend(CALL_STEPS, 0);
     return rounded(
         switch (operator) {
           case ADD -> a.add(b);
@@ -158,6 +162,7 @@ final class Functions {
    * @param second ignored by a function of one argument
    */
   static Value apply(Expression.Function function, Value first, Value second) {
+    Fuel.spend(CALL_STEPS, 0);
     if (first instanceof Text text) {
       Fuel.spendOnBytes(SEARCH_COST * text.utf8().length);
     }
