@@ -104,7 +104,7 @@ class ValuesIT {
             "Part,Expires,Grams",
             "moon,9999-12-31,9223372036854775807.999999999999999999",
             "dust,2027-03-01,0.000000000000000001",
-            "=bolt,2026-12-31,3");
+            "'=bolt,2026-12-31,3");
     assertThat(peerlog("verify", record).expect(0).out())
         .contains("exactly its 3 rows", "as if the date were 2020-02-02");
 
