@@ -2,16 +2,24 @@ package org.peerlog;
 
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.AndFullName.Predicates.fullNameMatching;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +33,35 @@ class ArchitectureTest {
   @Test
   void packagesFormNoCycles() {
     slices().matching("org.peerlog.(**)").should().beFreeOfCycles().check(PEERLOG);
+  }
+
+  /** A nested class counts as the class that it is in. */
+  @Test
+  void noCycleAmongTheEnginesClassesHasMoreThanThree() {
+    Map<String, Set<String>> uses = new HashMap<>();
+    for (JavaClass each : PEERLOG.that(resideInAPackage("org.peerlog.engine.."))) {
+      each.getDirectDependenciesFromSelf().stream()
+          .map(dependency -> outermost(dependency.getTargetClass().getBaseComponentType()))
+          .forEach(uses.computeIfAbsent(outermost(each), _ -> new HashSet<>())::add);
+    }
+    for (String name : uses.keySet()) {
+      assertThat(reachable(name, uses))
+          .filteredOn(other -> reachable(other, uses).contains(name))
+          .hasSizeLessThanOrEqualTo(3);
+    }
+  }
+
+  private static Set<String> reachable(String start, Map<String, Set<String>> uses) {
+    Set<String> reached = new HashSet<>(Set.of(start));
+    var next = new ArrayDeque<>(reached);
+    while (next.poll() instanceof String name) {
+      uses.getOrDefault(name, Set.of()).stream().filter(reached::add).forEach(next::add);
+    }
+    return reached;
+  }
+
+  private static String outermost(JavaClass nested) {
+    return nested.getName().replaceFirst("\\$.*", "");
   }
 
   @Test

@@ -65,6 +65,20 @@ class PrivacyTest {
     }
   }
 
+  /** Both callers pass on the same return address, so their calls have the same header. */
+  @Test
+  void aCallerThatIsNotListedGainsNothingFromFollowingOneThatIs() {
+    var peers =
+        new Peers(
+            "",
+            ".export far. far(X) :- price@d(1, X). far(X) :- far@c(X).",
+            ".export far. far(X) :- price@d(2, X).",
+            ".export price to a, b. price(1, open). price(2, classified).");
+    var answer = peers.asAuditor("?- far@b(X).");
+    assertThat(answer.missing()).containsExactly("d denied");
+    assertThat(answer.rows()).containsExactly("open");
+  }
+
   /** This shows that the next test can fail. */
   @ParameterizedTest
   @ValueSource(

@@ -1,0 +1,138 @@
+package org.peerlog.engine.evaluation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.EngineLimits;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Index;
+import org.peerlog.memory.MemoryBudget;
+import org.peerlog.plan.Adornment;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.Plan;
+import org.peerlog.plan.compiler.Planner;
+import org.peerlog.store.Page;
+import org.peerlog.store.Snapshot;
+import org.peerlog.value.Date;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/** When a remembered expansion may stand in for the interpreter. */
+class EvaluatorTest {
+  private static final Program RULES =
+      Program.parse(
+          """
+          .decl stock(item: int).
+          total(N) :- N = count { X : stock(X) }.
+          .mode share(+, ?).
+          share(K, S) :- total(N), S = N / K.
+          """);
+
+  private final Workspace workspace = new Workspace(new ExpansionCache(1 << 16, 1));
+  private final Planner planner = Planner.of(RULES);
+  private int reads;
+
+  @Test
+  void aLaterQueryReadsNothingAndStillCountsTheFactsThatItsAnswerRestsOn() {
+    assertThat(share(query(new Stock(1, 1, 6)), 2)).isEqualTo("[3]");
+    PeerContext later = query(new Stock(1, 1, 6));
+    assertThat(share(later, 2)).isEqualTo("[3]");
+    assertThat(reads).isEqualTo(1);
+    assertThat(later.takeWork().factsRead()).isEqualTo(6);
+  }
+
+  @Test
+  void peersThatShareAPlanDoNotShareItsExpansions() {
+    assertThat(share(query(new Stock(1, 1, 6)), 2)).isEqualTo("[3]");
+    assertThat(share(query(new Stock(2, 1, 8)), 2)).isEqualTo("[4]");
+  }
+
+  /** The second binding reuses the query's costly total, and so makes no lookup of its own. */
+  @Test
+  void aWriteSpoilsAnExpansionThatRestsOnAnEarlierInlineCall() {
+    PeerContext first = query(new Stock(1, 1, 1000));
+    assertThat(share(first, 2)).isEqualTo("[500]");
+    assertThat(share(first, 4)).isEqualTo("[250]");
+    assertThat(reads).isEqualTo(1);
+    assertThat(share(query(new Stock(1, 2, 800)), 4)).isEqualTo("[200]");
+  }
+
+  private PeerContext query(Snapshot snapshot) {
+    var peer = new Peer(0, Value.of("a"), 0, 1);
+    var query =
+        new QueryContext(
+            new Directory(1, List.of(), List.of()),
+            peer,
+            requireNonNull(Date.ofEpochDay(0)),
+            EngineLimits.usual(0),
+            new MemoryBudget(1 << 20).open(0, "tester"),
+            workspace);
+    return new PeerContext(query, peer, snapshot, planner, _ -> {});
+  }
+
+  private String share(PeerContext peer, long divisor) {
+    var goal = new Goal("share", new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
+    Plan plan = requireNonNull(planner.plan(goal));
+    var evaluator = new Evaluator(peer, plan);
+    Row binding = Row.of(Value.of(divisor));
+    var in = evaluator.expand(binding, evaluator.hash(binding)).effects().reader();
+    List<String> answers = new ArrayList<>();
+    while (in.remaining() > 0) {
+      assertThat(in.getInt()).isEqualTo(Expansion.ANSWER);
+      answers.add(in.getRow(new Row()).toString());
+    }
+    return String.join(" ", answers);
+  }
+
+  /** Every version writes to the one relation. */
+  private final class Stock implements Snapshot {
+    private final long generation;
+    private final long version;
+    private final int items;
+
+    Stock(long generation, long version, int items) {
+      this.generation = generation;
+      this.version = version;
+      this.items = items;
+    }
+
+    @Override
+    public long generation() {
+      return generation;
+    }
+
+    @Override
+    public long version() {
+      return version;
+    }
+
+    @Override
+    public Program program() {
+      return RULES;
+    }
+
+    @Override
+    public Program currentProgram() {
+      return RULES;
+    }
+
+    @Override
+    public boolean isUnchanged(int keyHash, long otherVersion) {
+      return otherVersion == version;
+    }
+
+    @Override
+    public Page read(Index index, Value[] key) {
+      reads++;
+      return new Page(
+          LongStream.range(0, items).mapToObj(Value::of).toArray(Value[]::new), items, null);
+    }
+  }
+}
