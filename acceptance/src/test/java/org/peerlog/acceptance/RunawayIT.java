@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoublePredicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -73,6 +75,27 @@ class RunawayIT {
   @ValueSource(strings = {"?- up@p1(X), up@p2(X), X < 0.", "?- big(X), big(Y), big(Z)."})
   void tablesOrRowsWithoutEndAreALimitAndHarmNoOtherQuery(String query) throws Exception {
     assertThat(reasonsAmidOtherQueries(Query.of(query).within(PATIENCE))).containsOnly("limit");
+  }
+
+  /** Each row is found twice, and the answer takes several times the memory that requests have. */
+  @Test
+  void anAnswerLargerThanMemorySpillsToDiskAndIsExact() throws Exception {
+    var seen = new BitSet();
+    var rows = new AtomicInteger();
+    Query query = Query.of("?- big(X), big(Y), digit(_D), _D < 2, Z = _D / 2.").within(PATIENCE);
+    Outcome outcome =
+        cluster.owner("p0").stream(
+            query,
+            batch -> {
+              rows.addAndGet(batch.size());
+              for (List<Object> row : batch) {
+                seen.set(
+                    1000 * ((Number) row.get(0)).intValue() + ((Number) row.get(1)).intValue());
+              }
+            });
+    assertThat(outcome).isInstanceOf(Outcome.Complete.class);
+    assertThat(rows).hasValue(1_000_000);
+    assertThat(seen.cardinality()).isEqualTo(1_000_000);
   }
 
   @Test

@@ -130,6 +130,15 @@ public final class Settings {
               "Memory for all requests: their bodies, plans, tables, unread answers and writes. 0:"
                   + " half of the heap."));
 
+  public static final Setting<Long> REQUEST_SPILL =
+      add(
+          bytes(
+              "request.spill",
+              "0",
+              0,
+              "Disk for the answers that are too large for memory, all together. 0: four times"
+                  + " request.memory."));
+
   public static final Setting<Long> QUERY_CACHE =
       add(
           bytes(

@@ -1,5 +1,6 @@
 package org.peerlog.memory;
 
+import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #isRevoked}, or use {@link #onRevoked}, and then end promptly.
  */
 public final class MemoryAccount implements AutoCloseable {
+  private static final int SPILL_DIVISOR = 8;
+
   final int member;
   final String asker;
 
@@ -35,6 +38,8 @@ public final class MemoryAccount implements AutoCloseable {
 
   private final MemoryBudget budget;
   private volatile @Nullable Runnable whenRevoked;
+
+  private SpillSpace.@Nullable Area spilled;
 
   enum State {
     OPEN,
@@ -97,6 +102,26 @@ public final class MemoryAccount implements AutoCloseable {
     return budget.heldBytes() > budget.limitBytes() / 2;
   }
 
+  /** Whether it holds so much that what can spill to disk should begin to. */
+  public boolean shouldSpill() {
+    return taken > budget.limitBytes() / SPILL_DIVISOR;
+  }
+
+  /**
+   * Memory outside the heap, which lasts until the account is closed and is not counted in it. Null
+   * if the node has no room for it. After the close, its use throws an {@link
+   * IllegalStateException}.
+   */
+  public synchronized @Nullable MemorySegment spill(int bytes) {
+    if (state != State.OPEN) {
+      return null;
+    }
+    if (spilled == null) {
+      spilled = budget.spillSpace.open();
+    }
+    return spilled.allocate(bytes);
+  }
+
   public boolean isRevoked() {
     return state == State.REVOKED;
   }
@@ -113,6 +138,12 @@ public final class MemoryAccount implements AutoCloseable {
   @Override
   public void close() {
     budget.close(this);
+    synchronized (this) {
+      if (spilled != null) {
+        spilled.close();
+        spilled = null;
+      }
+    }
   }
 
   void revoke() {

@@ -27,6 +27,8 @@ public final class MemoryBudget {
   private static final long SMALLEST_STEP_BYTES = 16 << 10;
   private static final long LARGEST_STEP_BYTES = 1 << 20;
 
+  final SpillSpace spillSpace;
+
   private final long capacityBytes;
   private final long limitBytes;
   private final long smallestStepBytes;
@@ -52,6 +54,11 @@ public final class MemoryBudget {
   }
 
   public MemoryBudget(long capacityBytes) {
+    this(capacityBytes, SpillSpace.NONE);
+  }
+
+  public MemoryBudget(long capacityBytes, SpillSpace spillSpace) {
+    this.spillSpace = spillSpace;
     this.capacityBytes = capacityBytes;
     this.limitBytes = capacityBytes / 4 * 3;
     this.smallestStepBytes = Math.min(SMALLEST_STEP_BYTES, capacityBytes >> 14);

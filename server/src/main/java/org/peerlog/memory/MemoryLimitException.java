@@ -20,7 +20,7 @@ public final class MemoryLimitException extends RuntimeException {
     return new MemoryLimitException(true);
   }
 
-  static MemoryLimitException nodeIsFull() {
+  public static MemoryLimitException nodeIsFull() {
     return new MemoryLimitException(false);
   }
 

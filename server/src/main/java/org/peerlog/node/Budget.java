@@ -2,6 +2,7 @@ package org.peerlog.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Setting;
 import org.peerlog.config.Settings;
@@ -27,16 +28,23 @@ final class Budget {
 
   private final NodeFolder folder;
   private final MemoryBudget requests;
+  private final SpillFiles spillFiles;
   private final long heapBytes = Runtime.getRuntime().maxMemory();
   private final int cores = Runtime.getRuntime().availableProcessors();
 
-  Budget(NodeFolder folder) {
+  Budget(NodeFolder folder, Path data) {
     this.folder = folder;
-    this.requests = new MemoryBudget(bytes(Settings.REQUEST_MEMORY, heapBytes / 2));
+    long requestBytes = bytes(Settings.REQUEST_MEMORY, heapBytes / 2);
+    this.spillFiles = new SpillFiles(data, bytes(Settings.REQUEST_SPILL, 4 * requestBytes));
+    this.requests = new MemoryBudget(requestBytes, spillFiles);
   }
 
   MemoryBudget requests() {
     return requests;
+  }
+
+  long spilledBytes() {
+    return spillFiles.usedBytes();
   }
 
   StoreSettings stores() {

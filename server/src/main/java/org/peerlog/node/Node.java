@@ -58,9 +58,9 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
-  private Node(NodeFolder folder) {
+  private Node(NodeFolder folder, Path data) {
     this.folder = folder;
-    this.budget = new Budget(folder);
+    this.budget = new Budget(folder, data);
   }
 
   /**
@@ -70,9 +70,10 @@ public final class Node implements AutoCloseable {
    * @throws ConfigException with what an operator must put right
    */
   public static Node start(Path folder, @Nullable Path data) {
-    var node = new Node(NodeFolder.open(folder));
+    Path dataFolder = data != null ? data : folder.resolve("data");
+    var node = new Node(NodeFolder.open(folder), dataFolder);
     try {
-      node.open(data != null ? data : folder.resolve("data"));
+      node.open(dataFolder);
       return node;
     } catch (IOException | StoreFailedException e) {
       node.close();
@@ -206,6 +207,9 @@ public final class Node implements AutoCloseable {
   }
 
   private void measureProcess() {
+    Gauge.builder("peerlog.request.spilled", budget::spilledBytes)
+        .baseUnit("bytes")
+        .register(metrics);
     Gauge.builder("peerlog.request.memory", budget.requests(), MemoryBudget::heldBytes)
         .description("Memory that queries, bodies, answers and writes have reserved")
         .baseUnit("bytes")

@@ -123,6 +123,16 @@ public final class Plan {
     return readsFacts;
   }
 
+  /** Whether its answers are just the stored facts that match its binding, one for each. */
+  public boolean givesStoredFacts() {
+    Adornment adornment = goal.adornment();
+    return roots.length == 1
+        && roots[0].step() instanceof Step.Lookup lookup
+        && lookup.index().relation().equals(goal.relation())
+        && selfContained
+        && adornment.given() + adornment.wanted() == adornment.arity();
+  }
+
   /** No other plan in this process has the same. */
   public long serial() {
     return serial;

@@ -115,6 +115,18 @@ public final class RowSet {
     return size - 1;
   }
 
+  /**
+   * Keeps a row that need never be found again, and returns its number. This saves the wait for the
+   * hash table's memory.
+   */
+  public int addUnindexed(Row row) {
+    if (size == locations.length) {
+      grow();
+    }
+    locations[size] = append(0, row);
+    return size++;
+  }
+
   /** The row's number, or -1 if it is absent. */
   public int find(long tag, Row row) {
     return size == 0 ? -1 : (int) slots[slotOf(hash(tag, row), tag, row)] - 1;

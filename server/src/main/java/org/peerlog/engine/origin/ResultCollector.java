@@ -10,7 +10,6 @@ import java.util.function.IntFunction;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.memory.MemoryAccount;
@@ -18,7 +17,7 @@ import org.peerlog.value.Row;
 
 /** What a query has come to so far, over all its attempts: rows, versions and costs. */
 final class ResultCollector {
-  private final RowSet rows;
+  private final DistinctRows rows;
   private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
   private long rowsDelivered;
   private long messages;
@@ -36,7 +35,7 @@ final class ResultCollector {
   }
 
   ResultCollector(MemoryAccount memory) {
-    this.rows = RowSet.sharingLongValues(memory);
+    this.rows = new DistinctRows(memory);
   }
 
   /** Returns false if the report rests on another version of some peer than earlier ones did. */
@@ -69,13 +68,7 @@ final class ResultCollector {
 
   /** Gives the listener those rows that it has not had. */
   void deliver(List<Row> found, AnswerListener listener) {
-    List<Row> fresh = new ArrayList<>(found.size());
-    rows.prefetch(found.size());
-    for (Row row : found) {
-      if (RowSet.isNew(rows.add(0, row))) {
-        fresh.add(row);
-      }
-    }
+    List<Row> fresh = rows.addAll(found);
     if (!fresh.isEmpty()) {
       rowsDelivered += fresh.size();
       listener.rows(fresh);

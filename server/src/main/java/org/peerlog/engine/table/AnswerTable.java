@@ -16,7 +16,8 @@ import org.peerlog.value.Row;
  *
  * <p>Invariant: a binding that makes calls is expanded only once, and a later caller subscribes to
  * its answers. This is what ends a recursion. A binding that is cheap and makes no calls is not
- * kept, since expanding it again costs less than a table would.
+ * kept, since expanding it again costs less than a table would. Nor is a very long read of stored
+ * facts, which has no repeats to drop, and may be larger than memory.
  */
 public final class AnswerTable extends GoalTable {
   private static final int CHEAP_FUEL = 128;
@@ -41,7 +42,7 @@ public final class AnswerTable extends GoalTable {
       }
     }
     Expansion expansion = evaluator.expand(binding, hash);
-    if (plan().isSelfContained() && expansion.isFinal() && expansion.fuel() <= CHEAP_FUEL) {
+    if (isNotWorthKeeping(expansion)) {
       apply(expansion, caller);
       return Outcome.of(expansion);
     }
@@ -60,6 +61,12 @@ public final class AnswerTable extends GoalTable {
     apply(expansion, subgoal);
     subgoal.outcome = Outcome.of(expansion);
     return subgoal.outcome;
+  }
+
+  private boolean isNotWorthKeeping(Expansion expansion) {
+    return expansion.isFinal()
+        ? plan().isSelfContained() && expansion.fuel() <= CHEAP_FUEL
+        : plan().givesStoredFacts();
   }
 
   private final class TabledSubgoal extends Subgoal {

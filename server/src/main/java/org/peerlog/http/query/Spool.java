@@ -1,5 +1,6 @@
 package org.peerlog.http.query;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,8 +20,8 @@ import org.peerlog.value.Text;
 
 /**
  * The lines of one answer that have not been sent. The engine is never made to wait for a client,
- * since its tables at every peer would wait too; so the lines wait here, in the request's account.
- * Not thread-safe.
+ * since its tables at every peer would wait too; so the lines wait here, in the request's account,
+ * and if there are many, on disk. Not thread-safe.
  *
  * <p>A line is a list of pieces, and a long text is one piece that all its rows share. So a note of
  * 30 KB that is joined with 60,000 parts takes 30 KB here, and not the 1.8 GB that it takes to
@@ -60,6 +61,7 @@ final class Spool {
   private AnswerLines lines;
   private long unsentBytes;
   private long longTextBytes;
+  private long spilledBytes;
   private long uncutBytes;
   private int uncutRows;
   private boolean isStreaming;
@@ -106,7 +108,7 @@ final class Spool {
   void cut() {
     if (lines.size() > 0) {
       ByteBuffer last = lines.take();
-      uncut.add(piece(last, last.capacity(), true, uncutRows));
+      uncut.add(ownPiece(last, true, uncutRows));
       pieces.addAll(uncut);
       unsentBytes += uncutBytes;
       uncut.clear();
@@ -124,7 +126,7 @@ final class Spool {
     for (int size = 0; size < PART_BYTES && pieces.peek() instanceof Piece piece; ) {
       ByteBuffer from = piece.bytes;
       int length = from.remaining() > 2 * PART_BYTES ? PART_BYTES : from.remaining();
-      bytes.add(from.slice(from.position(), length));
+      bytes.add(onHeap(from.slice(from.position(), length)));
       from.position(from.position() + length);
       size += length;
       unsentBytes -= length;
@@ -150,7 +152,7 @@ final class Spool {
 
   /** How much more there is to send than the request holds, because rows share long texts. */
   long repeatedBytes() {
-    return unsentBytes - memory.reservedBytes();
+    return unsentBytes - memory.reservedBytes() - spilledBytes;
   }
 
   /** Drops all lines but the columns, and the rest of a line that is partly sent. */
@@ -177,7 +179,7 @@ final class Spool {
    */
   List<ByteBuffer> finish(Verdict verdict, Date today, String queryId, boolean wantsProfile) {
     List<ByteBuffer> last = new ArrayList<>(1);
-    uncut.forEach(piece -> last.add(piece.bytes));
+    uncut.forEach(piece -> last.add(onHeap(piece.bytes)));
     last.add(lines.finish(verdict, today, queryId, wantsProfile));
     return last;
   }
@@ -194,8 +196,26 @@ final class Spool {
       longTexts.put(text, escaped);
       longTextBytes += kept + copy;
     }
-    uncut.add(piece(before, before.capacity(), false, 0));
+    uncut.add(ownPiece(before, false, 0));
     uncut.add(piece(ByteBuffer.wrap(escaped), 0, false, 0));
+  }
+
+  /** A piece that no other line shares. Once much is waiting, it is moved to disk. */
+  private Piece ownPiece(ByteBuffer bytes, boolean endsLine, int rows) {
+    if (memory.shouldSpill() && memory.spill(bytes.remaining()) instanceof MemorySegment disk) {
+      try {
+        spilledBytes += disk.byteSize();
+        return piece(disk.asByteBuffer().put(bytes).flip(), 0, endsLine, rows);
+      } catch (IllegalStateException _) { // The request has just ended, on another thread.
+        throw MemoryLimitException.nodeIsFull();
+      }
+    }
+    return piece(bytes, bytes.capacity(), endsLine, rows);
+  }
+
+  /** The socket may hold on to a part for longer than the request's spilled memory lasts. */
+  private static ByteBuffer onHeap(ByteBuffer bytes) {
+    return bytes.isDirect() ? ByteBuffer.allocate(bytes.remaining()).put(bytes).flip() : bytes;
   }
 
   private Piece piece(ByteBuffer bytes, long ownBytes, boolean endsLine, int rows) {

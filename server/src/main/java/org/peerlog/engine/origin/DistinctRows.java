@@ -1,0 +1,136 @@
+package org.peerlog.engine.origin;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Row;
+import org.peerlog.value.SecretSeed;
+
+/**
+ * The rows of an answer that have been sent, so that none is sent twice. The first are kept on the
+ * heap. Once those take much of the node's memory, the rest go into a hash table that is spilled to
+ * disk. That table is in partitions which grow one at a time, so no pause is long.
+ */
+final class DistinctRows {
+  private static final int PARTITIONS = 64;
+  private static final int FIRST_SLOTS = 16;
+
+  /** A slot holds some bits of a row's hash, the number of its block, and its offset there. */
+  private static final int OFFSET_BITS = 20;
+
+  private static final int LOCATION_BITS = 40;
+
+  private final MemoryAccount memory;
+  private final RowSet onHeap;
+  private final List<Partition> partitions = new ArrayList<>(0);
+
+  /** The spilled rows, each after its length. */
+  private final List<MemorySegment> blocks = new ArrayList<>(0);
+
+  private int blockUsed;
+
+  private static final class Partition {
+    MemorySegment slots;
+    long size;
+
+    Partition(MemorySegment slots) {
+      this.slots = slots;
+    }
+  }
+
+  DistinctRows(MemoryAccount memory) {
+    this.memory = memory;
+    this.onHeap = RowSet.sharingLongValues(memory);
+  }
+
+  /** Adds the rows, and returns those that are new. */
+  List<Row> addAll(List<Row> rows) {
+    List<Row> fresh = new ArrayList<>(rows.size());
+    onHeap.prefetch(rows.size());
+    for (Row row : rows) {
+      if (partitions.isEmpty() ? RowSet.isNew(onHeap.add(0, row)) : addSpilled(row)) {
+        fresh.add(row);
+      }
+    }
+    while (partitions.size() < PARTITIONS && (!partitions.isEmpty() || memory.shouldSpill())) {
+      partitions.add(new Partition(allocate(FIRST_SLOTS * Long.BYTES)));
+    }
+    return fresh;
+  }
+
+  private boolean addSpilled(Row row) {
+    if (onHeap.find(0, row) >= 0) {
+      return false;
+    }
+    long hash = row.hash(SecretSeed.VALUE);
+    Partition partition = partitions.get((int) hash & (PARTITIONS - 1));
+    long mask = partition.slots.byteSize() / Long.BYTES - 1;
+    long at = (hash >>> LOCATION_BITS) & mask;
+    for (long slot; (slot = partition.slots.getAtIndex(JAVA_LONG, at)) != 0; at = (at + 1) & mask) {
+      if ((slot ^ hash) >>> LOCATION_BITS == 0 && holds(slot, row)) {
+        return false;
+      }
+    }
+    partition.slots.setAtIndex(
+        JAVA_LONG, at, hash >>> LOCATION_BITS << LOCATION_BITS | append(row));
+    if (++partition.size > mask / 4 * 3) {
+      partition.slots = doubled(partition.slots);
+    }
+    return true;
+  }
+
+  private boolean holds(long slot, Row row) {
+    long location = slot & ((1L << LOCATION_BITS) - 1);
+    MemorySegment block = blocks.get((int) (location >> OFFSET_BITS) - 1);
+    long from = (location & ((1 << OFFSET_BITS) - 1)) + Integer.BYTES;
+    return block.get(JAVA_INT_UNALIGNED, from - Integer.BYTES) == row.length()
+        && bytesOf(row).mismatch(block.asSlice(from, row.length())) < 0;
+  }
+
+  /** Returns the row's location, in which blocks count from 1, so that it is never 0. */
+  private long append(Row row) {
+    int needed = Integer.BYTES + row.length();
+    if (blocks.isEmpty() || blockUsed + needed > blocks.getLast().byteSize()) {
+      blocks.add(allocate(Math.max(needed, 1 << Math.min(8 + blocks.size(), OFFSET_BITS))));
+      blockUsed = 0;
+    }
+    blocks.getLast().set(JAVA_INT_UNALIGNED, blockUsed, row.length());
+    blocks.getLast().asSlice(blockUsed + Integer.BYTES).copyFrom(bytesOf(row));
+    blockUsed += needed;
+    return (long) blocks.size() << OFFSET_BITS | (blockUsed - needed);
+  }
+
+  private MemorySegment doubled(MemorySegment old) {
+    MemorySegment slots = allocate(Math.toIntExact(2 * old.byteSize()));
+    long mask = slots.byteSize() / Long.BYTES - 1;
+    for (long i = 0; i < old.byteSize() / Long.BYTES; i++) {
+      long slot = old.getAtIndex(JAVA_LONG, i);
+      long at = (slot >>> LOCATION_BITS) & mask;
+      while (slot != 0 && slots.getAtIndex(JAVA_LONG, at) != 0) {
+        at = (at + 1) & mask;
+      }
+      if (slot != 0) {
+        slots.setAtIndex(JAVA_LONG, at, slot);
+      }
+    }
+    return slots;
+  }
+
+  /** When the disk has no room, the heap is used for as long as that has. */
+  private MemorySegment allocate(int bytes) {
+    if (memory.spill(bytes) instanceof MemorySegment mapped) {
+      return mapped;
+    }
+    memory.reserve(bytes);
+    return MemorySegment.ofArray(new long[Math.ceilDiv(bytes, Long.BYTES)]).asSlice(0, bytes);
+  }
+
+  private static MemorySegment bytesOf(Row row) {
+    return MemorySegment.ofArray(row.bytes()).asSlice(row.from(), row.length());
+  }
+}

@@ -1,0 +1,39 @@
+package org.peerlog.engine.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryBudget;
+import org.peerlog.memory.NativeSpillSpace;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+class DistinctRowsTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void passesEachRowOnceThoughTheyTakeManyTimesItsMemory() {
+    try (MemoryAccount memory = new MemoryBudget(1 << 20, new NativeSpillSpace()).open(0, "a")) {
+      var distinct = new DistinctRows(memory);
+      Set<Row> seen = new HashSet<>();
+      for (int batch = 0; batch < 3000; batch++) {
+        boolean hasHugeRows = batch > 1000 && batch % 500 == 0;
+        List<Row> rows =
+            Stream.generate(() -> row(hasHugeRows)).limit(hasHugeRows ? 5 : 100).toList();
+        assertThat(distinct.addAll(rows)).isEqualTo(rows.stream().filter(seen::add).toList());
+      }
+      assertThat(seen).hasSizeBetween(100_000, 250_000);
+    }
+  }
+
+  private Row row(boolean isHuge) {
+    int number = random.nextInt(isHuge ? 4 : 200_000);
+    return Row.of(Value.of(number), Value.of("x".repeat(isHuge ? 1 << 20 : number % 40)));
+  }
+}
