@@ -35,7 +35,7 @@ other nodes would suspect this one after 250 ms, and its replication would stop 
 | Accept that | Not built. A node whose data is larger than its memory would be taken for dead whenever it is useful. |
 | Pings on a connection of their own | Not built. A pong would no longer prove that the frames before the ping arrived, which `Links` promises. |
 | Leader and followers: wake another thread to watch the sockets before each turn | Not built. That is the very wake-up that we want to save. |
-| **A standby thread that looks every 40 ms** | If a turn has lasted 10 ms, it serves the sockets until the turn ends, and moves other workers to their own threads. It cost 0.6% of the CPU. |
+| **A standby thread that looks every 40 ms** | If a turn has lasted 10 ms, it serves the sockets until the turn ends, and moves other workers to their own threads. It cost 0.6% of the CPU, and it sleeps on an idle node. |
 
 Netty ties a socket to one thread, but only by asking its event loop "is this your thread?". `JobLoop` answers yes for whichever thread holds
 its lock. `JobsTest` blocks a job and checks that pings, frames and other jobs go on, with both epoll and NIO.
@@ -60,7 +60,7 @@ little more near the peak. A frame may wait a turn to be read and another to be 
 
 ## Clients on the same thread
 
-We also gave the HTTP server the link thread as its event loop (commit SHARE), and ran that beside the usual design: two clusters of 4 nodes on 2 cores
+We also gave the HTTP server the link thread as its event loop (commit e0e84f8), and ran that beside the usual design: two clusters of 4 nodes on 2 cores
 each, at 45 audits and 200 writes a second, once. Context switches of those threads fell from 1,880 a second to 1,710. Their CPU was 710 ms a second
 against 630, but the replication threads, whose code was the same, differed as much (146 against 126), so we saw no gain. An audit has a hundred frames and only one
 request. It would also let a stranger's TLS handshake or a large body delay pings, out of the standby's reach. Clients keep their own threads.

@@ -48,16 +48,16 @@ class JobsTest {
     asker.send(1, (byte) 1);
     assertThat(blocked.nextFrame()).containsExactly(1);
     var disk = new Semaphore(0);
-    blocked
-        .mesh
-        .add(
+    Jobs.Waker blocker =
+        blocked.mesh.add(
             "blocked",
             () -> {
               disk.acquireUninterruptibly();
               blocked.send(0, (byte) 4);
               return never();
-            })
-        .wake();
+            });
+    Thread.sleep(1000); // The standby of an idle node falls asleep, and must be woken.
+    blocker.wake();
     await("the job to block", disk::hasQueuedThreads);
 
     // The second ping is sent only after the first has had its pong.

@@ -34,13 +34,17 @@ final class JobLoop extends SingleThreadIoEventLoop {
    */
   private static final long STANDBY_PERIOD_NANOS = MILLISECONDS.toNanos(40);
 
+  /** With no turn for this long, the standby sleeps until the next one begins. */
+  private static final long IDLE_NANOS = MILLISECONDS.toNanos(500);
+
   private static final Logger LOG = LoggerFactory.getLogger(JobLoop.class);
 
-  private final String name;
+  private final Thread standby;
   private final ReentrantLock sockets = new ReentrantLock();
   private volatile @Nullable Thread holder;
   private volatile long turnStartedAt;
   private volatile boolean turnHasEnded;
+  private volatile boolean standbyIsAsleep;
 
   // Guarded by sockets.
   private JobRunner[] jobs = {};
@@ -54,7 +58,7 @@ final class JobLoop extends SingleThreadIoEventLoop {
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
-    this.name = name;
+    standby = threadsNamed(name + "-standby").newThread(this::standBy);
   }
 
   static ThreadFactory threadsNamed(String name) {
@@ -73,7 +77,7 @@ final class JobLoop extends SingleThreadIoEventLoop {
           jobs = Arrays.copyOf(jobs, jobs.length + 1);
           jobs[jobs.length - 1] = runner;
           if (jobs.length == 1) {
-            threadsNamed(name + "-standby").newThread(this::standBy).start();
+            standby.start();
           }
         });
     return runner;
@@ -96,6 +100,7 @@ final class JobLoop extends SingleThreadIoEventLoop {
       super.run();
     } finally {
       Arrays.stream(jobs).forEach(JobRunner::close);
+      LockSupport.unpark(standby);
     }
   }
 
@@ -146,6 +151,9 @@ final class JobLoop extends SingleThreadIoEventLoop {
     job.begin();
     turnStartedAt = System.nanoTime();
     releaseSockets();
+    if (standbyIsAsleep) {
+      LockSupport.unpark(standby);
+    }
     long nextTurnAt;
     try {
       nextTurnAt = job.runTurn();
@@ -171,10 +179,18 @@ final class JobLoop extends SingleThreadIoEventLoop {
   }
 
   private void standBy() {
-    while (!isShutdown()) {
+    while (!isShuttingDown()) {
       LockSupport.parkNanos(STANDBY_PERIOD_NANOS);
-      if (System.nanoTime() - turnStartedAt >= JobRunner.LONG_TURN_NANOS && sockets.tryLock()) {
+      long sinceTurnBegan = System.nanoTime() - turnStartedAt;
+      if (sinceTurnBegan >= JobRunner.LONG_TURN_NANOS && sockets.tryLock()) {
         serveUntilTheTurnEnds();
+      } else if (sinceTurnBegan >= IDLE_NANOS) {
+        // A turn that begins now either sees this flag, or is seen to have let go of the sockets.
+        standbyIsAsleep = true;
+        if (holder != null && !isShuttingDown()) {
+          LockSupport.park();
+        }
+        standbyIsAsleep = false;
       }
     }
   }
