@@ -99,3 +99,27 @@ large enough to be worth replacing.
 
 **Not built: a rehearsal inside each idle node.** It alone would leave compiled code behind. But it needs a second consortium, with ports and
 files, in a production process, and a new node is seldom idle: it is being loaded, or catching up.
+
+## A second look, with the workers on the link thread
+
+Two clusters ran side by side again, on a busy machine, each with 4 nodes on 2 cores, 100 peers and 2 million facts, and with sides swapped between pairs.
+
+**After a restart,** at 20 audits and 50 writes a second for 30 s (3fa9b3e). With the trained cache, the compilers still take 44% of the CPU in the first 15 s, and evaluation 25%.
+Planning takes 4% and RocksDB 3%. Each cell gives the setting, then what it ran beside.
+
+| setting | beside | CPU-s | p50 in the first 10 s, ms | p99 in the next 10 s, ms |
+|---|---|---|---|---|
+| **the trained cache** | none | 37, 47 | 2,964, 7,143 | 1,416, some refused |
+| | | 34, 43 | 438, 3,543 | 167, 3,987 |
+| compilers at a low priority (`CompilerThreadPriority=10`) | no change | 49, 41 | 2,354, 2,948 | 5,145, 2,518 |
+| the same, with the cache | the cache | 38, 33 | 1,284, 566 | 369, 125 |
+| C2 four times later, with the cache | the cache | 40, 38 | 2,388, 1,295 | 1,257, 285 |
+| | | 40, 34 | 3,024, 265 | 2,200, 149 |
+| still less inlining (50, 500 and 6), with the cache | the cache | 34, 36 | 158, 811 | 501, 213 |
+| | | 30, 31 | 111, 310 | 134, 133 |
+
+The cache matters more than we had thought. We had guessed that holding the compilers back would leave the core to the queries, but code that has not been optimized
+costs more than the compiler does. Still less inlining helps in the first seconds. After two minutes, though, its workers used 11% and 21% more CPU, so we left the flags as they were.
+
+**The collector,** warm, with two workers a node and 45 audits a second: G1 cost 28.4 and 28.3 ms an audit, and the parallel collector beside it 29.9 and 26.2. That is no difference, so the
+JVM still chooses. The collectors' own threads took about 1% of the CPU in those runs.
