@@ -53,6 +53,26 @@ class LargeValuesTest {
   }
 
   @Test
+  void aVerdictStaysSmallWhateverIsUsedAsAPeersName() {
+    String query = "?- note(_T), part(P), _S = concat(text(P), _T), part@_S(1).";
+    var missing = new Peers(RULES).asAuditor(query).verdict().missing();
+    assertThat(missing).hasSize(PARTS).allMatch(each -> each.peer().length() < 200);
+  }
+
+  @Test
+  void aVerdictStaysSmallHoweverManySitesFailAndStillNamesEveryMember() {
+    String rules =
+        RULES + " .export lost. lost(P) :- part(P), S = concat(self, text(P)), part@S(P).";
+    String query =
+        """
+        q(P) :- lost@b(P). q(P) :- lost@c(P). q(P) :- part@b(P), part@c(P), part@b(P), absent@d(P).
+        ?- q(P).\
+        """;
+    var answer = new Peers("", rules, rules, "").asAuditor(query);
+    assertThat(answer.missing()).contains("d unknown_relation").hasSizeLessThan(PARTS + 5);
+  }
+
+  @Test
   void aCallWithALongTextInEveryColumnIsALimit() {
     var peers = new Peers(64 * MIB, "", RULES);
     String query = "?- A = \"%s\", wide@b(A%s).".formatted("x".repeat(MIB), ", A".repeat(63));

@@ -3,8 +3,27 @@ package org.peerlog.engine.api;
 import java.util.Locale;
 import org.peerlog.directory.Peer;
 
-/** A peer that was called and could not answer. */
+/**
+ * A peer that was called and could not answer. Long texts are cut short, since any value may be
+ * used as a peer's name, and no budget pays for a verdict.
+ */
 public record Missing(String peer, Reason reason, String detail) {
+  private static final int LONGEST_NAME = 128;
+  private static final int LONGEST_DETAIL = 1000;
+
+  public Missing {
+    peer = cutShort(peer, LONGEST_NAME);
+    detail = cutShort(detail, LONGEST_DETAIL);
+  }
+
+  private static String cutShort(String text, int longest) {
+    if (text.length() <= longest) {
+      return text;
+    }
+    int end = Character.isHighSurrogate(text.charAt(longest - 2)) ? longest - 2 : longest - 1;
+    return text.substring(0, end) + "…";
+  }
+
   public static Missing unreachable(Peer peer) {
     return new Missing(
         peer.name().toString(), Reason.UNREACHABLE, "neither of its copies could be reached");

@@ -2,9 +2,7 @@ package org.peerlog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
@@ -39,7 +37,7 @@ final class Attempt {
   private final Ledger ledger = new Ledger();
   private final BatchRelay batchRelay = new BatchRelay();
   private final IntSet nodes = new IntLinkedOpenHashSet();
-  private final Set<Missing> missing = new LinkedHashSet<>();
+  private final MissingPeers missing = new MissingPeers();
   private boolean hasModeRefusal;
   private long nextId;
   private long stallMillis = STALL_MILLIS;
@@ -106,7 +104,7 @@ final class Attempt {
       movedAt = context.nowMillis();
       checkAt = movedAt + stallMillis;
       for (Message.Failure failure : applied.failures()) {
-        missing.add(failure.missing());
+        missing.add(failure.missing(), context.directory());
         hasModeRefusal |= failure.missing().reason() == Missing.Reason.NO_MODE;
       }
       for (Message.Produced message : applied.produced()) {
@@ -185,7 +183,7 @@ final class Attempt {
   }
 
   List<Missing> missing() {
-    return List.copyOf(missing);
+    return missing.toList();
   }
 
   /** The peers that have been sent work and have not reported it done. */
