@@ -29,6 +29,10 @@ public final class ChangeFeed {
   private static final int FEWEST_SLOTS = 16;
   private static final int BYTES_PER_KEY = 2 * Long.BYTES;
   private static final int WHOLE_EVENTS = 512;
+
+  /** An event is as large as its fact, which may be megabytes. */
+  private static final int WHOLE_EVENT_BYTES = 128 << 10;
+
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
 
   /**
@@ -170,13 +174,26 @@ public final class ChangeFeed {
     } else {
       List<byte[]> all = new ArrayList<>(lastEvents.events());
       events.values().forEach(all::addAll);
-      List<byte[]> dropped = all.subList(0, Math.max(0, all.size() - WHOLE_EVENTS));
+      List<byte[]> dropped = all.subList(0, all.size() - countThatFit(all.reversed()));
       long after =
           dropped.stream().mapToLong(ChangeFeed::version).reduce(lastEvents.after(), Math::max);
       dropped.clear();
       lastEvents = new LastEvents(after, all);
     }
     lastVersion = through;
+  }
+
+  private static int countThatFit(List<byte[]> newestFirst) {
+    int count = 0;
+    long bytes = 0;
+    for (byte[] event : newestFirst) {
+      bytes += event.length;
+      if (count == WHOLE_EVENTS || bytes > WHOLE_EVENT_BYTES) {
+        break;
+      }
+      count++;
+    }
+    return count;
   }
 
   private void addKeys(StoredIndex index, List<byte[]> events, long through) {

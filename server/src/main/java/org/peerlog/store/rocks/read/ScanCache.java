@@ -69,6 +69,7 @@ public final class ScanCache {
 
   private static int heapBytes(Key key, Scan scan) {
     long bytes = (long) ENTRY_OVERHEAD + key.from().length;
+    bytes += scan.resume() instanceof byte[] resume ? resume.length : 0;
     for (byte[] event : scan.events()) {
       bytes += EVENT_OVERHEAD + event.length;
     }
