@@ -116,6 +116,19 @@ class KeyringsTest {
   }
 
   @Test
+  void thePrimaryTakesNotEvenItsOwnListFromAThirdNode() throws IOException {
+    Token intruder = Token.mint("intruder", Role.OWNER, null).token();
+    copies.cut(true);
+    copies.restart(0, "data");
+    Keyrings primary = copies.at(0);
+    primary.received(7, offer(SignedTokens.sign("acme", List.of(intruder), copies.keysOf(0))));
+    primary.received(1, new byte[] {1, 0, 0, 9});
+    copies.restart(0, "data");
+    assertThat(primary.isCurrent(ACME)).isFalse();
+    assertThat(keyring(0).tokens()).contains(dana.token()).doesNotContain(intruder);
+  }
+
+  @Test
   void theReplicasHostCanNeitherMakeNorRevokeATokenAtThePrimary() throws IOException {
     Token intruder = Token.mint("intruder", Role.OWNER, null).token();
     List<Token> forged = List.of(intruder, dana.token().revoke());

@@ -72,6 +72,30 @@ class ReconciliationTest {
     assertThat(latest(pair.replica)).isEmpty();
   }
 
+  /** A replica that is killed can't note that it never confirmed "b", so neither write may go. */
+  @Test
+  void anAdoptedWriteIsNotOverruledEvenIfTheReplicaWasKilledMeanwhile() {
+    Image empty = pair.primary.disk();
+    Image withA = pair.strand("a");
+    pair.restart(pair.primary, empty);
+    pair.settle();
+    Image withB = pair.strand("b");
+    pair.restartBoth(withA, pair.replica.disk());
+    pair.settle();
+    assertThat(latest(pair.replica)).containsExactly("a");
+
+    pair.restartBoth(withB, pair.replica.disk());
+    pair.settle();
+    assertThat(pair.primary.status().state()).isEqualTo(CopyState.CONFLICT);
+    assertThat(pair.replica.status().state()).isEqualTo(CopyState.CONFLICT);
+    assertThat(pair.replica.disk().content()).containsExactly("a");
+    assertThat(pair.primary.disk().content()).containsExactly("b");
+
+    pair.restart(pair.primary, Image.EMPTY);
+    pair.settle();
+    assertThat(latest(pair.primary)).containsExactly("a");
+  }
+
   @Test
   void anEpochThatOnlyALostDiskHadOpenedIsNotUsedAgain() {
     Image before = pair.primary.disk();

@@ -195,6 +195,11 @@ final class Simulation {
         settleConflict();
       } else if (primaryInDirectory.status().reason().startsWith("the replica claims versions")) {
         check(rolesWereSwapped, "the only primary there has been disowns the replica's entries");
+        SimulatedNode replica = nodes.get(1 - nodes.indexOf(primaryInDirectory));
+        LogSummary claimed = new Epochs(replica.store()).summary(false);
+        check(
+            claimed.mac() == replica.mac(claimed.end().version(), claimed.end().epoch()),
+            "the primary disowns an entry that the other node did not write");
         tampered = primaryInDirectory;
         tampered.replaceDisk(Image.EMPTY);
       }
