@@ -171,7 +171,9 @@ public final class HashIndexes {
           HashIndexWriter.write(
               database, indexes(ids, version), version, storedBytes, folder, node.directoryBytes());
       delete(old -> !Collections.disjoint(old.layout().indexes(), ids));
-      open(layout);
+      if (!open(layout)) {
+        return false;
+      }
       byte[] listing = HashIndexLayout.encode(layouts());
       database.write(batch -> batch.put(MetadataKeys.HASH_INDEXES.prefix(), listing));
       if (layout.fileBytes() > WORTH_LOGGING_BYTES) {
@@ -189,15 +191,19 @@ public final class HashIndexes {
     return files.stream().map(HashIndex::layout).toList();
   }
 
-  private synchronized void open(HashIndexLayout layout) {
+  /** Deletes the file if it can't be opened, or is no longer wanted. */
+  private synchronized boolean open(HashIndexLayout layout) {
     try {
       if (!closed) {
         files.add(new HashIndex(layout, folder, node));
         publish();
+        return true;
       }
     } catch (IOException e) {
       LOG.warn("a file in {} can't be opened, and will be built again: {}", folder, e.toString());
     }
+    StoreFolder.deleteScratch(folder.resolve(layout.fileName()));
+    return false;
   }
 
   private synchronized boolean delete(Predicate<HashIndex> isUnwanted) {
