@@ -122,6 +122,9 @@ There are two causes, and neither is a leak.
 2. **glibc keeps what RocksDB frees.** Small write buffers are freed one at a time, between blocks that stay, so the free memory is in holes that `malloc` does not give back.
 
 For the second, the launcher now has the JVM call `malloc_trim` every 30 s (`-XX:TrimNativeHeapInterval`).
+**Wrong guess:** that this would end the creep, as five trims by hand had suggested. In a second such run the three nodes went from 1,399, 1,394 and 1,396 MiB at second 300 to 1,423, 1,418 and 1,433 at
+second 840. That is 30 MiB lower than without, but still about 3 MiB a minute against 4, at 1,000 writes a second for each node. One node was level for its last four minutes, and the others were not.
+So the creep is explained, and we have not seen it stop. Fewer `malloc` arenas (`MALLOC_ARENA_MAX`), or another allocator, is the next thing to try.
 
 ## Tests
 
