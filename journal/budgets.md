@@ -80,7 +80,7 @@ garbage collection for 4 to 11% of the run, with dozens of pauses of 50 to 300 m
 - We took reading a token to be quick. One text of millions of non-ASCII characters is the likely cause of a reply that came 11 s late, so the lexer now spends fuel inside a token.
 - The first exemptions applied whenever a token's queries had met no queue. They did best against attackers, but in the simulation of an overload from 400 origins,
   hundreds of admitted queries ended late. So they now need another token to be running several costly queries at once. The price is that a few audits of the well-behaved client
-  still get 429 just after some volleys.
+  still get 429 just after some volleys. Keeping exemptions open for five seconds after such a token's last report did not help (14 refusals in 1,800 audits, and a p99 of 1,013 ms), so we left it out.
 
 ## Still open
 
