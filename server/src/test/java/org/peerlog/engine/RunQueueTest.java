@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.peerlog.engine.api.Load;
 
 class RunQueueTest {
   private static final long NOW = 1_000_000;
@@ -57,6 +58,39 @@ class RunQueueTest {
       queue.add(next, false, NOW);
     }
     assertThat(turns).isEqualTo(20);
+  }
+
+  @Test
+  void aQueueThatLastsIsReportedAndOneThatPassesIsNot() {
+    for (int query = 0; query < 50; query++) {
+      queue.add(askedAt(query, NOW), true, NOW);
+    }
+    assertThat(nextLoad(NOW).queueLength()).isZero();
+    assertThat(nextLoad(NOW + 50).queueLength()).isZero();
+    assertThat(nextLoad(NOW + 150).queueLength()).isEqualTo(47);
+  }
+
+  @Test
+  void onlyAWaitBehindAnotherQueryIsCounted() {
+    queue.add(askedAt(1, NOW), true, NOW);
+    queue.add(askedAt(2, NOW), true, NOW);
+    assertThat(nextLoad(NOW + 30).queuedMillis()).isZero();
+    assertThat(nextLoad(NOW + 70).queuedMillis()).isEqualTo(70);
+  }
+
+  @Test
+  void inTheBacklogAQueryThatHasMostlyWaitedOvertakesOneThatHasMostlyWorked() {
+    SiteSlot runaway = askedAt(1, NOW);
+    runaway.add(new Load(0, 20_000, 20_000));
+    SiteSlot starved = askedAt(2, NOW);
+    starved.add(new Load(0, 3000, 300));
+    queue.add(runaway, false, NOW);
+    queue.add(starved, false, NOW + 20);
+    assertNext(2);
+  }
+
+  private Load nextLoad(long now) {
+    return requireNonNull(queue.next(now)).criticalPath.load();
   }
 
   private static SiteSlot askedAt(long query, long millis) {

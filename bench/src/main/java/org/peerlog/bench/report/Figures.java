@@ -54,6 +54,8 @@ public final class Figures {
     put("goodput", result.goodput());
     put("admitted", (double) admitted / all.size());
     put("admitted_on_time", (double) onTime / admitted);
+    List<Sample> refusals = all.stream().filter(s -> s.outcome() == Outcome.BUSY).toList();
+    put("refused_within_1s", mean(refusals, s -> s.timing().waitMicros() <= 1_000_000 ? 1 : 0));
     List<Sample> hits = all.stream().filter(Sample::hit).toList();
     put("complete_p99_ms", quantile(values(hits, Sample::waitMillis), 0.99));
     put("complete_max_ms", quantile(values(hits, Sample::waitMillis), 1));

@@ -29,6 +29,8 @@ final class AdmissionQueue {
   static final long TICK_MILLIS = 25;
 
   private static final int MAX_WAITING = 4096;
+
+  /** A node is quiet while fewer queries than this, from any origin, have tables on it. */
   private static final int FEW_SITES = 8;
 
   /** A token's window starts smaller than the node's by this much, to leave room for another. */
@@ -133,7 +135,8 @@ final class AdmissionQueue {
   void finish(Ticket ticket, int hops, long now) {
     if (running.get(ticket) instanceof Running run) {
       report(ticket, run, now);
-      double ofNetwork = ticket.networkPressure(hops, now);
+      // Among few queries, slow hops are not a queue: they may have waited for a new connection.
+      double ofNetwork = isQuiet ? 0 : ticket.networkPressure(hops, now);
       run.inNode.report(ofNetwork, now);
       exemptions.finished(run.token.name, ofNetwork > 0 ? 1 : ticket.nodePressure(now), now);
       exemptions.leave(ticket);
@@ -209,6 +212,10 @@ final class AdmissionQueue {
         run.token.name, ticket.nodePressure(now), run.token.window.isCongested(now), now);
   }
 
+  /**
+   * A burst and an overload both leave a queue that is long for the pace at which queries start,
+   * but only an overload makes it go on growing. Once that has been seen, nobody new waits long.
+   */
   private boolean givesUp(Ticket ticket, Token token, long now) {
     long waited = now - ticket.arrivedAt;
     boolean isOverloaded = now < overloadedUntil;

@@ -30,7 +30,9 @@ final class Window {
   private long congestedUntil = Long.MIN_VALUE;
 
   final class Place {
-    private final int company = ++running;
+    /** How many were running once this one had started. */
+    private final int company = running;
+
     private double pressure;
     private double taken;
 
@@ -65,6 +67,7 @@ final class Window {
   }
 
   Place take() {
+    running++;
     return new Place();
   }
 

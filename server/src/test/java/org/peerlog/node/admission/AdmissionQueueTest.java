@@ -186,6 +186,13 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void aSlowQueryOnAnIdleNodeDoesNotHoldUpTheNext() {
+    ask("auditor", DEADLINE, DEADLINE / 2);
+    pass(DEADLINE / 2 + 2 * SERVICE_MILLIS);
+    assertThat(ask("auditor", DEADLINE, 0).wasServed()).isTrue();
+  }
+
+  @Test
   void everyQueryIsDecidedOnceAndInTimeWhateverComesAndGoes() {
     var random = new SplittableRandom(1);
     for (int i = 0; i < 20_000; i++) {
