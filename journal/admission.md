@@ -1,12 +1,96 @@
-# Admission: refuse whole queries, on a signal from the whole path
+# Admission: refuse whole queries when a node that they need has a standing queue
 
 ## The problem
 
 The promise is that overload refuses new queries and never makes admitted ones late. The bottleneck is usually somebody else's hub,
-several hops away, and the load comes through hundreds of origins that each look idle. Yet 2,000 audits at once must mostly be let in.
-So a burst and a lasting overload, which look alike for their first seconds, need opposite answers.
+several hops away, and the load comes through hundreds of origins that each look idle. Yet 2,000 audits at once must be let in.
+So a burst and a lasting overload, which look alike at first, need opposite answers.
 
-## The signal
+The [second control](#history) measured each frame's delay on the network, and so took a retransmission for a queue. On 100 machines with
+0.5% loss it refused 4 to 6% of audits at a quarter of their capacity. It also had four gates, and refused an overload only after seconds.
+
+## The control now
+
+- **The signal** is a `Load`, which rides on a query's messages. Each worker adds what it sees in its own `RunQueue`: its *standing queue*
+  (the fewest queries that were waiting in the last 100 to 200 ms, as in CoDel), how long this query waited for others, and how long it worked.
+  No clock is compared with another, so distance and loss add nothing. A length needs no constant that depends on what a row costs.
+- **A `Window`** limits the running queries. Each query turns its load into a *pressure*, where 1 is the target, and changes the window by about
+  one minus that. The node's window aims at a standing queue of 12. Each token has a window too, for queries that both work and wait for long.
+- **A waiting query is refused in its first second** if a window is congested and the queue is both too long and still growing. A burst's
+  queue has stopped growing by then, so it is kept.
+- **A response is held back** while load threatens the query, so that a late one gets 429 and not `deadline`. We call that query *withdrawn*,
+  and count it as a miss.
+
+`Exemptions` and a queue for heavy tokens were added afterwards, and the figures below are without them.
+At b9e5fb8 the control was 266 lines of code, without comments, where the four gates and `OneWayDelay` had 383. That leaves out the measuring, in the engine.
+
+## The rivals
+
+All three ran in a new [simulation](../docs/simulation.md#under-load) with the real engine. Constants were tuned on seeds 1 and 7, and this
+is seed 3. There are 400 nodes with a capacity of 400 audits a second, 40 ms round trips, jitter and 0.5% loss, unless the row says otherwise.
+Deadlines are 10 s, and overloads last 30 s. *Missed* is withdrawn or late, among those that started. *Slow* refusals took over a second.
+
+| | second control, 8b565e7 | a window on the query's own waiting, 33b9fda | **on the standing queue, b9e5fb8** |
+|---|---|---|---|
+| half load, just after the network worsens: refused; p99 | 1.4%; 4.6 s | none; 1.7 s | none; 1.7 s |
+| 3×: missed; slow; answers a second | 11%; 27%; 491 | 7.0%; 5.2%; 484 | 0.06%; 0.8%; 442 |
+| 10× | 14%; 15%; 469 | 5.4%; 4.1%; 476 | 0.08%; 0.3%; 439 |
+| 3×, on 12 nodes at 2 ms, capacity 200 | 1.1%; 16%; 264 | 0.06%; 0.7%; 216 | none; none; 252 |
+| the same, with the network as the bottleneck | none; 14%; 214 | 0.3%; 1.2%; 203 | 0.3%; 0.2%; 200 |
+| 2,000 at once, at 2 ms: complete; the last | 1,995; 6.2 s | all; 7.3 s | all; 5.6 s |
+| one core, with a large audit every 5 s: refused of 204 | none | 100 | none, but p99 was 4.1 s |
+| beside one token's flood: served of 200 | 2 | 6 | 140 |
+
+**A query's own waiting is a poor signal.** The scheduler lets small queries pass a saturated hub, so those that cause the load feel none of
+it, while large ones starve and only their origins slow down. Every query that passes sees the length of the queue.
+
+On real processes the order is less clear. Four nodes and the driver shared three cores of a busy machine, with 100 peers and 2 million facts.
+Each is one run of `tools/bench` with `--deadline 10 --writes 100`. Goodput moved by half between runs of nearly the same code, so it ranks nothing.
+
+| complete; withdrawn; refusals within 1 s | 8b565e7 | 33b9fda | b9e5fb8 | b9e5fb8, with a tighter target for waiting |
+|---|---|---|---|---|
+| 30 a second for 10 s, on new JVMs | 93; 0; 69% | 74; 0; 90% | 44; **20**; 76% | 63; 0; 92% |
+| 500 a second for 20 s | 1,167; 2; 67% | 1,551; 0; 83% | 1,638; 4; 83% | 1,512; 5, and 3 failed; 62% |
+| 300 a second for 20 s | 3,062; 0; 79% | 3,215; 0; 92% | 2,601; 4; 86% | 3,690; 3; 98% |
+| 500 at once: all complete, the last after | 4.5 s | 5.6 s | 5.0 s | 3.6 s |
+
+With the benchmark's relay, b9e5fb8 refused none of 77 audits at 8 a second from cold, and none of 395 at 20 a second just after the network had
+changed from 2 ms to 40 ms with jitter and 0.5% loss. Those JVMs ran only the quick compiler.
+
+None refused anything at 60 a second once warm, and none ended a query with `deadline`. The driver itself ran up to 0.6 s late, which counts
+against the second. Where processes share cores, much of the queue is the kernel's, which a worker's queue shows only in part. So the rival did better
+there. We chose the standing queue because members have their own machines, and there the rival misses by far.
+
+## What failed on the way
+
+These were switches in a working copy, on earlier versions of the simulation.
+
+- **With no view of the network at all,** an overload of one interface collapsed: 12,400 of 14,500 started queries missed. So there is a last
+  resort. A finished query whose mean hop took a hundredth of its deadline counts as pressure.
+- **Giving large queries three quarters of a worker** evened out the waiting, but refused queries at 0.8× load. A head start within their own third, for
+  those that have waited far longer than they have worked, removed most of the misses instead.
+- **Charging a token for its queries' waiting** punished a flood's victims, which wait too. Charging for the lesser of waiting and working does not.
+- **Charging a token for every costly query** shut out its own small ones after one large audit. One costly query at a time is now free.
+- **The tighter target** in the last column is a sixteenth of the deadline for the wait beyond twice the work, in place of a quarter for all of it.
+  It mended the cold start, but in the simulation a flood's victims were then refused (17 of 200 served), and three cases of `LoadTest` failed. An eighth failed one.
+
+## Known limits
+
+- On new JVMs that are short of cores, a few very slow queries make a short queue, so too many start and some are withdrawn.
+- At the start of an overload, small origins keep a few queries that they refuse later. The share of slow refusals falls as the overload goes on.
+- A burst that takes a whole second to arrive looks like an overload: 12 to 21% of it was refused.
+- A flood of costly queries can fill a one-core origin for its first seconds, and other tokens' queries are then refused too.
+- With the queue for heavy tokens, the row above for one core and a large audit refused 45 of 204 and withdrew 3. There one token asks all the audits.
+- A queue in the network is seen late, and a network whose hops always take a hundredth of the deadline is throttled.
+- A withdrawn query has been disclosed to the peers that it reached. While its origin is congested, one that is too big in itself gets 429 and not `deadline`.
+- A query whose response began just before a surge can still be late.
+- Time before the request is read, as in the kernel's queue of connections, is not seen.
+
+## History
+
+The rest of this note describes the first two controls, under the names that their classes had then ([translation](names.md)).
+
+### The signal of the first two controls
 
 | option | why not, or why |
 |---|---|
@@ -17,14 +101,14 @@ So a burst and a lasting overload, which look alike for their first seconds, nee
 
 These were weighed by argument. Only the last was built.
 
-## The first control
+### The first control
 
 This was the design until b17d0f4. Each origin keeps a congestion `Window`, as TCP does. It shrinks when a query reports more queueing than an eighth of its time (at
 most a second), and can go below one query by pausing between them. In front of it is a `Lobby`. A query that finds no room waits there
 unstarted, so it can still be refused honestly, for up to 55% of its time. Once a wait of a second or more has been in vain, the
 load is taken to be lasting, and newcomers wait only 100 ms. Auditors take turns.
 
-### What went wrong
+#### What went wrong
 
 All of these are single runs of `tools/bench run --deadline 10` with 400 peers, 20 million facts and 12 nodes on 16 cores of a busy machine.
 [docs/performance.md](../docs/performance.md) and [docs/scale.md](../docs/scale.md) have the figures that count.
@@ -44,10 +128,10 @@ Once warm, af1e0e8 had none late of 2,566 admitted at 700 a second, and 1 of 2,4
 though none that was admitted was late. No policy fits 170 CPU-seconds into 4 s there. Longer patience admits more of a burst, and leaves a
 large query that starts last less time, so 55% is a compromise and not a measured optimum.
 
-## The second control
+### The second control
 
 At full size the first control admitted half of a burst, and a fifth of what it admitted at 10× overload was late. We wrote a model to find
-out why: `Consortium`, in the tests, puts a real `Lobby` at each node, with Zipf origins and suppliers, audits of log-normal size (median
+out why: `Consortium`, which is in the tests at 54bb515, puts a real `Lobby` at each node, with Zipf origins and suppliers, audits of log-normal size (median
 1,000 rows, p99 50,000) and loops of 30 to 60 hops. Either 400 nodes have a machine each, or 12 share 12 cores. It knows nothing of
 packets, batching or compiling. The constants were tuned on seed 1; the table is seed 2.
 
@@ -73,7 +157,7 @@ overloads last 20 s. *Withdrawn* queries were refused after they had begun. The 
 a quarter of it, it fails about as the real machines did. The quarter is a guess that fits, not a measurement. Bursts were the control's
 own fault. The price of the new one is up to a quarter of the capacity at 400 origins, where the first lost up to 14% with the same signal.
 
-### What changed
+#### What changed
 
 - **The signal covers the whole way.** Each frame ends in two bytes of its sender's clock, and `Transit` takes the least recent difference
   for offset and distance, as LEDBAT does. The rest is queueing, wherever it was. A site's wait between its slices counts too.
@@ -88,7 +172,7 @@ own fault. The price of the new one is up to a quarter of the capacity at 400 or
 Probation would make any control look punctual, by renaming its failures. So we judge the control by late **and** withdrawn queries, and
 `peerlog_query_withdrawn_total` counts the latter. By that stricter measure the model misses 99.9% in its first three rows.
 
-### Options that lost
+#### Options that lost
 
 In the model, on seed 1, each against the design as it then stood. They were switches in a working copy, and have no commits. Figures are
 queries withdrawn at 3× and 10×, with 400 nodes at 250 a second.
@@ -106,7 +190,7 @@ queries withdrawn at 3× and 10×, with 400 nodes at 250 a second.
 Not built: learning from other origins' passing messages, since a hub that my queries never meet would throttle me; and elapsed time for
 each hop, which mistakes a far route for load.
 
-### On real nodes
+#### On real nodes
 
 Four nodes and the driver on four cores of a busy machine, 100 peers and 2 million facts, warm; `tools/bench run` and `burst` with
 `--deadline 10 --writes 100`, once each, just before 2cfc4a4. At 70 a second p99 was 1 s.
@@ -128,18 +212,9 @@ Side by side on two cores each, with three nodes and the driver, the first contr
 So **on starved cores the second control is punctual at the cost of a fifth of the goodput.** The refusals in the burst probably came from
 the last fault below, but that pair was not run again.
 
-### Wrong guesses
+#### Wrong guesses
 
 - That the wait for a first slice was all of a worker's queueing. The first real run had 156 of 1,708 admitted queries late, and seemingly
   unqueued: they were waiting for their second slice. Counting that, and confirming nobody while the origin is congested, left none.
 - That 3 s of queue means overload whatever the deadline. Cold nodes refused audits that had 27 s to spare.
 - That a verdict should weigh as one of the queries still running. A burst's largest query ends last and alone, and took a window from 15 to 0.4.
-
-## Known limits
-
-- A refusal may come as late as half a second before the deadline, and a withdrawn query has been disclosed to the peers that it reached.
-- While its origin is congested, a query's rows do not stream, and one that is too big in itself gets 429 and not `deadline`.
-- A query that was confirmed just before a surge can still be late. So can one whose origin sees fewer than eight queries at once.
-- Time before the request is read, as in the kernel's queue of connections, is not seen.
-- A link whose queue never empties for a minute has that queue taken for distance.
-- The reverse too: when a route's delay rises, the rise is taken for queueing for up to a minute. Just after we added 40 ms, 11% of queries were refused.
