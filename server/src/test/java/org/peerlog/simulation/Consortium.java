@@ -84,6 +84,14 @@ final class Consortium {
 
   /** Removes some facts and adds others, and now and then changes the rules and exports. */
   void write(Peer peer) {
+    write(peer, /* mayChangeRules= */ true);
+  }
+
+  void writeFacts(Peer peer) {
+    write(peer, /* mayChangeRules= */ false);
+  }
+
+  private void write(Peer peer, boolean mayChangeRules) {
     History history = history(peer);
     if (history.latest() == 0) {
       return;
@@ -91,7 +99,8 @@ final class Consortium {
     List<Fact> facts = new ArrayList<>(history.facts());
     facts.removeIf(_ -> dice.chance(0.15));
     workload.facts(name(peer)).stream().filter(_ -> dice.chance(0.25)).forEach(facts::add);
-    history.write(dice.chance(0.3) ? drawProgram(peer) : history.program(), facts);
+    history.write(
+        mayChangeRules && dice.chance(0.3) ? drawProgram(peer) : history.program(), facts);
   }
 
   History history(Peer peer) {

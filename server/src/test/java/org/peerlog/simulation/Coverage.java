@@ -29,6 +29,15 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     return run;
   }
 
+  /** Counted apart, so that they add nothing to the counts of what was met amid faults. */
+  static Coverage ofRepeats(List<Audit> audits) {
+    var run = new Coverage(new TreeMap<>(), 0);
+    run.count("queries repeated after the faults, with their proofs", audits.size());
+    run.count(
+        "repeated, with rows", audits.stream().filter(audit -> !audit.rows.isEmpty()).count());
+    return run;
+  }
+
   private void add(Audit audit) {
     count("queries", 1);
     count("rows", audit.rows.size());

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
@@ -25,9 +26,13 @@ import org.peerlog.value.Value;
 
 /**
  * One seed's run: a consortium is drawn, several queries are asked amid writes and faults, each
- * verdict is judged, and in the end no node may hold anything.
+ * verdict is judged, and in the end no node may hold anything. Then some of the queries are asked
+ * again between small writes, which tests what the nodes remember from one query to the next.
  */
 final class Simulation {
+  private static final int QUERIES_REPEATED = 2;
+  private static final int REPETITIONS = 3;
+
   private final Dice dice;
   private final Scheduler scheduler;
   private final Consortium consortium;
@@ -97,12 +102,61 @@ final class Simulation {
       scheduler.after(dice.below(2 * window), () -> consortium.write(dice.pick(peers())));
     }
     scheduler.runUntil(window, () -> false);
+    awaitVerdicts();
+    nemesis.healAll();
+    checkThatAllIsFreed();
+    Coverage amidFaults = Coverage.of(peers().size(), nemesis.weather, audits, wiretap);
+
+    int asked = audits.size();
+    List<Audit> queries = audits.stream().filter(audit -> !audit.question.wantsProof()).toList();
+    dice.shuffled(queries).stream().limit(QUERIES_REPEATED).forEach(this::repeatBetweenWrites);
+    checkThatAllIsFreed();
+    return amidFaults.plus(Coverage.ofRepeats(audits.subList(asked, audits.size())));
+  }
+
+  private void awaitVerdicts() {
     scheduler.runUntil(
-        window + (proving ? 2 : 1) * (Judge.TIME_ENOUGH + 2 * SECOND),
+        scheduler.now() + (proving ? 2 : 1) * (Judge.TIME_ENOUGH + 2 * SECOND),
         () -> proofsToAsk == 0 && audits.stream().allMatch(Audit::isOver));
     audits.forEach(audit -> audit.require(audit.isOver(), "no verdict came"));
-    checkThatAllIsFreed();
-    return Coverage.of(peers().size(), nemesis.weather, audits, wiretap);
+  }
+
+  /**
+   * The writes leave the rules and most facts alone, so that some remembered expansions stay true
+   * and others don't. Now and then the query is of the past, or has another date.
+   */
+  private void repeatBetweenWrites(Audit earlier) {
+    Question first = earlier.question;
+    Peer origin = first.origin();
+    for (int round = 0; round < REPETITIONS && takesQueries(earlier.node, origin); round++) {
+      Map<String, Long> asOf = dice.chance(0.25) ? drawVersions(acknowledged(), origin) : Map.of();
+      Query query = parse(earlier.text, origin, asOf, first.asker().isOwner());
+      if (query != null) {
+        var today = dice.chance(0.8) ? first.today() : Dates.of("2027-01-0" + dice.between(1, 9));
+        var time = Duration.ofNanos(Judge.TIME_ENOUGH);
+        send(
+            earlier.text,
+            new Question(origin, first.asker(), query, asOf, today, time),
+            earlier.node);
+        awaitVerdicts();
+      }
+      peers().stream().filter(_ -> dice.chance(0.5)).forEach(consortium::writeFacts);
+    }
+  }
+
+  /** Null if the origin refuses the query because a call in it fits none of its modes. */
+  private @Nullable Query parse(String text, Peer origin, Map<String, Long> asOf, boolean isOwner) {
+    History history = consortium.history(origin);
+    long version = asOf.getOrDefault(Consortium.name(origin), history.latest());
+    try {
+      return Query.parse(text, history.at(version).program(), isOwner);
+    } catch (InvalidException e) {
+      if (consortium.workload instanceof WithModes
+          && e.diagnostic().code().equals("fits_no_mode")) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   private void ask() {
@@ -116,15 +170,9 @@ final class Simulation {
     Map<String, Long> asOf = dice.chance(0.2) ? drawVersions(acknowledged, origin) : Map.of();
     boolean isOwner = dice.chance(0.4);
     String text = consortium.workload.query();
-    long version = asOf.getOrDefault(Consortium.name(origin), history.latest());
-    Query query;
-    try {
-      query = Query.parse(text, history.at(version).program(), isOwner);
-    } catch (InvalidException e) {
-      if (e.diagnostic().code().equals("fits_no_mode")) {
-        return;
-      }
-      throw e;
+    Query query = parse(text, origin, asOf, isOwner);
+    if (query == null) {
+      return;
     }
     var question =
         new Question(
@@ -203,7 +251,6 @@ final class Simulation {
 
   /** At once if nothing went wrong. Otherwise a site that was never told waits for its deadline. */
   private void checkThatAllIsFreed() {
-    nemesis.healAll();
     scheduler.runUntil(scheduler.now() + Network.LATEST_ECHO, network::isQuiet);
     long limit =
         scheduler.now() + (nemesis.weather == Nemesis.Weather.FAIR ? 0 : 2 * Judge.TIME_ENOUGH);

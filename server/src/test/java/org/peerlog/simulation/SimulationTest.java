@@ -14,6 +14,7 @@ class SimulationTest {
     assertThat(coverage.counts().get("complete with rows")).isGreaterThan(300);
     assertThat(coverage.counts().get("complete after a failover")).isGreaterThan(50);
     assertThat(coverage.counts().get("parcels")).isGreaterThan(1000);
+    assertThat(coverage.counts().get("repeated, with rows")).isGreaterThan(300);
     assertThat(
             coverage.counts().get("queries whose answers took a sequel's shortcut between nodes"))
         .isGreaterThan(10);

@@ -33,6 +33,8 @@ class EvaluatorTest {
           total(N) :- N = count { X : stock(X) }.
           .mode share(+, ?).
           share(K, S) :- total(N), S = N / K.
+          .mode overdue(+, ?).
+          overdue(Days, N) :- total(N), 1970-01-01 + Days < today.
           """);
 
   private final Workspace workspace = new Workspace(new ExpansionCache(1 << 16, 1));
@@ -64,13 +66,23 @@ class EvaluatorTest {
     assertThat(share(query(new Stock(1, 2, 800)), 4)).isEqualTo("[200]");
   }
 
+  @Test
+  void aQueryWithAnotherDateDoesNotShareAnExpansion() {
+    assertThat(answers(query(new Stock(1, 1, 6), 3), "overdue", 2)).isEqualTo("[6]");
+    assertThat(answers(query(new Stock(1, 1, 6), 2), "overdue", 2)).isEmpty();
+  }
+
   private PeerContext query(Snapshot snapshot) {
+    return query(snapshot, 0);
+  }
+
+  private PeerContext query(Snapshot snapshot, int today) {
     var peer = new Peer(0, Value.of("a"), 0, 1);
     var query =
         new QueryContext(
             new Directory(1, List.of(), List.of()),
             peer,
-            requireNonNull(Date.ofEpochDay(0)),
+            requireNonNull(Date.ofEpochDay(today)),
             EngineLimits.usual(0),
             new MemoryBudget(1 << 20).open(0, "tester"),
             workspace);
@@ -78,10 +90,14 @@ class EvaluatorTest {
   }
 
   private String share(PeerContext peer, long divisor) {
-    var goal = new Goal("share", new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
+    return answers(peer, "share", divisor);
+  }
+
+  private String answers(PeerContext peer, String relation, long given) {
+    var goal = new Goal(relation, new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
     Plan plan = requireNonNull(planner.plan(goal));
     var evaluator = new Evaluator(peer, plan);
-    Row binding = Row.of(Value.of(divisor));
+    Row binding = Row.of(Value.of(given));
     var in = evaluator.expand(binding, evaluator.hash(binding)).effects().reader();
     List<String> answers = new ArrayList<>();
     while (in.remaining() > 0) {
