@@ -30,6 +30,7 @@ import org.peerlog.value.Value;
  */
 final class HashIndexWriter {
   private static final int PARTITION_BYTES = 1 << 20;
+  private static final int LARGEST_PARTITION_BYTES = 8 << 20;
   private static final int MOST_PARTITIONS = 2048;
   private static final int MOST_BUFFERED_BYTES = 8 << 20;
 
@@ -52,6 +53,12 @@ final class HashIndexWriter {
     long spilledBytes;
   }
 
+  private static final class PartitionFullException extends IOException {
+    PartitionFullException() {
+      super("a part of the index is too large to sort in memory");
+    }
+  }
+
   private final long id = new SecureRandom().nextLong();
   private final Database database;
   private final Path folder;
@@ -62,10 +69,11 @@ final class HashIndexWriter {
   private long totalBytes;
   private long spilledBytes;
 
-  private HashIndexWriter(Database database, Path folder, long storedBytes) throws IOException {
+  private HashIndexWriter(Database database, Path folder, long storedBytes, int partitionCount)
+      throws IOException {
     this.database = database;
     this.folder = Files.createDirectories(folder);
-    this.partitions = new Partition[Math.clamp(storedBytes / PARTITION_BYTES, 1, MOST_PARTITIONS)];
+    this.partitions = new Partition[partitionCount];
     Arrays.setAll(partitions, _ -> new Partition());
     checkRoom(3 * storedBytes);
     Path file = folder.resolve(HashIndexLayout.fileName(id) + ".spill");
@@ -86,16 +94,33 @@ final class HashIndexWriter {
       Path folder,
       long directoryBytes)
       throws IOException {
-    var writer = new HashIndexWriter(database, folder, storedBytes);
-    Path file = folder.resolve(HashIndexLayout.fileName(writer.id));
-    try (var _ = writer.spill;
+    int partitions = Math.clamp(storedBytes / PARTITION_BYTES, 1, MOST_PARTITIONS);
+    while (true) {
+      try {
+        return new HashIndexWriter(database, folder, storedBytes, partitions)
+            .write(indexes, version, storedBytes, directoryBytes);
+      } catch (PartitionFullException e) {
+        if (partitions == MOST_PARTITIONS) {
+          throw e;
+        }
+        // The database is compressed, so its facts may be a hundred times its size.
+        partitions = Math.min(16 * partitions, MOST_PARTITIONS);
+      }
+    }
+  }
+
+  private HashIndexLayout write(
+      List<StoredIndex> indexes, long version, long storedBytes, long directoryBytes)
+      throws IOException {
+    Path file = folder.resolve(HashIndexLayout.fileName(id));
+    try (var _ = spill;
         var out = FileChannel.open(file, CREATE_NEW, WRITE)) {
       for (StoredIndex index : indexes) {
-        Holdings.walk(database, index, version, (lead, facts) -> writer.add(index, lead, facts));
+        Holdings.walk(database, index, version, (lead, facts) -> add(index, lead, facts));
       }
-      int bins = writer.writeBins(out, directoryBytes);
+      int bins = writeBins(out, directoryBytes);
       List<Integer> ids = indexes.stream().map(StoredIndex::id).toList();
-      return new HashIndexLayout(writer.id, version, ids, storedBytes, bins, out.size());
+      return new HashIndexLayout(id, version, ids, storedBytes, bins, out.size());
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(file);
       throw e;
@@ -104,13 +129,17 @@ final class HashIndexWriter {
 
   private void add(StoredIndex index, Value lead, ByteWriter holding) throws IOException {
     int hash = KeyHashes.ofValue(lead);
-    ByteWriter buffer = partitions[HashIndexLayout.partOf(hash, partitions.length)].buffer;
+    Partition partition = partitions[HashIndexLayout.partOf(hash, partitions.length)];
+    ByteWriter buffer = partition.buffer;
     int before = buffer.size();
     cell.clear();
     putWithLength(cell.putVarint(HashIndexLayout.tag(index, lead)), holding);
     putWithLength(
         buffer.putVarint(Integer.toUnsignedLong(hash)).putBytes(KeyHashes.bytes(lead)), cell);
     totalBytes += buffer.size() - before;
+    if (partition.spilledBytes + buffer.size() > LARGEST_PARTITION_BYTES) {
+      throw new PartitionFullException();
+    }
     if (totalBytes - spilledBytes > MOST_BUFFERED_BYTES) {
       spillAll();
     }
@@ -126,7 +155,7 @@ final class HashIndexWriter {
       partition.pieces.add(piece.size());
       partition.spilledBytes += piece.size();
       spilledBytes += piece.size();
-      piece.clear();
+      partition.buffer = new ByteWriter(256); // Or each would stay as large as it has ever been.
     }
   }
 
