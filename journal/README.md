@@ -10,4 +10,4 @@ figure belongs to the commit that it names, and losing designs can be run from t
 | between nodes | [transport](transport.md), [the thread that evaluates](worker-threads.md), [sorting at the origin](sorting-office.md), [the relay at 40 ms](relay-rounds.md), [lost packets](packet-loss.md), [failure detection](failure-detection.md), [failover](failover.md) |
 | the edge | [HTTP and CSV](http-edge.md), [budgets](budgets.md), [tokens and the disclosure log](access.md), [an owner's key](owners-key.md), [the authority's key and revocation](authority.md), [the client and command line](client-and-command-line.md), [the console](console.md) |
 | reading the code | [names](names.md) |
-| knowing that it works | [the workload](workload.md), [the baseline](baseline.md), [Neo4j as a rival](rivals.md), [the simulation](simulation.md), [the fault test](fault-test.md), [400 machines](full-size.md) |
+| knowing that it works | [the workload](workload.md), [the baseline](baseline.md), [Neo4j as a rival](rivals.md), [the simulation](simulation.md), [the fault test](fault-test.md), [trying to break it](attacks.md), [400 machines](full-size.md) |
