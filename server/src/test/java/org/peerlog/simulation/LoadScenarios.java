@@ -41,6 +41,17 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
           .orElse(0);
     }
 
+    /** The median wait of those that were refused before they started. */
+    double refusalSeconds() {
+      return audits.stream()
+          .filter(audit -> audit.fate == Fate.REFUSED)
+          .mapToDouble(LoadedAudit::seconds)
+          .sorted()
+          .skip(count(Fate.REFUSED) / 2)
+          .findFirst()
+          .orElseThrow();
+    }
+
     /** Answers in time, for each second from the first question to the last answer. */
     double goodput() {
       long last = answered().mapToLong(audit -> audit.endedAt).max().orElse(0);

@@ -62,6 +62,7 @@ class LoadTest {
     long served = overload.count(Fate.ON_TIME);
     assertThat(overload.missed()).as("%s", overload).isLessThanOrEqualTo(served / 1000);
     assertThat(overload.slowRefusals()).as("%s", overload).isLessThan(0.01);
+    assertThat(overload.refusalSeconds()).as("%s", overload).isLessThan(0.5);
     assertThat(overload.goodput()).as("%s", overload).isGreaterThan(0.9 * capacity);
   }
 
@@ -73,6 +74,7 @@ class LoadTest {
     assertThat(overload.count(Fate.LATE)).as("%s", overload).isLessThanOrEqualTo(served / 1000);
     assertThat(overload.count(Fate.WITHDRAWN)).as("%s", overload).isLessThan(served / 100);
     assertThat(overload.slowRefusals()).as("%s", overload).isLessThan(0.05);
+    assertThat(overload.refusalSeconds()).as("%s", overload).isLessThan(0.5);
     assertThat(overload.goodput()).as("%s", overload).isGreaterThan(0.75 * 200);
   }
 
