@@ -94,7 +94,7 @@ nine reasons for an incomplete answer came up at least 2,700 times.
 
 ## Not covered
 
-Admission (which `LobbyTest` has), a directory that changes in mid-query, and whether `missing` names every peer that it could.
+Admission (which `LoadTest` has), a directory that changes in mid-query, and whether `missing` names every peer that it could.
 
 ## After the speed work
 
