@@ -112,7 +112,7 @@ final class Sites {
       if (batch == null) {
         // Its key is from before this node started, and a new connection will bring it another.
         host.links().probe(sealedBatch.node());
-        giveUp(slot, Cause.LINK_LOST, sealedBatch.node());
+        giveUp(slot, Cause.STALE_KEY, sealedBatch.node());
         return;
       }
       deliver(slot, sealedBatch.node(), bundle.work(sealedBatch.id(), batch));

@@ -173,6 +173,21 @@ class FailoverTest {
     assertThat(fan.hasProbed(2, 0)).isTrue();
   }
 
+  /** As when a node has restarted, and has not yet given a new key to the many that call it. */
+  @Test
+  void aQueryCompletesThoughNoSealedBatchCanEverBeOpened() {
+    String one = ".export p. p(1).";
+    var fan = new Peers("", one, one, one).withSeals();
+    fan.tamper(
+        message -> {
+          if (message instanceof Message.Bundle bundle) {
+            bundle.sealedBatches().forEach(batch -> batch.sealed()[0]++);
+          }
+          return message;
+        });
+    assertComplete(fan.asOwner("at(b). at(c). at(d). q(X) :- at(S), p@S(X). ?- q(X)."), 2);
+  }
+
   @Test
   void aNodeWhoseDirectoryLacksTheOriginIsPassedOverAtOnce() {
     peers.forgetOriginAt(node -> node == 4);

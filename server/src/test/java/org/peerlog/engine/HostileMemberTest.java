@@ -131,7 +131,7 @@ class HostileMemberTest {
     askAndHold(peers);
     Terms honest = Terms.decode(last(Message.Work.class).terms());
     byte[] terms =
-        new Terms(honest.route(), "x".repeat(MIB), 1000, honest.today(), honest.pins(), false)
+        new Terms(honest.route(), "x".repeat(MIB), 1000, honest.today(), honest.pins(), false, true)
             .encode();
     inject(
         peers, 0, 2, new Message.Bundle(7, 0, terms, CriticalPath.START, 1000, false, List.of()));

@@ -68,6 +68,12 @@ public final class QueryCoordinator {
   /** Set once a call has fitted no mode, which may be the doing of a peer's planner. */
   private boolean asWritten;
 
+  /**
+   * Cleared once a sealed batch could not be opened. Hundreds of nodes may hold a stale key for a
+   * node that has restarted, and an attempt would find only one of them.
+   */
+  private boolean mayRelay = true;
+
   public QueryCoordinator(
       CoordinatorContext context, long query, Question question, AnswerListener listener) {
     this.context = context;
@@ -99,7 +105,8 @@ public final class QueryCoordinator {
             allowedMillis,
             question.today(),
             pinning.inTerms(),
-            asWritten);
+            asWritten,
+            mayRelay);
     var attempt = new Attempt(context, query, attempts++, terms, deadline, results);
     become(new Running(attempt));
     attempt.start(question, pinning);
@@ -154,7 +161,8 @@ public final class QueryCoordinator {
         probeUnlessSilent(subject);
         hedgeAroundLink(attempt, node, subject);
       }
-      case LINK_LOST -> {
+      case LINK_LOST, STALE_KEY -> {
+        mayRelay &= fault.cause() != Message.Fault.Cause.STALE_KEY;
         probeUnlessSilent(subject);
         if (!context.health().isDown(subject, now)) {
           routePlanner.linkLost(node, subject, now);

@@ -85,7 +85,7 @@ public final class Site {
 
     Route route = terms.route();
     Peer origin = requireNonNull(directory.peer(route.originPeer()));
-    boolean mayRelay = directory.nodes().size() > limits.fewNodes();
+    boolean mayRelay = terms.mayRelay() && directory.nodes().size() > limits.fewNodes();
     var evaluation = new QueryContext(directory, origin, terms.today(), limits, memory, workspace);
     agenda = new Agenda(workspace, memory);
     outbox = new Outbox(buffers, memory, limits.batchBytes(), this::endSlice);

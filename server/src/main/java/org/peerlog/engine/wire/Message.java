@@ -129,10 +129,15 @@ public sealed interface Message {
       /** The subject, a node, is slow to answer. The site carries on, and the origin decides. */
       LINK_SILENT,
       /** The directory of the subject, a node, does not list the origin. It has opened no site. */
-      ORIGIN_UNKNOWN;
+      ORIGIN_UNKNOWN,
+      /** A sealed batch from the subject, a node, could not be opened. */
+      STALE_KEY;
 
       boolean isAboutNode() {
-        return this == LINK_LOST || this == LINK_SILENT || this == ORIGIN_UNKNOWN;
+        return this == LINK_LOST
+            || this == LINK_SILENT
+            || this == ORIGIN_UNKNOWN
+            || this == STALE_KEY;
       }
     }
   }

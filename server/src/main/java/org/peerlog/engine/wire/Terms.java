@@ -17,6 +17,7 @@ import org.peerlog.value.MalformedException;
  * @param today the value of {@code today} in every rule
  * @param pins by peer; the rest use their latest version
  * @param asWritten whether to use the plans of {@code Planner.asWritten}
+ * @param mayRelay whether batches may be sealed and sent by way of the origin
  */
 public record Terms(
     Route route,
@@ -24,11 +25,16 @@ public record Terms(
     long allowedMillis,
     Date today,
     Int2ObjectMap<Pin> pins,
-    boolean asWritten) {
+    boolean asWritten,
+    boolean mayRelay) {
   /** Sent in their place to a node that is known to have them, since pins can run to kilobytes. */
   public static final byte[] KNOWN = {};
 
   private static final Pin LATEST = new Pin.Latest();
+
+  // The bits of the byte of flags.
+  private static final int AS_WRITTEN = 1;
+  private static final int NO_RELAY = 2;
 
   public Pin pinOf(Peer peer) {
     return pins.getOrDefault(peer.id(), LATEST);
@@ -40,7 +46,7 @@ public record Terms(
     out.putString(asker)
         .putVarint(allowedMillis)
         .putValue(today)
-        .putByte(asWritten ? 1 : 0)
+        .putByte((asWritten ? AS_WRITTEN : 0) | (mayRelay ? 0 : NO_RELAY))
         .putVarint(pins.size());
     for (Int2ObjectMap.Entry<Pin> entry : pins.int2ObjectEntrySet()) {
       out.putVarint(entry.getIntKey());
@@ -55,14 +61,20 @@ public record Terms(
 
   public static Terms decode(byte[] bytes) {
     var in = new ByteReader(bytes);
+    Route route = Route.readFrom(in);
+    String asker = in.getString();
+    long allowedMillis = in.getVarint();
+    Date today = readDate(in);
+    int flags = in.getInt(AS_WRITTEN | NO_RELAY);
     var terms =
         new Terms(
-            Route.readFrom(in),
-            in.getString(),
-            in.getVarint(),
-            readDate(in),
+            route,
+            asker,
+            allowedMillis,
+            today,
             new Int2ObjectOpenHashMap<>(0),
-            in.getInt(1) == 1);
+            (flags & AS_WRITTEN) != 0,
+            (flags & NO_RELAY) == 0);
     for (int left = in.getCount(); left > 0; left--) {
       terms.pins.put(
           in.getInt(),

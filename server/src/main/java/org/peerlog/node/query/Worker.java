@@ -173,6 +173,7 @@ final class Worker implements EngineHost, Jobs.Job {
         originNode,
         fault.attempt() + 1,
         switch (fault.cause()) {
+          case STALE_KEY -> "a sealed batch could not be opened, which came from node";
           case LINK_LOST, LINK_SILENT -> "frames were lost between this node and node";
           case COPY_UNAVAILABLE -> "this node has no serving copy of peer";
           case ORIGIN_UNKNOWN -> "its origin is not in the directory of node";
