@@ -81,6 +81,21 @@ class HostileMemberTest {
   }
 
   @Test
+  void madeUpPeersInReportsCountAgainstTheirQuery() {
+    var peers = new Peers(4 * MIB, "", ONE, ONE);
+    long query = askAndHold(peers);
+    for (int sequence = 0; sequence < 100; sequence++) {
+      List<Message.PeerWork> madeUp =
+          IntStream.range(1000 * (sequence + 1), 1000 * (sequence + 2))
+              .mapToObj(peer -> new Message.PeerWork(peer, 1, 0, 0))
+              .toList();
+      inject(peers, 2, 0, report(query, sequence, madeUp, List.of()));
+      peers.step();
+    }
+    assertThat(peers.origin().footprint().coordinators()).isZero();
+  }
+
+  @Test
   void reportsThatCanNeverBeAppliedCountAgainstTheirQuery() {
     var peers = new Peers(4 * MIB, "", ONE, ONE);
     long query = askAndHold(peers);
@@ -161,6 +176,14 @@ class HostileMemberTest {
 
   private static Message.Report report(
       long query, int sequence, List<Message.SealedBatch> sealedBatches) {
+    return report(query, sequence, List.of(), sealedBatches);
+  }
+
+  private static Message.Report report(
+      long query,
+      int sequence,
+      List<Message.PeerWork> work,
+      List<Message.SealedBatch> sealedBatches) {
     return new Message.Report(
         query,
         0,
@@ -170,7 +193,7 @@ class HostileMemberTest {
         new long[0],
         List.of(),
         new int[0],
-        List.of(),
+        work,
         List.of(),
         0,
         0,

@@ -17,6 +17,10 @@ import org.peerlog.value.Row;
 
 /** What a query has come to so far, over all its attempts: rows, versions and costs. */
 final class ResultCollector {
+  /** A peer's counts here, and later in the verdict. A member may report peers that it made up. */
+  private static final int PEER_BYTES = 256;
+
+  private final MemoryAccount memory;
   private final DistinctRows rows;
   private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
   private long rowsDelivered;
@@ -35,6 +39,7 @@ final class ResultCollector {
   }
 
   ResultCollector(MemoryAccount memory) {
+    this.memory = memory;
     this.rows = new DistinctRows(memory);
   }
 
@@ -43,6 +48,7 @@ final class ResultCollector {
     for (Message.PeerWork work : report.peers()) {
       Share share = shares.get(work.peer());
       if (share == null) {
+        memory.reserve(PEER_BYTES);
         share = new Share(work.version());
         shares.put(work.peer(), share);
       }
