@@ -43,6 +43,9 @@ Measured at cb5fbb6, on a seed that we had not tuned on, with [these commands](.
 The standard audit costs 0.74 to 1.02 times the main job. That is partly because a tenth of the main job's members ask a certifier, and none does here. Loading was about 30% slower for each fact,
 since `bom` has three indexes. The bound of 1.5 on facts read is met, but not by much, and the further goal of 1.2 is not.
 
+It was measured again at 229cc1c, with 20 million facts on 12 nodes, on an idle machine and seed 48. The two ran in turn, three times for 12 s, at 400 audits and 1,000 writes a second.
+The main job took 26.6, 23.0 and 24.3 ms of CPU an audit, and the standard audit 24.3, 21.9 and 23.9. The latter read 1.39 to 1.40 times the facts needed, and shipped 0.51 times as many tuples.
+
 ## Where used
 
 The standard relations point upstream only, so a maker does not know who buys its parts.
