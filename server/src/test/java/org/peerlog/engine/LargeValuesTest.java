@@ -79,6 +79,15 @@ class LargeValuesTest {
     assertThat(peers.asAuditor(query).missing()).containsExactly("a limit");
   }
 
+  /** The call is to the asked peer itself, so no row is ever made of it. */
+  @Test
+  void aLookupWithALongTextInEveryColumnIsALimit() {
+    String columns = IntStream.range(0, 64).mapToObj("c%d: text"::formatted).collect(joining(", "));
+    var peers = new Peers(64 * MIB, ".decl stored(%s). .export stored.".formatted(columns));
+    String query = "?- A = \"%s\", stored@a(A%s).".formatted("x".repeat(MIB), ", A".repeat(63));
+    assertThat(peers.asAuditor(query).missing()).containsExactly("a limit");
+  }
+
   @Test
   void aRuleMayCarryMoreVariablesPastACallThanAnAnswerHasColumns() {
     String wide =

@@ -24,6 +24,9 @@ final class Interpreter {
   /** A lookup costs about as much as this many rows. */
   private static final int LOOKUP_FUEL = 4;
 
+  /** A store encodes the key of a lookup, with a long text once for each column that has it. */
+  private static final int COPIES_OF_A_KEY = 4;
+
   /** An inline call that costs more is remembered for the rest of the query. */
   private static final int CHEAP_FUEL = 48;
 
@@ -232,6 +235,7 @@ final class Interpreter {
 
   private Page read(Step.Lookup lookup, boolean distinct, Value[] frame, Output out) {
     Value[] key = lookup.key().in(frame);
+    usage.allocate(COPIES_OF_A_KEY * Usage.longTextBytes(key));
     usage.dependOn(lookup.index(), key);
     return counted(lookup, peer.read(lookup.index(), key, distinct), true, out);
   }
