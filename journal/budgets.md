@@ -74,6 +74,20 @@ Each line is one run of 2 to 4 minutes. Alone, the client's audit of 5,460 rows 
 **The goal was 3 times, and these runs miss it.** We did not separate the causes. The attackers alone could fill the four cores. Each node also paused for
 garbage collection for 4 to 11% of the run, with dozens of pauses of 50 to 300 ms, and that alone passes the goal's 100 ms.
 
+### The run of thirty minutes
+
+Someone who wrote none of it ran `tools/abuse` at 0083514, with its default settings, on an idle machine of eight cores. **It failed: two of the three nodes ran out of heap,**
+after about 10 and 11 minutes of the attack. A run with six attackers then killed a node in two minutes, and its heap dump had one array of 264 MB. A text of 4 MB in every column of a call
+to a peer on the same node had been encoded as the key of a lookup, which no account paid for. The first two deaths left no dump, so we can't be sure that they had this cause.
+Lookups are now charged for their keys (2154c47). `--only wide-call --seconds 45` killed a node before that change, and did not after it.
+
+| at 2154c47, on eight cores | nodes that died | 429s for the well-behaved client | p50 (ms) | p99 (ms) | times its p99 when alone |
+|---|---|---|---|---|---|
+| `--alone 15 --seconds 360` | 0 | 51 in 3,600 audits | 24 | 1,358 | 48 |
+| `--alone 1 --seconds 280 --attackers 6 --seed 2` | 0 | 308 in 2,800 | 88 | 4,945 | 67, from only ten audits alone |
+
+**The full thirty minutes have not been repeated since the fix,** and the goal for p99 is still missed. Over 1% of the audits were refused, and each refusal costs a wait of a second, so refusals alone set the p99.
+
 ## What we got wrong
 
 - Keeping long values once made a row cheap to store and dear to read. One task kept the rows that it had read, uncharged, and the fuzzer killed a node with it in a minute.
@@ -86,4 +100,6 @@ garbage collection for 4 to 11% of the run, with dozens of pauses of 50 to 300 m
 
 - All the versions of one very large fact that a scan needs are read at once, outside any account.
 - Ordered and CSV answers keep a copy of a long text for each row, so they meet `limit` sooner.
+- Each copy keeps up to eight earlier programs parsed, with their plans, outside any account.
+- In the failed run, the node that survived had 3.2 GiB resident beside its heap of 512 MiB. We did not find out what held it.
 - Nothing limits the rate of cheap requests, which share the HTTP threads.

@@ -242,3 +242,43 @@ The same runs had 8 blames of `deadline`, with deadlines of 10 s.
 
 After the last fix, another reader repeated the rest at 1a6d55f, once each: [power loss on 8 machines](../docs/results/scale/power-loss-6.txt),
 and random faults with [seed 33417](../docs/results/faults/random-33417.txt) and, wide, [84263](../docs/results/faults/wide-84263.txt). All passed.
+
+## After the expansion cache and the new engine
+
+Nodes now remember subgoals' expansions from one query to the next, so the thing to look for was a stale answer after a write, a failover or a restart.
+Someone who had written none of it repeated the runs. The fault test itself was unchanged. Each cell is one run, with its seed chosen beforehand, and
+**no run found a wrong or stale answer, or a lost write.** The figures are counts of complete answers.
+
+| | 0083514 or ec4c8cc | 960c7d0 | 2154c47 |
+|---|---|---|---|
+| `FaultsIT`, default and long | 994 and 15,357 | 975 and 15,334 | 1,035 and 15,417 |
+| `WideFaultsIT` | 2,779 and 2,472 | 2,748 and 2,363 | 2,707 and 2,269 |
+| `UploadFaultsIT`, `EntryFaultsIT`, `BadDiskIT`, `GarbageIT`, `RollingRestartIT`, `BackupIT` | passed | passed | |
+| `tools/faults random --seed S` | 27183: 12,979; 57721: 9,203 | 14142: 14,232 | |
+| the same with `--wide` | 31416: 4,953 | 16180: 4,959 | |
+| [power loss and partitions on real machines](../docs/scale.md#power-loss-and-partitions) | 1,471 | 1,550 | |
+
+The timed form needs an idle machine, and was **not** repeated. In the crowd of `WideFaultsIT` at 960c7d0, verdicts named a peer with `deadline` 37 times among 44,029 queries.
+
+To see whether the test would notice a stale answer, we planted five bugs at e38abfa. Each met one run of `tools/faults random --seed 11`, the last two with `--wide`.
+
+| bug | what broke, and how often |
+|---|---|
+| A remembered expansion ignores all writes. | `EXACT` 899 |
+| An expansion from a later version is used at an earlier one. | `EXACT` 612 |
+| An expansion remembers only its first lookup. | **nothing.** The [simulation](simulation.md#after-the-expansion-cache) catches it |
+| A hash index file ignores later writes. | `EXACT` 320 |
+| After a restart, the change feed lacks the writes since a file was built. | `EXACT` 171, `TRUE_ROWS` 7 |
+
+### Tests that the code's authors had changed, again
+
+Every change since 49bacc8 to the fault test and to the tests of the engine, the simulation, admission, the transport and the store was compared with what it replaced.
+
+| change | finding |
+|---|---|
+| The simulation, `Peers` and `MessageFuzzer` no longer tick the engine. | As strict, or stricter. The engine has no tick now. The simulation wakes it only when it asks, so a forgotten timer is a missing verdict, and an empty node must ask for none. |
+| `BatchRelayTest` expects 22 ms where it expected 50. | Stricter: it is an exact value, and the wait is shorter. |
+| The simulation skipped a query that its origin refused for a mode. | That now excuses only workloads that have modes. Such a refusal is still not judged. |
+| `LoadTest` replaced `ConsortiumTest`. | It had lost the bound of 0.5 s on the median refusal. Restored, and it passes. |
+| The tests of the old caches went with them. | Two checks had no successor: a full cache stays within its budget, and a build that is cut short leaves no file. They are in `ReadLimitsTest`. |
+| The fuzzer of costly requests no longer counts a 429 for its well-behaved client as a failure. | Looser. The client asks again, and the wait counts in its time. The list of promises now says so. |

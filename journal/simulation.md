@@ -131,3 +131,25 @@ The last only costs time, since the next attempt goes round that link; `Failover
 
 Three of the fuzzer's four saved findings had stopped reaching the bugs that they were saved for, since they are byte offsets and the encoding had
 moved. Two were found again with the fixes undone. The third, a traced and an untraced address with one key, now meets two separate sets.
+
+## After the expansion cache
+
+The simulation hardly tested the cache. A seed has two to eight queries with three different dates, so a query seldom met an expansion that an earlier one had left
+and a write had spoiled. Each seed now ends by asking two of its queries three more times, with writes in between (0083514). What comes before that is unchanged.
+
+| planted | seeds of 300 that failed before | and now |
+|---|---|---|
+| A remembered expansion ignores all writes | 0 (21 of 3,000) | 124 |
+| An expansion from a later version is used at an earlier one | 0 | 23 |
+| An expansion remembers only its first lookup | 0 | 25 |
+| An expansion is used on another date | 0 | 0 (14 of 3,000), so `EvaluatorTest` has a case for it |
+
+**Two of 100,000 seeds then failed: 68121 and 99525.** No answer was wrong, but a query with a minute to spare ended with `deadline`. A hub had restarted, and
+many nodes still held its old key for sealed batches. Each attempt found one of them, fetched one new key, and backed off for 1.6 s, over forty times.
+Now the first batch that can't be opened makes the query's later attempts send directly (960c7d0). The seeds were not changed, and `FailoverTest` has the case.
+
+| commit | `tools/simulate` | queries, without the repeated ones | complete | of those, after a failover | failed seeds |
+|---|---|---|---|---|---|
+| 960c7d0 | `0 100000`, in two parts | 414,991 | 310,348 | 58,372 | 0 |
+| 960c7d0 | `0 10000 --proofs` | 74,942 | 64,062 | 7,215 | 0 |
+| 960c7d0 | `0 10000 --modes` | 41,088 | 26,232 | 5,122 | 0 |
