@@ -29,7 +29,9 @@ new parser and fall back on the old. That fails silently: `due(P, today)` is val
 with their edition of the language, and `FirstEditionLexer` keeps the old meaning of `today`.
 
 Two old meanings were not kept, though that breaks the promise that `as_of` repeats an answer. Ordering across kinds is an error in every edition, and a
-real date is never a subtraction. Both gave wrong answers, and now give an incomplete one that says what to mend. `UpgradeIT` starts from data that the old code wrote.
+real date is never a subtraction. Both gave wrong answers, and now give an incomplete one that says what to mend. `UpgradeIT` started from data that the old code wrote.
+
+All of this was later deleted, editions included. Nothing had been released, so nobody had such rules to keep.
 
 ## Finding mixed kinds early
 

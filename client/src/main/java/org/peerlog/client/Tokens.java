@@ -25,12 +25,9 @@ public final class Tokens {
 
   /** Any other kind of bearer token, or one that is read-only already, is returned as it is. */
   public static String readOnly(String token) {
-    return token.startsWith(PREFIX) ? readOnlyOfHash(sha256(token)) : token;
-  }
-
-  /** The read-only form of the whole token that has this SHA-256. */
-  public static String readOnlyOfHash(byte[] sha256) {
-    return READ_ONLY_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(sha256);
+    return token.startsWith(PREFIX)
+        ? READ_ONLY_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(sha256(token))
+        : token;
   }
 
   public static boolean isReadOnly(String token) {

@@ -57,12 +57,6 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
     return new Token(sha256, name, role, expiresAtMillis, true);
   }
 
-  /** The first format kept the hash of the whole token, from which its read-only form follows. */
-  Token fromFirstFormat() {
-    String readOnly = Tokens.readOnlyOfHash(HexFormat.of().parseHex(sha256));
-    return new Token(hash(readOnly), name, role, expiresAtMillis, revoked);
-  }
-
   static String hash(String secret) {
     return HexFormat.of().formatHex(Tokens.hash(secret));
   }

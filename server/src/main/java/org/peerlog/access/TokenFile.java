@@ -2,7 +2,6 @@ package org.peerlog.access;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,7 +12,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -27,7 +25,6 @@ public final class TokenFile {
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .build();
 
-  /** In the first format, the file was the bare list. */
   private record Contents(List<Token> tokens) {}
 
   private final Path path;
@@ -53,10 +50,7 @@ public final class TokenFile {
       return List.of();
     }
     try {
-      JsonNode file = JSON.readTree(path.toFile());
-      return file.isArray()
-          ? Stream.of(JSON.treeToValue(file, Token[].class)).map(Token::fromFirstFormat).toList()
-          : JSON.readValue(path.toFile(), Contents.class).tokens();
+      return JSON.readValue(path.toFile(), Contents.class).tokens();
     } catch (JsonProcessingException e) {
       throw new IOException(path + " is damaged; restore it from the peer's other copy", e);
     }

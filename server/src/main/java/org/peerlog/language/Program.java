@@ -14,7 +14,6 @@ import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.check.Kinds;
-import org.peerlog.language.parser.Edition;
 
 /**
  * One peer's rules, checked: they are safe under their modes, every local relation exists with one
@@ -23,21 +22,17 @@ import org.peerlog.language.parser.Edition;
  */
 public final class Program {
   /** A peer's program before its first write. */
-  public static final Program EMPTY =
-      new Program("", Edition.CURRENT, List.of(), List.of(), new Kinds());
+  public static final Program EMPTY = new Program("", List.of(), List.of(), new Kinds());
 
   private final String source;
-  private final Edition edition;
   private final Map<String, Relation> relations = new LinkedHashMap<>();
   private final List<Index> indexes;
   private final Kinds kinds;
   private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>(2);
 
-  Program(
-      String source, Edition edition, List<Relation> relations, List<Index> indexes, Kinds kinds) {
+  Program(String source, List<Relation> relations, List<Index> indexes, Kinds kinds) {
     this.kinds = kinds;
     this.source = source;
-    this.edition = edition;
     relations.forEach(relation -> this.relations.put(relation.name(), relation));
     this.indexes = List.copyOf(indexes);
   }
@@ -46,20 +41,11 @@ public final class Program {
    * @throws InvalidException at the first thing that is wrong with the text
    */
   public static Program parse(String source) {
-    return parse(source, Edition.CURRENT);
-  }
-
-  /** Reads stored rules, in the edition of the language that they were installed under. */
-  public static Program parse(String source, Edition edition) {
-    return ProgramReader.read(source, edition);
+    return ProgramReader.read(source);
   }
 
   Kinds kinds() {
     return kinds;
-  }
-
-  public Edition edition() {
-    return edition;
   }
 
   /**

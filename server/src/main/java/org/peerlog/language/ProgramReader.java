@@ -36,7 +36,6 @@ import org.peerlog.language.grammar.DatalogParser.NameContext;
 import org.peerlog.language.grammar.DatalogParser.PeerNameContext;
 import org.peerlog.language.grammar.DatalogParser.StatementContext;
 import org.peerlog.language.parser.ClauseReader;
-import org.peerlog.language.parser.Edition;
 import org.peerlog.language.parser.StatementParser;
 import org.peerlog.language.parser.Tokens;
 import org.peerlog.memory.Fuel;
@@ -68,17 +67,17 @@ final class ProgramReader {
 
   private ProgramReader() {}
 
-  static Program read(String source, Edition edition) {
+  static Program read(String source) {
     var reader = new ProgramReader();
-    StatementParser.read(source, edition, reader::statement);
+    StatementParser.read(source, reader::statement);
     reader.modes.forEach(Runnable::run);
     reader.references.forEach(Runnable::run);
     List<Index> indexes = new ArrayList<>();
     List<Relation> relations = new ArrayList<>();
     reader.drafts.values().forEach(draft -> relations.add(draft.finish(indexes)));
     var kinds = new Kinds();
-    Stratification.check(relations).forEach(each -> kinds.add(each, edition != Edition.FIRST));
-    return new Program(source, edition, relations, indexes, kinds);
+    Stratification.check(relations).forEach(kinds::add);
+    return new Program(source, relations, indexes, kinds);
   }
 
   private void statement(StatementContext statement) {

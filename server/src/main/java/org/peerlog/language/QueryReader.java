@@ -22,7 +22,6 @@ import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogParser.StatementContext;
 import org.peerlog.language.parser.ClauseReader;
 import org.peerlog.language.parser.ClauseReader.Goal;
-import org.peerlog.language.parser.Edition;
 import org.peerlog.language.parser.StatementParser;
 import org.peerlog.language.parser.Tokens;
 import org.peerlog.value.Value;
@@ -42,7 +41,7 @@ final class QueryReader {
   }
 
   Query read(String text) {
-    Span end = StatementParser.read(text, Edition.CURRENT, this::statement);
+    Span end = StatementParser.read(text, this::statement);
     if (goal == null) {
       throw new InvalidException(
           "no_goal", end, "the query asks nothing", "end it with a goal, as in `?- part(P).`");
@@ -73,7 +72,7 @@ final class QueryReader {
             .forQuery(
                 name -> program.relation(name) instanceof Relation relation && visible(relation));
     // The peer's rules can't name the query's, so no cycle passes through both.
-    Stratification.check(relations).forEach(relation -> kinds.add(relation, true));
+    Stratification.check(relations).forEach(kinds::add);
     kinds.checkGoal(body);
     return new Query(List.copyOf(relations), body, goal.columns(), goal.ordering());
   }

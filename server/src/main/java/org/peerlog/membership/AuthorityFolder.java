@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.peerlog.config.ConfigException;
@@ -23,7 +22,6 @@ import org.peerlog.trust.Authority;
 import org.peerlog.trust.AuthorityChain;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
-import org.peerlog.trust.FormerDirectory;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Pem;
 import org.peerlog.trust.Placement;
@@ -64,23 +62,6 @@ public final class AuthorityFolder {
     TextFiles.createSecret(folder.keyFile(1), Pem.of(first.keys()));
     TextFiles.create(folder.directoryFile(), first.publish(founders, chain).text());
     return folder;
-  }
-
-  /** Signs a directory from before peers had owners' keys again, with a placement for each. */
-  public static AuthorityFolder upgrade(Path root, List<Placement> placements) {
-    FormerDirectory former =
-        formerDirectory(root)
-            .orElseThrow(() -> new ConfigException(root + " has been upgraded already"));
-    var folder = new AuthorityFolder(root);
-    X509Certificate certificate = TextFiles.parse(folder.certificateFile(), Pem::certificate);
-    folder.publish(former.with(placements), AuthorityChain.of(certificate));
-    return folder;
-  }
-
-  static Optional<FormerDirectory> formerDirectory(Path root) {
-    var folder = new AuthorityFolder(root);
-    X509Certificate certificate = TextFiles.parse(folder.certificateFile(), Pem::certificate);
-    return TextFiles.parse(folder.directoryFile(), text -> FormerDirectory.read(text, certificate));
   }
 
   public static AuthorityFolder open(Path root) {

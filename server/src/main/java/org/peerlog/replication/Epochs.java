@@ -22,9 +22,6 @@ final class Epochs {
   /** How many ends are remembered: those with the highest versions. */
   static final int MOST_ENDS = 64;
 
-  /** An earlier format held two counters. */
-  private static final int OLD_FORMAT_BYTES = 2 * Long.BYTES;
-
   /**
    * Where the replica's log stood when it left an epoch. No later entry of that epoch was
    * confirmed, and so none was acknowledged. Only the process that was the replica can know this,
@@ -39,7 +36,7 @@ final class Epochs {
   Epochs(Store store) {
     this.store = store;
     var saved = new ByteReader(store.metadata());
-    if (saved.remaining() == 0 || saved.remaining() == OLD_FORMAT_BYTES) {
+    if (saved.remaining() == 0) {
       adopted = store.lastVersion(); // Any entry of a restored backup may have been read.
       return;
     }

@@ -30,7 +30,7 @@ public record Register(
     Map<String, Placement> placements) {
   public static final Register EMPTY = new Register(0, 0, 0, List.of(), List.of(), Map.of());
 
-  static final String HEADING = "peerlog-directory 2";
+  private static final String HEADING = "peerlog-directory 2";
 
   /**
    * @param key the fingerprint of the one key that may speak as this node
@@ -138,12 +138,6 @@ public record Register(
    * name twice, or it could hide a node of its own behind one that an owner has signed for.
    */
   static Register parse(String text) {
-    if (text.startsWith(FormerDirectory.HEADING)) {
-      throw new TrustException(
-          "this directory is from a Peerlog that had no owners' keys. Delete nothing: `peerlog"
-              + " cluster upgrade DIR` converts a folder from `cluster init`, and keeps all its"
-              + " data and tokens. For other consortia, see \"Upgrading\" in docs/membership.md");
-    }
     if (!text.startsWith(HEADING + "\n")) {
       throw new TrustException(
           "the directory is not in the format \"" + HEADING + "\", which this Peerlog reads");

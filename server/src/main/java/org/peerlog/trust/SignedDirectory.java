@@ -52,7 +52,7 @@ public final class SignedDirectory {
   }
 
   /** All that comes before the signature, which must be this signer's. */
-  static String signedBody(String text, X509Certificate signer) {
+  private static String signedBody(String text, X509Certificate signer) {
     String body = body(text);
     if (body.isEmpty()
         || !Keys.verify(

@@ -241,26 +241,6 @@ class KeyringsTest {
   }
 
   @Test
-  void tokensSavedInTheFirstFormatStillWorkAndStayRevoked() throws IOException {
-    TokenFile file = TokenFile.of(folder.resolve("first"), "acme");
-    Files.createDirectories(folder.resolve("first/tokens"));
-    Files.writeString(
-        folder.resolve("first/tokens/acme.json"),
-        """
-        [{"sha256": "c5fa5d0197bd7fbfabb28388957f1601143ef374d9f30d5476a43d7fe555cecf",
-          "name": "ann", "role": "owner", "expiresAtMillis": 2000000, "revoked": false},
-         {"sha256": "d916bfc8a8f7ba103795335c0c670a442a9b622bb54db0bb4e3e19ee6d396412",
-          "name": "bob", "role": "owner", "expiresAtMillis": 2000000, "revoked": true}]
-        """);
-    for (int starts = 0; starts < 2; starts++) {
-      var keyring = new Keyring(file, file);
-      assertThat(keyring.identify("plg_ann", NOW).name()).isEqualTo("ann");
-      assertThatThrownBy(() -> keyring.identify("plg_bob", NOW)).hasMessageContaining("revoked");
-      file.write(keyring.tokens());
-    }
-  }
-
-  @Test
   void filesHoldNoSecretAndOnlyTheirOwnerCanReadThem() throws IOException {
     Path file = folder.resolve("n0/data/tokens/acme.json");
     assertThat(Files.readString(file)).contains("dana").doesNotContain(dana.secret(), copies.owner);

@@ -18,7 +18,6 @@ import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
 import org.peerlog.language.ast.Term.Constant;
 import org.peerlog.language.ast.Term.Variable;
-import org.peerlog.language.parser.Edition;
 import org.peerlog.value.Value;
 
 class ProgramTest {
@@ -45,16 +44,6 @@ class ProgramTest {
       })
   void acceptsWhatTheLanguageAllows(String text) {
     assertThat(Program.parse(text).source()).isEqualTo(text);
-  }
-
-  @Test
-  void inTheFirstEditionTodayIsAWordAndAnImpossibleDateIsASubtraction() {
-    Program old = Program.parse("today(X) :- due@a(X, today), X = 1000-50-25.", Edition.FIRST);
-    List<Literal> body = requireNonNull(old.relation("today")).rules().getFirst().body();
-    assertThat(((Literal.Atom) body.getFirst()).arguments().getLast())
-        .isEqualTo(new Constant(Value.of("today")));
-    assertThat(show(((Literal.Comparison) body.getLast()).right()))
-        .isEqualTo("((1000 SUBTRACT 50) SUBTRACT 25)");
   }
 
   @Test

@@ -15,7 +15,6 @@ import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
 import org.peerlog.client.Cluster;
 import org.peerlog.membership.ClusterInit;
-import org.peerlog.membership.ClusterUpgrade;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -122,27 +121,6 @@ public final class ClusterCommand {
       var supervisor = new Supervisor(cluster);
       Screen.say("Stopped " + Screen.count(supervisor.down(), "node") + ".");
       noteRemote(supervisor, "Nodes on other machines must be stopped there: ");
-    }
-  }
-
-  @Command(
-      description =
-          "Convert a stopped cluster from before peers had owners' keys. Its data and tokens stay.")
-  void upgrade(@Parameters(paramLabel = "DIR", description = FOLDER) Path folder) {
-    try (Cluster cluster = Target.readCluster(folder)) {
-      // A running node would write its own directory back.
-      if (cluster.nodes().stream().anyMatch(n -> NodeProcess.running(n.folder()).isPresent())) {
-        throw Failure.badInput("stop the nodes first, with `peerlog cluster down " + folder + "`");
-      }
-      List<String> elsewhere = new ClusterUpgrade(folder).run();
-      Screen.say(
-          "Upgraded %s. The owners' keys are in %s. Start it with `peerlog cluster up %s`."
-              .formatted(folder, folder.resolve("owners"), folder));
-      if (!elsewhere.isEmpty() || !new Supervisor(cluster).remoteNodes().isEmpty()) {
-        Screen.note(
-            "A node that runs from another folder must be stopped, and given %s with `peerlog member install`."
-                .formatted(folder.resolve("authority/directory.txt")));
-      }
     }
   }
 

@@ -170,26 +170,6 @@ public final class AuthorityCommand {
     published(admin, before);
   }
 
-  @Command(description = "Convert a directory from before peers had owners' keys.")
-  void upgrade(
-      @Parameters(index = "0", paramLabel = "FOLDER", description = FOLDER) Path folder,
-      @Parameters(
-              index = "1..*",
-              arity = "0..*",
-              paramLabel = "PLACEMENT",
-              description = "A file from `peerlog owner place`, for every peer.")
-          @Nullable List<Path> files) {
-    List<Placement> placements =
-        files == null
-            ? List.of()
-            : files.stream().map(file -> TextFiles.parse(file, Placement::read)).toList();
-    var admin = AuthorityFolder.upgrade(folder, placements);
-    placements.forEach(AuthorityCommand::placed);
-    Screen.say(
-        "Signed %s. Every node must be stopped, and given it with `peerlog member install`."
-            .formatted(admin.directoryFile()));
-  }
-
   @Command(description = "List the nodes, their peers, and when their certificates expire.")
   void show(@Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder) {
     var admin = AuthorityFolder.open(folder);

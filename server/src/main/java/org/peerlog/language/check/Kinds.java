@@ -57,12 +57,8 @@ public final class Kinds {
     return new Kinds(this, isVisible);
   }
 
-  /**
-   * Learns a relation's columns. Add the relations that it uses first.
-   *
-   * @param check whether to refuse a rule of it that mixes kinds
-   */
-  public void add(Relation relation, boolean check) {
+  /** Checks a relation's rules, and learns its columns. Add the relations that it uses first. */
+  public void add(Relation relation) {
     var kinds = new int[relation.arity()];
     if (relation.declaration() != null) {
       var declared = relation.declaration().columns();
@@ -70,9 +66,7 @@ public final class Kinds {
     }
     for (Rule rule : relation.rules()) {
       var body = new Body(rule.body(), new HashMap<>());
-      if (check) {
-        body.check();
-      }
+      body.check();
       Arrays.setAll(kinds, i -> kinds[i] | body.kindsOf(rule.head().arguments().get(i)));
     }
     columns.put(relation.name(), kinds);

@@ -4,14 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
-import org.peerlog.language.parser.Edition;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
 
 /** What a log entry does: a write that has passed its checks. */
 public sealed interface Change {
-  int FIRST_EDITION_RULES = 1;
   int FACTS = 2;
   int RULES = 3;
 
@@ -23,10 +21,7 @@ public sealed interface Change {
   default byte[] encode() {
     return switch (this) {
       case Rules(var program) ->
-          new ByteWriter(64)
-              .putByte(program.edition() == Edition.FIRST ? FIRST_EDITION_RULES : RULES)
-              .putString(program.source())
-              .toArray();
+          new ByteWriter(64).putByte(RULES).putString(program.source()).toArray();
       case Facts(var parts) -> {
         int bytes = 0;
         for (FactRows part : parts) {
@@ -48,8 +43,7 @@ public sealed interface Change {
     var in = new ByteReader(payload);
     Change change =
         switch (in.getByte()) {
-          case FIRST_EDITION_RULES -> decodeRules(in, Edition.FIRST);
-          case RULES -> decodeRules(in, Edition.SECOND);
+          case RULES -> decodeRules(in);
           case FACTS -> decodeFacts(payload, in, program);
           default -> throw new MalformedException("a log entry is of no known kind");
         };
@@ -59,9 +53,9 @@ public sealed interface Change {
     return change;
   }
 
-  private static Rules decodeRules(ByteReader in, Edition edition) {
+  private static Rules decodeRules(ByteReader in) {
     try {
-      return new Rules(Programs.parse(in.getString(), edition));
+      return new Rules(Programs.parse(in.getString()));
     } catch (InvalidException e) {
       throw new MalformedException("a log entry has bad rules: " + e.getMessage());
     }

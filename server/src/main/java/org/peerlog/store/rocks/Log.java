@@ -50,8 +50,7 @@ final class Log {
   }
 
   private static long macIn(byte[] key) {
-    int start = MetadataKeys.ENTRY.at(0).length;
-    return key.length < start + Long.BYTES ? 0 : ByteBuffer.wrap(key).getLong(start);
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
   }
 
   void trim(AtomicWrite batch, long fromVersion, long untilVersion) {

@@ -34,7 +34,7 @@ record Progress(
         in.getVarint(),
         in.getVarint(),
         in.getVarint(),
-        in.remaining() > 0 ? in.getLong() : 0);
+        in.getLong());
   }
 
   byte[] encode() {

@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
-import org.peerlog.language.parser.Edition;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.entry.Programs;
 import org.peerlog.store.rocks.facts.StoredIndex;
@@ -24,9 +23,6 @@ import org.peerlog.value.ByteWriter;
  */
 final class Schema {
   private static final AtomicInteger SERIALS = new AtomicInteger();
-
-  /** Stands before the next id, which is never 0, unless the rules are of the first edition. */
-  private static final int SECOND_EDITION = 0;
 
   private final int serial = SERIALS.incrementAndGet();
   private final long version;
@@ -70,11 +66,7 @@ final class Schema {
     var in = new ByteReader(bytes);
     String source = in.getString();
     int nextId = in.getInt();
-    Edition edition = nextId == SECOND_EDITION ? Edition.SECOND : Edition.FIRST;
-    if (edition == Edition.SECOND) {
-      nextId = in.getInt();
-    }
-    Program program = Programs.parse(source, edition);
+    Program program = Programs.parse(source);
     List<StoredIndex> indexes = new ArrayList<>();
     for (Index index : program.indexes()) {
       int id = in.getInt();
@@ -89,9 +81,6 @@ final class Schema {
 
   byte[] encode() {
     var out = new ByteWriter(256).putString(program.source());
-    if (program.edition() == Edition.SECOND) {
-      out.putVarint(SECOND_EDITION);
-    }
     out.putVarint(nextId);
     for (StoredIndex index : byOrdinal) {
       out.putVarint(index.id());

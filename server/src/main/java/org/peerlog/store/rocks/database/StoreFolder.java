@@ -31,7 +31,7 @@ import java.util.zip.CRC32C;
  * left of {@code db}. That makes replacing the state atomic.
  */
 public final class StoreFolder {
-  public static final String FORMAT = "peerlog store format 1";
+  public static final String FORMAT = "peerlog store format 2";
   public static final String CORRUPT =
       "is corrupt; if the other copy is sound, stop the node, move that folder away and start"
           + " again, and it will be rebuilt";
