@@ -106,6 +106,7 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(
             "org.peerlog.engine..",
+            "org.peerlog.fairness..",
             "org.peerlog.memory..",
             "org.peerlog.plan..",
             "org.peerlog.replication..",

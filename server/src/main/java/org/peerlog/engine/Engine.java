@@ -16,6 +16,7 @@ import org.peerlog.engine.origin.QueryCoordinator;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.store.Pin;
@@ -219,8 +220,8 @@ public final class Engine {
     drainLoopback();
   }
 
-  private MemoryAccount openAccount(int member, String asker, Runnable whenRevoked) {
-    MemoryAccount account = context.memory().open(member, asker);
+  private MemoryAccount openAccount(Asker asker, Runnable whenRevoked) {
+    MemoryAccount account = context.memory().open(asker);
     account.onRevoked(
         () -> {
           revocations.add(whenRevoked);
@@ -280,9 +281,7 @@ public final class Engine {
     @Override
     public MemoryAccount openAccount(long query, Question question) {
       return Engine.this.openAccount(
-          question.origin().id(),
-          question.asker().name(),
-          () -> advance(query, QueryCoordinator::shed));
+          question.asker(), () -> advance(query, QueryCoordinator::shed));
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.peerlog.engine;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Load;
+import org.peerlog.fairness.Usage;
 
 /**
  * Decides whose turn it is at one worker, and measures how many are waiting.
@@ -16,8 +17,9 @@ import org.peerlog.engine.api.Load;
  * one that has waited for far longer than it has worked, as the largest do in an overload. The head
  * start is bounded, so nothing starves and a member gains little by lying.
  *
- * <p>The sites of {@linkplain TimeShares heavy askers} wait in a queue of their own, which works in
- * the same way. While others are waiting it gets a third of the fuel, however many sites it holds.
+ * <p>The sites of {@linkplain Usage#isHeavy heavy askers} wait in a queue of their own, which works
+ * in the same way. While others are waiting it gets a third of the fuel, however many sites it
+ * holds.
  */
 final class RunQueue {
   /** The head start is this fraction of how far a query is behind. */
@@ -31,10 +33,15 @@ final class RunQueue {
   /** A site that has used more slices than this is old because it is large. */
   private static final int SMALL_SLICES = 4;
 
+  private static final long HALF_LIFE_MILLIS = 1500;
+
+  /** Recent work that comes to about an eighth of the worker. */
+  private static final long HEAVY_MILLIS = 300;
+
   private final Queues light = new Queues();
   private final Queues heavy = new Queues();
 
-  private final TimeShares shares = new TimeShares();
+  private final Usage usage = new Usage(HALF_LIFE_MILLIS);
   private final long sliceFuel;
 
   /** Where the last site to have a turn came from. */
@@ -60,7 +67,7 @@ final class RunQueue {
               - Math.clamp(millisBehind(slot, isFresh, now), 0, MOST_BEHIND_MILLIS)
                   / HEAD_START_DIVISOR;
       slot.arrival = arrivals++;
-      Queues queues = shares.isHeavy(slot.member, slot.asker, now) ? heavy : light;
+      Queues queues = usage.isHeavy(slot.asker, HEAVY_MILLIS, now) ? heavy : light;
       (isFresh ? queues.fresh : queues.backlog).add(slot);
     }
   }
@@ -102,7 +109,7 @@ final class RunQueue {
 
   void countWork(SiteSlot slot, long millis, long now) {
     slot.add(new Load(0, 0, millis));
-    shares.add(slot.member, slot.asker, millis, now);
+    usage.add(slot.asker, millis, now);
   }
 
   /** The fuel that the last turn took. */

@@ -5,6 +5,7 @@ import org.peerlog.engine.api.Load;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 
 /**
@@ -15,17 +16,13 @@ final class SiteSlot {
   final long query;
   final int attempt;
   final int originNode;
+  final Asker asker;
 
   /** The query's deadline, by this node's clock. */
   final long deadline;
 
   /** When the client asked, by this node's clock. */
   long askedAt;
-
-  /** Whose query it is: the id of the peer where it was asked, and the name of the token. */
-  int member;
-
-  String asker = "";
 
   @Nullable Site site;
 
@@ -57,10 +54,11 @@ final class SiteSlot {
 
   long arrival;
 
-  SiteSlot(long query, int attempt, int originNode, long deadline) {
+  SiteSlot(long query, int attempt, int originNode, Asker asker, long deadline) {
     this.query = query;
     this.attempt = attempt;
     this.originNode = originNode;
+    this.asker = asker;
     this.deadline = deadline;
   }
 

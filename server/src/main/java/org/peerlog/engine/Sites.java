@@ -18,6 +18,7 @@ import org.peerlog.engine.wire.Message.Fault.Cause;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
@@ -58,7 +59,7 @@ final class Sites {
 
   /** Opens memory accounts. If one is revoked, its action runs later, on the engine's thread. */
   interface Accounts {
-    MemoryAccount open(int member, String asker, Runnable whenRevoked);
+    MemoryAccount open(Asker asker, Runnable whenRevoked);
   }
 
   Sites(
@@ -273,11 +274,10 @@ final class Sites {
       remove(earlier);
     }
     long deadline = host.nowMillis() + first.millisLeft();
-    var slot = new SiteSlot(first.query(), first.attempt(), route.originNode(), deadline);
-    slot.member = origin.id();
-    slot.asker = terms.asker();
+    var asker = new Asker(origin.id(), terms.token());
+    var slot = new SiteSlot(first.query(), first.attempt(), route.originNode(), asker, deadline);
     slot.askedAt = deadline - terms.allowedMillis();
-    slot.memory = accounts.open(origin.id(), terms.asker(), () -> giveUpAsTooBig(slot));
+    slot.memory = accounts.open(asker, () -> giveUpAsTooBig(slot));
     slot.expiry = timers.newTimer(() -> remove(slot));
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
     slots.put(first.query(), slot);

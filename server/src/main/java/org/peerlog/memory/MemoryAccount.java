@@ -3,6 +3,7 @@ package org.peerlog.memory;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.fairness.Asker;
 
 /**
  * The memory that one piece of work holds on one node: a query's tables, say, or a request's body.
@@ -25,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryAccount implements AutoCloseable {
   private static final int SPILL_DIVISOR = 8;
 
-  final int member;
-  final String asker;
+  final Asker asker;
 
   /** Bytes that have been taken from the budget and are not reserved. */
   final AtomicLong spare = new AtomicLong();
@@ -47,9 +47,8 @@ public final class MemoryAccount implements AutoCloseable {
     CLOSED
   }
 
-  MemoryAccount(MemoryBudget budget, int member, String asker) {
+  MemoryAccount(MemoryBudget budget, Asker asker) {
     this.budget = budget;
-    this.member = member;
     this.asker = asker;
   }
 

@@ -2,23 +2,22 @@ package org.peerlog.memory;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToLongFunction;
+import org.peerlog.fairness.Asker;
+import org.peerlog.fairness.Shares;
 
 /**
  * All the memory that requests may hold on one node. Each {@link MemoryAccount} belongs to an
- * asker, which is a token's name, and each asker to a member. Safe for many threads.
+ * {@link Asker}. Safe for many threads.
  *
  * <p>Invariant: the accounts together never hold more than the capacity, and when memory runs out
- * it is taken from whoever holds the most. That is the largest account of the largest asker of the
- * largest member. So one request may use an idle node, yet a member gains nothing against other
- * members by using many tokens, nor a token against other tokens by sending many requests.
+ * it is taken from whoever holds the most. That is the largest account of the largest token of the
+ * largest member. So one request may use an idle node.
  *
  * <p>Accounts are revoked as soon as three quarters of the capacity are held. The last quarter is
  * headroom: it serves everyone else in the moment that the revoked work needs to end.
@@ -33,25 +32,17 @@ public final class MemoryBudget {
   private final long limitBytes;
   private final long smallestStepBytes;
 
+  /** The bytes of the accounts that are not revoked. */
+  private final Shares shares = new Shares();
+
   /** Those that hold anything. Ties go to the earliest, so that a simulation can be replayed. */
-  private final Map<Integer, Member> members = new LinkedHashMap<>();
+  private final Map<Asker, Set<MemoryAccount>> accounts = new HashMap<>();
 
   private volatile long heldBytes;
   private volatile long revocations;
 
   /** The part of {@link #heldBytes} that revoked accounts will soon free. */
   private long revokedBytes;
-
-  /** A member's and an asker's bytes leave out the accounts that are revoked. */
-  private static final class Member {
-    final Map<String, Asker> askers = new LinkedHashMap<>(2);
-    long bytes;
-  }
-
-  private static final class Asker {
-    final Set<MemoryAccount> accounts = new LinkedHashSet<>(2);
-    long bytes;
-  }
 
   public MemoryBudget(long capacityBytes) {
     this(capacityBytes, SpillSpace.NONE);
@@ -64,14 +55,9 @@ public final class MemoryBudget {
     this.smallestStepBytes = Math.min(SMALLEST_STEP_BYTES, capacityBytes >> 14);
   }
 
-  /**
-   * Never fails, and leaves no trace until something is reserved.
-   *
-   * @param member the id of the peer where the request was made
-   * @param asker the name of the token that made it
-   */
-  public MemoryAccount open(int member, String asker) {
-    return new MemoryAccount(this, member, asker);
+  /** Never fails, and leaves no trace until something is reserved. */
+  public MemoryAccount open(Asker asker) {
+    return new MemoryAccount(this, asker);
   }
 
   /** The most that one account can hold. */
@@ -90,7 +76,8 @@ public final class MemoryBudget {
 
   /** Whether others than the largest member hold so much that new queries should wait. */
   public synchronized boolean isCrowded() {
-    long largest = members.isEmpty() ? 0 : largest(members.values(), each -> each.bytes).bytes;
+    long largest =
+        shares.largest(_ -> true) instanceof Asker asker ? shares.ofMember(asker.member()) : 0;
     return heldBytes - revokedBytes - largest > limitBytes / 3 * 2;
   }
 
@@ -100,9 +87,8 @@ public final class MemoryBudget {
       return false;
     }
     synchronized (this) {
-      return members.get(account.member) instanceof Member member
-          && member.askers.get(account.asker) instanceof Asker asker
-          && asker.bytes - largest(asker.accounts, each -> each.taken).taken > limitBytes / 4;
+      long bytes = shares.of(account.asker);
+      return bytes > limitBytes / 4 && bytes - largestOf(account.asker).taken > limitBytes / 4;
     }
   }
 
@@ -157,7 +143,7 @@ public final class MemoryBudget {
   private synchronized boolean makeRoomFor(MemoryAccount account) {
     long ceiling = ceilingFor(account);
     while (heldBytes - revokedBytes > limitBytes) {
-      MemoryAccount largest = largestAccount();
+      MemoryAccount largest = largestOf(requireNonNull(shares.largest(_ -> true)));
       if (largest.equals(account)) {
         return false;
       }
@@ -171,23 +157,16 @@ public final class MemoryBudget {
 
   /** Those who have filled the node get less of the headroom, so some is always left for others. */
   private long ceilingFor(MemoryAccount account) {
-    Member member = requireNonNull(members.get(account.member));
-    Asker asker = requireNonNull(member.askers.get(account.asker));
     long headroom = capacityBytes - limitBytes;
-    if (member.bytes <= headroom / 2) {
+    if (shares.ofMember(account.asker.member()) <= headroom / 2) {
       return capacityBytes;
     }
-    return limitBytes + (asker.bytes <= headroom / 4 ? headroom / 2 : headroom / 4);
+    return limitBytes + (shares.of(account.asker) <= headroom / 4 ? headroom / 2 : headroom / 4);
   }
 
-  private MemoryAccount largestAccount() {
-    Member member = largest(members.values(), each -> each.bytes);
-    Asker asker = largest(member.askers.values(), each -> each.bytes);
-    return largest(asker.accounts, each -> each.taken);
-  }
-
-  private static <T> T largest(Collection<T> all, ToLongFunction<T> bytes) {
-    return Collections.max(all, Comparator.comparingLong(bytes));
+  private MemoryAccount largestOf(Asker asker) {
+    return Collections.max(
+        requireNonNull(accounts.get(asker)), Comparator.comparingLong(each -> each.taken));
   }
 
   private synchronized void add(MemoryAccount account, long bytes) {
@@ -197,20 +176,13 @@ public final class MemoryBudget {
   }
 
   private void addToOwners(MemoryAccount account, long bytes, boolean staysListed) {
-    Member member = members.computeIfAbsent(account.member, _ -> new Member());
-    Asker asker = member.askers.computeIfAbsent(account.asker, _ -> new Asker());
-    member.bytes += bytes;
-    asker.bytes += bytes;
+    shares.add(account.asker, bytes);
+    Set<MemoryAccount> listed =
+        accounts.computeIfAbsent(account.asker, _ -> new LinkedHashSet<>(2));
     if (staysListed) {
-      asker.accounts.add(account);
-      return;
-    }
-    asker.accounts.remove(account);
-    if (asker.accounts.isEmpty()) {
-      member.askers.remove(account.asker);
-    }
-    if (member.askers.isEmpty()) {
-      members.remove(account.member);
+      listed.add(account);
+    } else if (listed.remove(account) && listed.isEmpty()) {
+      accounts.remove(account.asker);
     }
   }
 }

@@ -149,7 +149,8 @@ public final class EngineBenchmark implements Snapshots {
     Program rules = Program.parse(WORLD.practice(ask.origin()).rules());
     return new Question(
         directory.peers().get(ask.origin()),
-        new Question.Asker("bench", ask.form().needsOwner()),
+        "bench",
+        ask.form().needsOwner(),
         Query.parse(ask.text(WORLD), rules, ask.form().needsOwner()),
         Map.of(),
         Dates.TODAY,

@@ -225,11 +225,16 @@ public final class MessageFuzzer {
 
   private Answer ask(long query) {
     var answer = new Answer();
-    var asker = new Question.Asker("auditor", /* isOwner= */ false);
     Peer origin = DIRECTORY.peers().getFirst();
     var question =
         new Question(
-            origin, asker, audit.query, Map.of(), Dates.TODAY, Duration.ofMillis(DEADLINE_MILLIS));
+            origin,
+            "auditor",
+            /* isOwner= */ false,
+            audit.query,
+            Map.of(),
+            Dates.TODAY,
+            Duration.ofMillis(DEADLINE_MILLIS));
     engines.getFirst().ask(query, question, answer);
     return answer;
   }

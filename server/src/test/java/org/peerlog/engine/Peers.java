@@ -32,6 +32,7 @@ import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.fairness.Asker;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Index;
@@ -184,7 +185,8 @@ final class Peers {
     var question =
         new Question(
             directory.peers().getFirst(),
-            new Question.Asker("tester", isOwner),
+            "tester",
+            isOwner,
             Query.parse(text, programs.getFirst(), isOwner),
             Map.of(),
             Dates.TODAY,
@@ -231,7 +233,7 @@ final class Peers {
     List<MemoryAccount> others = new ArrayList<>();
 
     for (long before = memory.revocations(); memory.revocations() == before; ) {
-      others.add(memory.open(1000 + others.size(), "other"));
+      others.add(memory.open(new Asker(1000 + others.size(), "other")));
       others.getLast().reserve(1);
     }
     others.forEach(MemoryAccount::close);

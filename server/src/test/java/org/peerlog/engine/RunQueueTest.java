@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.peerlog.engine.api.Load;
+import org.peerlog.fairness.Asker;
 
 class RunQueueTest {
   private static final long NOW = 1_000_000;
@@ -38,17 +39,14 @@ class RunQueueTest {
   @Test
   void aHeavyMembersManySitesAndTokensGetOnlyAThirdOfTheTurnsFromAModestOne() {
     for (int query = 1; query <= 100; query++) {
-      SiteSlot slot = askedAt(query, NOW);
-      slot.asker = "token " + query % 20;
+      SiteSlot slot = askedBy(query, new Asker(1, "token " + query % 20));
       queue.countWork(slot, 10, NOW);
     }
     for (int query = 1; query <= 100; query++) {
-      SiteSlot slot = askedAt(query, NOW);
-      slot.asker = "token " + query % 20;
+      SiteSlot slot = askedBy(query, new Asker(1, "token " + query % 20));
       queue.add(slot, false, NOW);
     }
-    SiteSlot modest = askedAt(0, NOW);
-    modest.asker = "modest";
+    SiteSlot modest = askedBy(0, new Asker(2, "modest"));
     queue.add(modest, false, NOW);
     int turns = 0;
     for (int i = 0; i < 30; i++) {
@@ -94,8 +92,14 @@ class RunQueueTest {
   }
 
   private static SiteSlot askedAt(long query, long millis) {
-    var slot = new SiteSlot(query, 0, 0, Long.MAX_VALUE);
+    SiteSlot slot = askedBy(query, new Asker(0, "auditor"));
     slot.askedAt = millis;
+    return slot;
+  }
+
+  private static SiteSlot askedBy(long query, Asker asker) {
+    var slot = new SiteSlot(query, 0, 0, asker, Long.MAX_VALUE);
+    slot.askedAt = NOW;
     return slot;
   }
 

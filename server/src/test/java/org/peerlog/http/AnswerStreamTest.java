@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
-import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.http.exchange.HttpLimits;
@@ -53,7 +52,8 @@ class AnswerStreamTest {
       TestApi.Asked asked = api.asked();
       assertThat(asked.question().asOf()).isEqualTo(Map.of("smelt", 3L));
       assertThat(asked.question().today()).hasToString("2031-05-06");
-      assertThat(asked.question().asker()).isEqualTo(new Question.Asker("auditor", false));
+      assertThat(asked.question().token()).isEqualTo("auditor");
+      assertThat(asked.question().isOwner()).isFalse();
       Iterator<JsonNode> lines = answer.get();
       assertThat(lines.next()).isEqualTo(parse("{\"columns\": [\"N\", \"T\"]}"));
       for (int n = 0; n < 2; n++) {

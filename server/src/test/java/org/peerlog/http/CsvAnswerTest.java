@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.Dates;
 import org.peerlog.value.Numeric;
@@ -114,7 +115,7 @@ class CsvAnswerTest {
   void rowsAreChargedToTheNodesMemory() throws Exception {
     var reply = api.queryForCsv(QUERY);
     Queries.Client listener = api.asked().listener();
-    try (var others = api.memory.open(7, "other")) {
+    try (var others = api.memory.open(new Asker(7, "other"))) {
       others.reserve(api.memory.limitBytes() / 3);
       Row row = Row.of(Value.of(1), Value.of("x".repeat(100_000)));
       int tooMany = (int) (api.memory.limitBytes() / 100_000);

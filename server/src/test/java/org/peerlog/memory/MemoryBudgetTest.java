@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.peerlog.fairness.Asker;
 
 class MemoryBudgetTest {
   private static final long MIB = 1 << 20;
@@ -87,7 +88,7 @@ class MemoryBudgetTest {
     List<MemoryAccount> open = new ArrayList<>();
     for (int step = 0; step < 100_000; step++) {
       if (open.size() < 40) {
-        open.add(budget.open(random.nextInt(3), "token" + random.nextInt(3)));
+        open.add(budget.open(new Asker(random.nextInt(3), "token" + random.nextInt(3))));
       }
       MemoryAccount account = open.get(random.nextInt(open.size()));
       long before = account.reservedBytes();
@@ -112,7 +113,7 @@ class MemoryBudgetTest {
   }
 
   private MemoryAccount holding(int member, String asker, long mebibytes) {
-    MemoryAccount account = budget.open(member, asker);
+    MemoryAccount account = budget.open(new Asker(member, asker));
     account.reserve(mebibytes * MIB);
     return account;
   }

@@ -101,7 +101,7 @@ final class Audit implements AnswerListener {
             id,
             question.origin().name(),
             node.id,
-            question.asker().name(),
+            question.token(),
             question.asOf(),
             question.today(),
             question.timeLeft(),

@@ -92,7 +92,7 @@ record Judge(
         NaiveFixpoint.solve(
             states,
             question.origin().name(),
-            question.asker().isOwner(),
+            question.isOwner(),
             question.query(),
             question.today())) {
       audit.require(truth.containsAll(audit.rows), "rows are not true", less(audit.rows, truth));

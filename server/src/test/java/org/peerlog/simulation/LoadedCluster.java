@@ -181,9 +181,7 @@ final class LoadedCluster {
     Peer peer = directory.peers().get(origin);
     Query query =
         parsed.computeIfAbsent(subject.query(), text -> Query.parse(text, program, false));
-    var question =
-        new Question(
-            peer, new Question.Asker(token, false), query, Map.of(), Dates.TODAY, DEADLINE);
+    var question = new Question(peer, token, false, query, Map.of(), Dates.TODAY, DEADLINE);
     audits.add(
         new LoadedAudit(nodes.get(peer.primary()), question, subject.rows(), scheduler.now()));
     return audits.getLast();

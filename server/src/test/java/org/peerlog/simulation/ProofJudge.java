@@ -48,7 +48,7 @@ final class ProofJudge implements Proof.Visitor {
     var all = new Query(audit.question.query().relations(), judge.claims, List.of());
     for (var truth :
         NaiveFixpoint.solve(
-            states, judge.origin, audit.question.asker().isOwner(), all, audit.question.today())) {
+            states, judge.origin, audit.question.isOwner(), all, audit.question.today())) {
       audit.require(!truth.isEmpty(), "a proof shows what is false or private", judge.claims);
     }
   }

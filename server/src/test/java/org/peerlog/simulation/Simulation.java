@@ -130,13 +130,13 @@ final class Simulation {
     Peer origin = first.origin();
     for (int round = 0; round < REPETITIONS && takesQueries(earlier.node, origin); round++) {
       Map<String, Long> asOf = dice.chance(0.25) ? drawVersions(acknowledged(), origin) : Map.of();
-      Query query = parse(earlier.text, origin, asOf, first.asker().isOwner());
+      Query query = parse(earlier.text, origin, asOf, first.isOwner());
       if (query != null) {
         var today = dice.chance(0.8) ? first.today() : Dates.of("2027-01-0" + dice.between(1, 9));
         var time = Duration.ofNanos(Judge.TIME_ENOUGH);
         send(
             earlier.text,
-            new Question(origin, first.asker(), query, asOf, today, time),
+            new Question(origin, first.token(), first.isOwner(), query, asOf, today, time),
             earlier.node);
         awaitVerdicts();
       }
@@ -177,7 +177,8 @@ final class Simulation {
     var question =
         new Question(
             origin,
-            new Question.Asker(isOwner ? "owner" : "auditor", isOwner),
+            isOwner ? "owner" : "auditor",
+            isOwner,
             query,
             asOf,
             // Queries that share plans and caches have different dates.

@@ -14,6 +14,7 @@ import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.value.ByteReader;
@@ -173,7 +174,7 @@ final class Wiretap {
 
   private static final class Offers implements Batch {
     final Set<Long> queries = new HashSet<>();
-    private final MemoryAccount memory = new MemoryBudget(1L << 60).open(0, "wiretap");
+    private final MemoryAccount memory = new MemoryBudget(1L << 60).open(new Asker(0, "wiretap"));
     private long query;
 
     void read(Message.Work work) {

@@ -3,6 +3,7 @@ package org.peerlog.engine.api;
 import java.time.Duration;
 import java.util.Map;
 import org.peerlog.directory.Peer;
+import org.peerlog.fairness.Asker;
 import org.peerlog.language.Query;
 import org.peerlog.value.Date;
 
@@ -10,6 +11,8 @@ import org.peerlog.value.Date;
  * A query as a client asked it.
  *
  * @param origin the peer where it was asked
+ * @param token the name of the token that asked
+ * @param isOwner whether the query's own text may read the origin's private relations
  * @param query checked against that peer's rules, at its version in {@code asOf} if it has one
  * @param asOf versions by peer name
  * @param today the value of {@code today} in every rule, at every peer
@@ -19,7 +22,8 @@ import org.peerlog.value.Date;
  */
 public record Question(
     Peer origin,
-    Asker asker,
+    String token,
+    boolean isOwner,
     Query query,
     Map<String, Long> asOf,
     Date today,
@@ -28,23 +32,29 @@ public record Question(
     boolean wantsProof) {
   public Question(
       Peer origin,
-      Asker asker,
+      String token,
+      boolean isOwner,
       Query query,
       Map<String, Long> asOf,
       Date today,
       Duration timeLeft,
       boolean wantsProof) {
-    this(origin, asker, query, asOf, today, timeLeft, Duration.ZERO, wantsProof);
+    this(origin, token, isOwner, query, asOf, today, timeLeft, Duration.ZERO, wantsProof);
   }
 
   public Question(
       Peer origin,
-      Asker asker,
+      String token,
+      boolean isOwner,
       Query query,
       Map<String, Long> asOf,
       Date today,
       Duration timeLeft) {
-    this(origin, asker, query, asOf, today, timeLeft, false);
+    this(origin, token, isOwner, query, asOf, today, timeLeft, false);
+  }
+
+  public Asker asker() {
+    return new Asker(origin.id(), token);
   }
 
   public int answerWidth() {
@@ -55,7 +65,8 @@ public record Question(
   public Question after(Duration spent) {
     return new Question(
         origin,
-        asker,
+        token,
+        isOwner,
         query,
         asOf,
         today,
@@ -66,11 +77,6 @@ public record Question(
 
   /** Another question from the same asker. */
   public Question about(Query other, Map<String, Long> versions, boolean proof) {
-    return new Question(origin, asker, other, versions, today, timeLeft, proof);
+    return new Question(origin, token, isOwner, other, versions, today, timeLeft, proof);
   }
-
-  /**
-   * @param isOwner whether the query's own text may read the origin's private relations
-   */
-  public record Asker(String name, boolean isOwner) {}
 }

@@ -29,7 +29,7 @@ public final class Exports {
   /** Makes this peer the query's origin, and returns the plan of the query's body. */
   public static Plan planQuery(PeerContext origin, Question question) {
     QueryContext query = origin.query;
-    query.isOwners = question.asker().isOwner();
+    query.isOwners = question.isOwner();
     query.ownReads = query.isOwners ? null : new OwnReads();
     query.textPlanner =
         origin.planner.forQuery(

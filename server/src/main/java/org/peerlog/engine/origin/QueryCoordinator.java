@@ -101,7 +101,7 @@ public final class QueryCoordinator {
     var terms =
         new Terms(
             route,
-            question.asker().name(),
+            question.token(),
             allowedMillis,
             question.today(),
             pinning.inTerms(),

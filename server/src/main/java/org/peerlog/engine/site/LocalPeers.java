@@ -126,7 +126,7 @@ final class LocalPeers {
           .disclosures()
           .record(
               new Disclosures.Disclosure(
-                  queryId, peer, query.origin(), terms.asker(), relation, bindings, tuples));
+                  queryId, peer, query.origin(), terms.token(), relation, bindings, tuples));
     }
   }
 }

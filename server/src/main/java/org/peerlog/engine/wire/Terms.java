@@ -12,7 +12,7 @@ import org.peerlog.value.MalformedException;
 /**
  * What the origin lays down for one attempt.
  *
- * @param asker the auditor's name, for disclosure logs
+ * @param token the name of the token that asked, on the origin's word
  * @param allowedMillis from the asking to the deadline, so that the time left tells the age
  * @param today the value of {@code today} in every rule
  * @param pins by peer; the rest use their latest version
@@ -21,7 +21,7 @@ import org.peerlog.value.MalformedException;
  */
 public record Terms(
     Route route,
-    String asker,
+    String token,
     long allowedMillis,
     Date today,
     Int2ObjectMap<Pin> pins,
@@ -43,7 +43,7 @@ public record Terms(
   public byte[] encode() {
     var out = new ByteWriter(64);
     route.writeTo(out);
-    out.putString(asker)
+    out.putString(token)
         .putVarint(allowedMillis)
         .putValue(today)
         .putByte((asWritten ? AS_WRITTEN : 0) | (mayRelay ? 0 : NO_RELAY))
@@ -62,14 +62,14 @@ public record Terms(
   public static Terms decode(byte[] bytes) {
     var in = new ByteReader(bytes);
     Route route = Route.readFrom(in);
-    String asker = in.getString();
+    String token = in.getString();
     long allowedMillis = in.getVarint();
     Date today = readDate(in);
     int flags = in.getInt(AS_WRITTEN | NO_RELAY);
     var terms =
         new Terms(
             route,
-            asker,
+            token,
             allowedMillis,
             today,
             new Int2ObjectOpenHashMap<>(0),

@@ -8,15 +8,20 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.fairness.Asker;
+import org.peerlog.fairness.Shares;
 
 /**
  * Bounds how many connections clients hold, and how long each may keep the node waiting. A
@@ -34,15 +39,11 @@ public final class Connections {
   private final Counter dropped;
   private final Map<Channel, Client> open = new ConcurrentHashMap<>();
 
-  /** By {@link Requester#member}. Guarded by this. */
-  private final Map<Integer, Member> members = new HashMap<>();
+  /** How many connections each has. Guarded by this. */
+  private final Shares shares = new Shares();
 
-  private static final class Member {
-    /** By {@link Requester#name}, the oldest first. */
-    final Map<String, SequencedSet<Client>> clients = new HashMap<>();
-
-    int count;
-  }
+  /** The oldest first. Guarded by this. */
+  private final Map<Asker, SequencedSet<Client>> clients = new HashMap<>();
 
   public Connections(HttpLimits limits, MeterRegistry metrics) {
     this.limits = limits;
@@ -92,59 +93,54 @@ public final class Connections {
 
   /** The oldest idle connection of whoever has the most, or else their newest. */
   private Client leastEntitled() {
-    Member member = requireNonNull(members.get(Requester.STRANGERS));
-    if (member.count <= limits.connections() / 4) {
-      member =
-          members.entrySet().stream()
-              .filter(each -> each.getKey() != Requester.STRANGERS)
-              .map(Map.Entry::getValue)
-              .max(Comparator.comparingInt(each -> each.count))
-              .orElse(member);
+    // The newcomer is a stranger, so strangers have at least one.
+    Asker largest = shares.largest(member -> member != Asker.STRANGERS);
+    if (largest == null || shares.ofMember(Asker.STRANGERS) > limits.connections() / 4) {
+      largest = shares.largest(member -> member == Asker.STRANGERS);
     }
-    SequencedSet<Client> clients =
-        Collections.max(member.clients.values(), Comparator.comparingInt(SequencedSet::size));
-    return clients.stream()
-        .filter(each -> each.current == null)
-        .findFirst()
-        .orElse(clients.getLast());
+    SequencedSet<Client> own = requireNonNull(clients.get(largest));
+    return own.stream().filter(each -> each.current == null).findFirst().orElse(own.getLast());
   }
 
   private void list(Client client) {
-    Member member = members.computeIfAbsent(client.owner.member(), _ -> new Member());
-    member.clients.computeIfAbsent(client.owner.name(), _ -> new LinkedHashSet<>()).add(client);
-    member.count++;
+    shares.add(client.owner, 1);
+    clients.computeIfAbsent(client.owner, _ -> new LinkedHashSet<>()).add(client);
   }
 
   private void unlist(Client client) {
-    Member member = requireNonNull(members.get(client.owner.member()));
-    SequencedSet<Client> clients = requireNonNull(member.clients.get(client.owner.name()));
-    clients.remove(client);
-    if (clients.isEmpty()) {
-      member.clients.remove(client.owner.name());
+    shares.add(client.owner, -1);
+    requireNonNull(clients.get(client.owner)).remove(client);
+    clients.remove(client.owner, Set.of());
+  }
+
+  /** One IPv6 client usually has all the addresses that begin with the same eight bytes. */
+  private static Asker strangerAt(SocketAddress address) {
+    if (!(address instanceof InetSocketAddress internet)) {
+      return new Asker(Asker.STRANGERS, "");
     }
-    if (--member.count == 0) {
-      members.remove(client.owner.member());
-    }
+    int length = internet.getAddress() instanceof Inet6Address ? 8 : 4;
+    return new Asker(
+        Asker.STRANGERS, HexFormat.of().formatHex(internet.getAddress().getAddress(), 0, length));
   }
 
   /** The far end of one connection. */
   public final class Client {
     private final Channel channel;
-    private final Requester stranger;
-    private volatile Requester owner;
+    private final Asker stranger;
+    private volatile Asker owner;
     private volatile @Nullable Exchange current;
     private volatile boolean isAwaited;
     private volatile long dueNanos;
 
     private Client(Channel channel) {
       this.channel = channel;
-      this.stranger = Requester.strangerAt(channel.remoteAddress());
+      this.stranger = strangerAt(channel.remoteAddress());
       this.owner = stranger;
       awaitProgress();
     }
 
     /** Who it is, going by its address alone. */
-    Requester stranger() {
+    Asker stranger() {
       return stranger;
     }
 
@@ -162,12 +158,12 @@ public final class Connections {
       }
     }
 
-    void authenticated(Requester requester) {
-      if (!requester.equals(owner)) {
+    void authenticated(Asker asker) {
+      if (!asker.equals(owner)) {
         synchronized (Connections.this) {
           if (open.containsKey(channel)) {
             unlist(this);
-            owner = requester;
+            owner = asker;
             list(this);
           }
         }

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.access.UnauthenticatedException;
+import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 
@@ -45,7 +46,7 @@ public final class Exchange {
   private final Context loop = requireNonNull(Vertx.currentContext());
   private final long arrivalNanos = System.nanoTime();
   private final List<Runnable> cleanups = new ArrayList<>(0);
-  private volatile Requester requester;
+  private volatile Asker asker;
   private volatile MemoryAccount memory;
   private volatile Runnable tokenCheck = () -> {};
   private volatile @Nullable Refusal interruption;
@@ -59,8 +60,8 @@ public final class Exchange {
     this.routing = routing;
     this.client = client;
     this.resources = resources;
-    this.requester = client.stranger();
-    this.memory = openAccount(requester);
+    this.asker = client.stranger();
+    this.memory = openAccount(asker);
     client.began(this);
     routing.response().closeHandler(_ -> hungUp());
   }
@@ -95,8 +96,8 @@ public final class Exchange {
     return memory;
   }
 
-  Requester requester() {
-    return requester;
+  Asker asker() {
+    return asker;
   }
 
   /**
@@ -105,10 +106,10 @@ public final class Exchange {
    * @param tokenCheck throws once the token is no longer good. Any thread may run it.
    */
   public void authenticated(int peer, String tokenName, Runnable tokenCheck) {
-    requester = new Requester(peer, tokenName);
-    memory = openAccount(requester);
+    asker = new Asker(peer, tokenName);
+    memory = openAccount(asker);
     this.tokenCheck = tokenCheck;
-    client.authenticated(requester);
+    client.authenticated(asker);
     client.awaitNothing();
     memory.reserve(REQUEST_BYTES);
   }
@@ -257,8 +258,8 @@ public final class Exchange {
     return Future.succeededFuture();
   }
 
-  private MemoryAccount openAccount(Requester payer) {
-    MemoryAccount account = resources.memory().open(payer.member(), payer.name());
+  private MemoryAccount openAccount(Asker payer) {
+    MemoryAccount account = resources.memory().open(payer);
     account.onRevoked(this::memoryRevoked);
     return account;
   }
@@ -305,7 +306,7 @@ public final class Exchange {
   }
 
   private void drained() {
-    if (!requester.isStranger()) {
+    if (!asker.isStranger()) {
       client.awaitProgress();
     }
   }

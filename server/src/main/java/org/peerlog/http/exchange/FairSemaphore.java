@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.peerlog.fairness.Asker;
 
 /**
  * A few permits that members, and the tokens of each member, get in turn. A request first queues
@@ -28,11 +29,11 @@ public final class FairSemaphore {
 
   /** It is not held yet. */
   public Permit permitFor(Exchange exchange) {
-    return permitFor(exchange.requester());
+    return permitFor(exchange.asker());
   }
 
-  Permit permitFor(Requester requester) {
-    return new Permit(List.of(shares.get(requester), shares.get(requester.member()), all));
+  Permit permitFor(Asker asker) {
+    return new Permit(List.of(shares.get(asker), shares.get(asker.member()), all));
   }
 
   /** One request's claim, which one thread may acquire and release many times. */

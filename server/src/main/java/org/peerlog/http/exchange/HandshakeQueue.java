@@ -1,9 +1,9 @@
 package org.peerlog.http.exchange;
 
 import io.netty.channel.Channel;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.SequencedMap;
+import org.peerlog.fairness.Asker;
+import org.peerlog.fairness.FairQueue;
+import org.peerlog.fairness.Usage;
 
 /**
  * Limits the rate of TLS handshakes, which cost a node much more than they cost a client to ask
@@ -20,11 +20,10 @@ public final class HandshakeQueue {
 
   private final double perTick;
 
-  /**
-   * By address, the next to be served first; and for each connection, what starts its handshake.
-   */
-  private final SequencedMap<Requester, SequencedMap<Channel, Runnable>> waiting =
-      new LinkedHashMap<>();
+  /** No usage is counted, since all handshakes cost the same. */
+  private final FairQueue<Handshake> waiting = new FairQueue<>(new Usage(TICK_MILLIS));
+
+  private record Handshake(Channel channel, Runnable start) {}
 
   private double allowance;
 
@@ -36,50 +35,41 @@ public final class HandshakeQueue {
   /** Call it on the connection's event loop, where {@code start} will run too, now or later. */
   public void add(Connections.Client client, Runnable start) {
     Channel channel = client.channel();
-    if (takeOrWait(client.stranger(), channel, start)) {
+    var handshake = new Handshake(channel, start);
+    if (takeOrWait(client.stranger(), handshake)) {
       start.run();
     } else {
       channel.config().setAutoRead(false);
-      var _ = channel.closeFuture().addListener(_ -> forget(client.stranger(), channel));
+      var _ = channel.closeFuture().addListener(_ -> forget(client.stranger(), handshake));
     }
   }
 
   public synchronized void tick() {
     allowance = Math.min(allowance + perTick, BURST_TICKS * perTick);
-    for (; allowance >= 1 && !waiting.isEmpty(); allowance--) {
-      var address = waiting.pollFirstEntry();
-      Map.Entry<Channel, Runnable> next = address.getValue().pollFirstEntry();
-      if (!address.getValue().isEmpty()) {
-        waiting.putLast(address.getKey(), address.getValue());
-      }
-      Channel channel = next.getKey();
+    for (; allowance >= 1 && waiting.poll(0) instanceof Handshake next; allowance--) {
+      Channel channel = next.channel;
       channel
           .eventLoop()
           .execute(
               () -> {
                 if (channel.isOpen()) {
-                  next.getValue().run();
+                  next.start.run();
                   channel.config().setAutoRead(true);
                 }
               });
     }
   }
 
-  private synchronized boolean takeOrWait(Requester address, Channel channel, Runnable start) {
+  private synchronized boolean takeOrWait(Asker address, Handshake handshake) {
     if (allowance >= 1) {
       allowance--;
       return true;
     }
-    waiting.computeIfAbsent(address, _ -> new LinkedHashMap<>()).put(channel, start);
+    waiting.add(address, handshake);
     return false;
   }
 
-  private synchronized void forget(Requester address, Channel channel) {
-    waiting.computeIfPresent(
-        address,
-        (_, channels) -> {
-          channels.remove(channel);
-          return channels.isEmpty() ? null : channels;
-        });
+  private synchronized void forget(Asker address, Handshake handshake) {
+    waiting.remove(address, handshake);
   }
 }

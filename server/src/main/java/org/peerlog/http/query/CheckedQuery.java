@@ -28,9 +28,14 @@ sealed interface CheckedQuery {
   record Sound(QueryRequest request, Query query, Program program, Program current)
       implements CheckedQuery {
     Question askedIn(Call call) {
-      var asker = new Question.Asker(call.caller().name(), call.isOwner());
       return new Question(
-              call.peer(), asker, query, request.asOf(), request.today(), request.deadline())
+              call.peer(),
+              call.caller().name(),
+              call.isOwner(),
+              query,
+              request.asOf(),
+              request.today(),
+              request.deadline())
           .after(call.exchange().sinceArrival());
     }
 

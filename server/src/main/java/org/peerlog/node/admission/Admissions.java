@@ -95,11 +95,7 @@ public final class Admissions implements Queries {
     var decision = new Run(question, admission);
     update(
         now ->
-            admissionQueue.arrive(
-                List.of(question.origin().id(), question.asker().name()),
-                question.timeLeft().toMillis(),
-                decision,
-                now));
+            admissionQueue.arrive(question.asker(), question.timeLeft().toMillis(), decision, now));
     return admission;
   }
 

@@ -63,7 +63,7 @@ final class OrderedAnswer implements Queries.Admitted, Queries.Client {
     this.ordering = ordering;
     this.rows = new TreeSet<>(ordering);
     this.executor = executor;
-    this.memory = budget.open(question.origin().id(), question.asker().name());
+    this.memory = budget.open(question.asker());
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
@@ -18,7 +19,7 @@ class RowSetTest {
 
   @Test
   void numbersExactlyTheRowsThatASetWouldCallNew() {
-    var set = new RowSet(new MemoryBudget(1L << 30).open(0, "tester"));
+    var set = new RowSet(new MemoryBudget(1L << 30).open(new Asker(0, "tester")));
     Map<List<Object>, Integer> seen = new HashMap<>();
     for (int i = 0; i < 300_000; i++) {
       int width = random.nextInt(3);

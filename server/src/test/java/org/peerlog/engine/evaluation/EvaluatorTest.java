@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.EngineLimits;
+import org.peerlog.fairness.Asker;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
 import org.peerlog.memory.MemoryBudget;
@@ -84,7 +85,7 @@ class EvaluatorTest {
             peer,
             requireNonNull(Date.ofEpochDay(today)),
             EngineLimits.usual(0),
-            new MemoryBudget(1 << 20).open(0, "tester"),
+            new MemoryBudget(1 << 20).open(new Asker(0, "tester")),
             workspace);
     return new PeerContext(query, peer, snapshot, planner, _ -> {});
   }

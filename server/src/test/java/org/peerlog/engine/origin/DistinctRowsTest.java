@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.memory.NativeSpillSpace;
@@ -19,7 +20,8 @@ class DistinctRowsTest {
 
   @Test
   void passesEachRowOnceThoughTheyTakeManyTimesItsMemory() {
-    try (MemoryAccount memory = new MemoryBudget(1 << 20, new NativeSpillSpace()).open(0, "a")) {
+    try (MemoryAccount memory =
+        new MemoryBudget(1 << 20, new NativeSpillSpace()).open(new Asker(0, "a"))) {
       var distinct = new DistinctRows(memory);
       Set<Row> seen = new HashSet<>();
       for (int batch = 0; batch < 3000; batch++) {

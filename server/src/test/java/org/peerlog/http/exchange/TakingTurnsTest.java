@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.peerlog.fairness.Asker;
 
 class TakingTurnsTest {
   @Test
@@ -20,17 +21,16 @@ class TakingTurnsTest {
     var semaphore = new FairSemaphore(1);
     List<String> order = new CopyOnWriteArrayList<>();
     List<Thread> threads = new ArrayList<>();
-    try (var first = semaphore.permitFor(new Requester(0, "first"))) {
+    try (var first = semaphore.permitFor(new Asker(0, "first"))) {
       first.acquire();
       for (int i = 0; i <= 20; i++) {
-        Requester requester =
-            i < 20 ? new Requester(1, "flood " + i % 3) : new Requester(2, "modest");
+        Asker asker = i < 20 ? new Asker(1, "flood " + i % 3) : new Asker(2, "modest");
         Thread thread =
             Thread.startVirtualThread(
                 () -> {
-                  try (var permit = semaphore.permitFor(requester)) {
+                  try (var permit = semaphore.permitFor(asker)) {
                     permit.acquire();
-                    order.add(requester.name());
+                    order.add(asker.token());
                   } catch (InterruptedException e) {
                     throw new AssertionError(e);
                   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.memory.MemoryLimitException;
@@ -25,7 +26,7 @@ class SpoolTest {
   void linesThatAClientHasNotReadSpillAndAreSentInOrder() {
     List<ByteBuffer> sent = new ArrayList<>();
     try (MemoryAccount memory =
-        new MemoryBudget(MEMORY_BYTES, new NativeSpillSpace()).open(0, "a")) {
+        new MemoryBudget(MEMORY_BYTES, new NativeSpillSpace()).open(new Asker(0, "a"))) {
       Spool spool = filled(memory);
       assertThat(spool.unsentBytes()).isGreaterThan(4L * MEMORY_BYTES);
       assertThat(spool.repeatedBytes()).isLessThanOrEqualTo(0);
@@ -42,7 +43,7 @@ class SpoolTest {
 
   @Test
   void withNoRoomOnDiskTheyMeetTheMemoryLimit() {
-    assertThatThrownBy(() -> filled(new MemoryBudget(MEMORY_BYTES).open(0, "a")))
+    assertThatThrownBy(() -> filled(new MemoryBudget(MEMORY_BYTES).open(new Asker(0, "a"))))
         .isInstanceOf(MemoryLimitException.class);
   }
 

@@ -22,6 +22,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.fairness.Asker;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.memory.MemoryAccount;
@@ -82,7 +83,7 @@ class OrderedAnswerTest {
   void rowsThatAreDroppedForOthersSakeMakeACompleteAnswerIncomplete() {
     OrderedAnswer answer = ask("order by N");
     giveRows(answer, 4000);
-    try (MemoryAccount other = memory.open(7, "other")) {
+    try (MemoryAccount other = memory.open(new Asker(7, "other"))) {
       other.reserve(200 << 10);
     }
     assertThat(finish(answer).missing()).map(Missing::reason).containsExactly(Missing.Reason.LIMIT);
@@ -126,7 +127,8 @@ class OrderedAnswerTest {
     var question =
         new Question(
             new Peer(0, Value.of("a"), 0, 1),
-            new Question.Asker("tester", false),
+            "tester",
+            false,
             query,
             Map.of(),
             Dates.TODAY,
