@@ -42,6 +42,7 @@ import org.peerlog.memory.Fuel;
 import org.peerlog.value.Names;
 import org.peerlog.value.Text;
 import org.peerlog.value.Type;
+import org.peerlog.value.Value;
 
 /**
  * Reads a peer's program. Statements may come in any order, so whatever refers to a relation is
@@ -147,9 +148,20 @@ final class ProgramReader {
           name.span(), LanguageLimits.COLUMNS, "columns", "split the relation");
     }
     Map<String, Column> columns = new LinkedHashMap<>();
+    boolean needsDefault = false;
     for (ColumnContext column : written) {
       var title = new Name(column.columnName());
-      if (columns.put(title.text(), new Column(title.text(), type(column.name()))) != null) {
+      Type type = type(column.name());
+      Value byDefault = column.term() == null ? null : ClauseReader.byDefault(column.term(), type);
+      if (needsDefault && byDefault == null) {
+        throw new InvalidException(
+            "bad_default",
+            title.span(),
+            "`%s` has no default, but a column before it has one".formatted(title.text()),
+            "give it one too, or put the columns that have defaults last");
+      }
+      needsDefault = byDefault != null;
+      if (columns.put(title.text(), new Column(title.text(), type, byDefault)) != null) {
         throw repeated(title);
       }
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.peerlog.language.Program;
+import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -34,17 +35,15 @@ public sealed interface Write {
     private static long bytesToSave(Map<String, List<Value[]>> relations, Program program) {
       long total = 0;
       for (Map.Entry<String, List<Value[]>> each : relations.entrySet()) {
+        Relation relation = program.relation(each.getKey());
+        Declaration declaration = relation == null ? null : relation.declaration();
         long bytes = 0;
         for (Value[] row : each.getValue()) {
-          for (Value value : row) {
+          for (Value value : declaration == null ? row : declaration.withDefaults(row)) {
             bytes += value instanceof Text text ? 1 + text.utf8().length : Long.BYTES;
           }
         }
-        int indexes =
-            program.relation(each.getKey()) instanceof Relation relation
-                    && relation.declaration() != null
-                ? relation.declaration().indexes().size()
-                : 0;
+        int indexes = declaration == null ? 0 : declaration.indexes().size();
         total += Write.bytesToSave(each.getValue().size(), bytes, indexes);
       }
       return total;

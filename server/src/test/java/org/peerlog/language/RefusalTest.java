@@ -36,6 +36,13 @@ class RefusalTest {
           p(^0.1234567890123456789).                | bad_number | 18 decimal places
           p(^2027-02-30).                           | bad_date | exists
           p(X) :- n(X), X = ^2027-4-4.              | bad_date | spaces around
+          .decl f(n: int = ^0.5).                   | bad_default | a whole number
+          .decl f(d: date = ^"2027-01-01").         | bad_default | unquoted
+          .decl f(d: date = ^today).                | bad_default | write out a day
+          .decl f(t: text = ^self).                 | bad_default | in quotes
+          .decl f(t: text = ^X).                    | bad_default | in quotes
+          .decl f(n: int = 1, ^t: text).            | bad_default | last
+          .decl f(t: text, n: int = 1). p(X) :- ^f(X). | wrong_arity | 2
           ^today(1).                                | syntax | reserved
           p(Y) :- n(X), Y = length^(X).             | syntax | the functions are
           p(Y) :- n(X), Y = ^ratio(X).              | wrong_arity | two arguments

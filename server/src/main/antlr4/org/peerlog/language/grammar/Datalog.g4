@@ -10,7 +10,7 @@ statement
     ;
 
 declaration : 'decl' name '(' (column (',' column)*)? ')' ;
-column      : columnName ':' name ;
+column      : columnName ':' name (EQUAL term)? ;
 columnName  : name | VARIABLE ;
 index       : 'index' name '(' columnName (',' columnName)* ')' ;
 callMode    : 'mode' name '(' (marks+=(PLUS | QUESTION) (',' marks+=(PLUS | QUESTION))*)? ')' ;

@@ -2,13 +2,16 @@ package org.peerlog.http.format;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.error.InvalidException;
@@ -33,6 +36,11 @@ public final class CsvRows {
   private final CsvScanner scanner;
   private final List<Declaration.Column> columns;
   private final int chunkDivisor;
+
+  /** Which columns the header has left out. Each has a default. */
+  private final BitSet absent = new BitSet();
+
+  private long defaultBytes;
   private boolean isPastHeader;
 
   /** Reads nothing yet, and never closes the stream. */
@@ -61,8 +69,9 @@ public final class CsvRows {
       isPastHeader = true;
     }
     // A blank line is a row only where one can look like that: no columns, or a lone text.
+    List<Declaration.Column> given = given();
     boolean blankIsRow =
-        columns.isEmpty() || (columns.size() == 1 && columns.getFirst().type() == Type.TEXT);
+        given.isEmpty() || (given.size() == 1 && given.getFirst().type() == Type.TEXT);
     var chunk = new ArrayList<Value[]>();
     long bytes = 0;
     while (chunk.size() < CHUNK_ROWS / chunkDivisor
@@ -70,7 +79,7 @@ public final class CsvRows {
         && scanner.nextRow()) {
       if (blankIsRow || !scanner.skipBlankLine()) {
         chunk.add(readRow());
-        bytes += scanner.rowBytes() + 8L * columns.size();
+        bytes += scanner.rowBytes() + defaultBytes + 8L * columns.size();
       }
     }
     return chunk;
@@ -81,14 +90,26 @@ public final class CsvRows {
       throw wrongHeader("the file is empty");
     }
     boolean hasMore = !scanner.skipBlankLine();
-    for (Declaration.Column column : columns) {
-      if (!hasMore) {
+    String name = null;
+    for (int i = 0; i < columns.size(); i++) {
+      if (name == null && hasMore) {
+        hasMore = scanner.nextField();
+        name = fieldAsString();
+      }
+      Declaration.Column column = columns.get(i);
+      if (column.name().equals(name)) {
+        name = null;
+      } else if (column.byDefault() != null) {
+        absent.set(i);
+        defaultBytes += column.byDefault() instanceof Text text ? text.utf8().length : 0;
+      } else if (name == null) {
         throw wrongHeader("the header lacks " + column.name());
+      } else {
+        break;
       }
-      hasMore = scanner.nextField();
-      if (!fieldAsString().equals(column.name())) {
-        throw wrongHeader("the header has \"" + JsonInput.brief(fieldAsString()) + '"');
-      }
+    }
+    if (name != null) {
+      throw wrongHeader("the header has \"" + JsonInput.brief(name) + '"');
     }
     if (hasMore) {
       throw wrongHeader("the header has too many fields");
@@ -98,13 +119,17 @@ public final class CsvRows {
   private Value[] readRow() throws IOException {
     Fuel.spend(0, JsonValues.ROW_BYTES + (long) JsonValues.VALUE_BYTES * columns.size());
     var row = new Value[columns.size()];
-    boolean hasMore = row.length > 0 || !scanner.skipBlankLine();
+    boolean hasMore = row.length > absent.cardinality() || !scanner.skipBlankLine();
     for (int i = 0; i < row.length; i++) {
+      Declaration.Column column = columns.get(i);
+      if (absent.get(i)) {
+        row[i] = requireNonNull(column.byDefault());
+        continue;
+      }
       if (!hasMore) {
         throw wrongWidth("fewer");
       }
       hasMore = scanner.nextField();
-      Declaration.Column column = columns.get(i);
       row[i] = column.type() == Type.TEXT ? text() : numberOrDate(column);
     }
     if (hasMore) {
@@ -156,16 +181,29 @@ public final class CsvRows {
   }
 
   private InvalidException wrongHeader(String problem) {
-    return scanner.invalid(problem, "the first line must be: " + header());
+    return scanner.invalid(
+        problem,
+        "the first line must be: "
+            + header(columns)
+            + (columns.isEmpty() || columns.getLast().byDefault() == null
+                ? ""
+                : ", less any columns that have defaults"));
   }
 
   private InvalidException wrongWidth(String comparison) {
     return scanner.invalid(
-        "the line has %s than %d fields".formatted(comparison, columns.size()),
-        "give exactly " + header() + ", and quote any field that has a comma");
+        "the line has %s than %d fields".formatted(comparison, given().size()),
+        "give exactly " + header(given()) + ", and quote any field that has a comma");
   }
 
-  private String header() {
+  private List<Declaration.Column> given() {
+    return IntStream.range(0, columns.size())
+        .filter(i -> !absent.get(i))
+        .mapToObj(columns::get)
+        .toList();
+  }
+
+  private static String header(List<Declaration.Column> columns) {
     return columns.stream().map(Declaration.Column::name).collect(Collectors.joining(","));
   }
 }

@@ -96,7 +96,11 @@ public final class RulesRoutes {
       if (relation.declaration() != null) {
         ArrayNode columns = item.putArray("columns");
         for (Declaration.Column column : relation.declaration().columns()) {
-          columns.addObject().put("name", column.name()).put("type", column.type().toString());
+          ObjectNode entry = columns.addObject().put("name", column.name());
+          entry.put("type", column.type().toString());
+          if (column.byDefault() != null) {
+            entry.put("default", column.byDefault().toString());
+          }
         }
       }
       if (sizes.containsKey(relation.name())) {

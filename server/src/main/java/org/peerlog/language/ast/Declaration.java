@@ -1,15 +1,74 @@
 package org.peerlog.language.ast;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.Span;
 import org.peerlog.value.Type;
+import org.peerlog.value.Value;
 
 /**
  * The shape of a stored relation.
  *
+ * @param columns those that have defaults come last
  * @param indexes the first is in declared column order; one more follows for each {@code .index}
  *     that gives a new order
  */
 public record Declaration(List<Column> columns, List<Index> indexes, Span span) {
-  public record Column(String name, Type type) {}
+  /**
+   * @param byDefault the value of a row that leaves this column out; null if none may
+   */
+  public record Column(String name, Type type, @Nullable Value byDefault) {
+    public Column(String name, Type type) {
+      this(name, type, null);
+    }
+
+    /** As it is declared. */
+    @Override
+    public String toString() {
+      String quote = type == Type.TEXT ? "\"" : "";
+      return name + ": " + type + (byDefault == null ? "" : " = " + quote + byDefault + quote);
+    }
+  }
+
+  /** The row with the defaults of the columns that it stops short of, if they all have one. */
+  public Value[] withDefaults(Value[] row) {
+    if (row.length >= columns.size() || columns.get(row.length).byDefault() == null) {
+      return row;
+    }
+    Value[] whole = Arrays.copyOf(row, columns.size());
+    for (int i = row.length; i < whole.length; i++) {
+      whole[i] = requireNonNull(columns.get(i).byDefault());
+    }
+    return whole;
+  }
+
+  /**
+   * Why the facts of an earlier declaration can't become this one's, or null if they can. They can
+   * if this keeps its types and defaults, and adds only columns that have defaults, at the end.
+   */
+  public @Nullable String conflictWith(Declaration earlier) {
+    if (columns.size() < earlier.columns.size()) {
+      return "lose a column";
+    }
+    for (int i = 0; i < columns.size(); i++) {
+      Column column = columns.get(i);
+      if (i < earlier.columns.size()) {
+        Column old = earlier.columns.get(i);
+        if (old.type() != column.type()) {
+          return "be retyped";
+        }
+        if (old.byDefault() != null && !old.byDefault().equals(column.byDefault())) {
+          return "change the default of " + old.name();
+        }
+      } else if (earlier.columns.stream().anyMatch(old -> old.name().equals(column.name()))) {
+        return "have a new column before " + column.name();
+      } else if (column.byDefault() == null) {
+        return "gain the column %s without a default".formatted(column.name());
+      }
+    }
+    return null;
+  }
 }

@@ -39,6 +39,7 @@ import org.peerlog.language.grammar.DatalogParser.ProductContext;
 import org.peerlog.language.grammar.DatalogParser.SumContext;
 import org.peerlog.language.grammar.DatalogParser.TermContext;
 import org.peerlog.language.grammar.DatalogParser.TestContext;
+import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
 /**
@@ -93,6 +94,20 @@ public final class ClauseReader {
             .sorted(AS_WRITTEN)
             .toList();
     return new Goal(body, columns, OrderingReader.read(goal, columns, parameters));
+  }
+
+  /** The default of a column. It is stored with facts, so it can't be `today` or `self`. */
+  public static Value byDefault(TermContext written, Type type) {
+    if (new ClauseReader(null).term(written) instanceof Term.Constant(var value)
+        && type.admits(value)) {
+      return value;
+    }
+    throw new InvalidException(
+        "bad_default",
+        Tokens.span(written),
+        "%s can't be the default of a column of type %s"
+            .formatted(Tokens.quoted(written.getText()), type),
+        "write out " + type.description() + (type == Type.TEXT ? ", in quotes" : ", unquoted"));
   }
 
   /** Reads the braces last, since what is outside them decides which variables are theirs. */

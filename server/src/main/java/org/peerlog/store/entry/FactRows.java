@@ -105,11 +105,11 @@ public final class FactRows {
     out.putString(relation).putByte(added ? 1 : 0).putVarint(count).putRaw(array, from, bytes());
   }
 
-  static List<Value> nextRow(ByteReader cells, int arity) {
+  static Value[] nextRow(ByteReader cells, int arity) {
     var row = new Value[arity];
     for (int column = 0; column < arity; column++) {
       row[column] = cells.getValue();
     }
-    return List.of(row);
+    return row;
   }
 }

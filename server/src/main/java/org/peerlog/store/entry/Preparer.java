@@ -96,6 +96,8 @@ public final class Preparer {
     if (facts.ifVersion().isPresent() && facts.ifVersion().getAsLong() != version) {
       throw new ConflictException(facts.ifVersion().getAsLong(), version);
     }
+    // An estimate first, since defaults can make a small request into a huge entry.
+    checkBytesToSave(facts.bytesToSave(program));
     List<FactRows> parts = new ArrayList<>();
     facts.remove().forEach((name, rows) -> parts.add(checkRows(program, name, false, rows)));
     facts.add().forEach((name, rows) -> parts.add(checkRows(program, name, true, rows)));
@@ -105,6 +107,11 @@ public final class Preparer {
           part.bytesToSave(
               requireNonNull(FactRows.declaration(program, part.relation())).indexes().size());
     }
+    checkBytesToSave(bytes);
+    return new Change.Facts(parts);
+  }
+
+  private static void checkBytesToSave(long bytes) {
     if (bytes > MOST_BYTES_TO_SAVE) {
       throw invalid(
           "write_too_large",
@@ -113,7 +120,6 @@ public final class Preparer {
               .formatted(bytes >> 20, MOST_BYTES_TO_SAVE >> 20),
           "split it, or load the facts as CSV");
     }
-    return new Change.Facts(parts);
   }
 
   private static FactRows checkRows(
@@ -131,15 +137,17 @@ public final class Preparer {
     List<Declaration.Column> columns = declaration.columns();
     var cells = new ByteWriter(16 + 8 * Math.min(rows.size() * columns.size(), 1 << 20));
     int number = 0;
-    for (Value[] row : rows) {
+    for (Value[] given : rows) {
       number++;
+      Value[] row = declaration.withDefaults(given);
       if (row.length != columns.size()) {
         throw invalid(
             "wrong_arity",
             null,
             "row %d of %s has %d values, not %d"
                 .formatted(number, name, row.length, columns.size()),
-            "give one for each column of " + signature(name, declaration));
+            "give one for each column of %s that has no default"
+                .formatted(signature(name, declaration)));
       }
       for (int i = 0; i < row.length; i++) {
         Declaration.Column column = columns.get(i);
@@ -163,28 +171,49 @@ public final class Preparer {
     for (Relation relation : program.relations()) {
       Declaration old = relation.declaration();
       Declaration replacement = FactRows.declaration(next, relation.name());
-      if (old == null
-          || (replacement != null && FactRows.types(old).equals(FactRows.types(replacement)))) {
-        continue;
-      }
-      if (hasFacts(relation.name(), synced)) {
+      String conflict = conflict(old, replacement);
+      if (old != null && conflict != null && hasFacts(relation.name(), old, synced)) {
         throw invalid(
             "relation_has_facts",
             replacement == null ? null : replacement.span(),
-            "%s still has facts, so it can't be %s"
-                .formatted(relation.name(), replacement == null ? "dropped" : "retyped"),
+            "%s still has facts, so it can't %s".formatted(relation.name(), conflict),
             "keep .decl %s, or remove its facts first".formatted(signature(relation.name(), old)));
       }
     }
     return new Change.Rules(next);
   }
 
-  private boolean hasFacts(String name, Snapshot synced) {
-    Map<List<Value>, Boolean> unsynced = unsyncedFacts(name);
+  /** Why a relation's facts can't outlast a change of its declaration, or null if they can. */
+  private static @Nullable String conflict(@Nullable Declaration old, @Nullable Declaration next) {
+    return old == null ? null : next == null ? "be dropped" : next.conflictWith(old);
+  }
+
+  /** Facts are compared in their latest shape, since a pending entry may have added a column. */
+  private boolean hasFacts(String name, Declaration latest, Snapshot synced) {
+    Declaration stored = FactRows.declaration(synced.program(), name);
+    Declaration before = stored;
+    // Each fact that a pending entry names, and whether it holds after the last of them.
+    Map<List<Value>, Boolean> unsynced = new HashMap<>();
+    for (Pending entry : pending) {
+      Declaration after = FactRows.declaration(entry.program(), name);
+      if (conflict(before, after) != null) { // It was allowed, so there were no facts then.
+        stored = null;
+        unsynced.clear();
+      }
+      before = after;
+      if (after != null && entry.change() instanceof Change.Facts(var parts)) {
+        for (FactRows rows : parts) {
+          ByteReader cells = rows.cells();
+          for (int row = 0; row < rows.count() && rows.relation().equals(name); row++) {
+            Value[] fact = FactRows.nextRow(cells, after.columns().size());
+            unsynced.put(List.of(latest.withDefaults(fact)), rows.added());
+          }
+        }
+      }
+    }
     if (unsynced.containsValue(true)) {
       return true;
     }
-    Declaration stored = FactRows.declaration(synced.program(), name);
     if (stored == null) {
       return false;
     }
@@ -192,8 +221,8 @@ public final class Preparer {
     Page page = synced.read(stored.indexes().getFirst(), Value.NONE);
     while (true) {
       for (int row = 0; row < page.rows(); row++) {
-        List<Value> fact = Arrays.asList(page.cells()).subList(row * arity, (row + 1) * arity);
-        if (!unsynced.containsKey(fact)) {
+        Value[] fact = Arrays.copyOfRange(page.cells(), row * arity, (row + 1) * arity);
+        if (!unsynced.containsKey(List.of(latest.withDefaults(fact)))) {
           return true;
         }
       }
@@ -204,29 +233,9 @@ public final class Preparer {
     }
   }
 
-  /** Each fact that a pending entry names, and whether it holds after the last of them. */
-  private Map<List<Value>, Boolean> unsyncedFacts(String name) {
-    Map<List<Value>, Boolean> facts = new HashMap<>();
-    for (Pending entry : pending) {
-      if (!(entry.change() instanceof Change.Facts(var parts))) {
-        continue;
-      }
-      for (FactRows rows : parts) {
-        if (rows.relation().equals(name)) {
-          int arity = requireNonNull(entry.program().relation(name)).arity();
-          ByteReader cells = rows.cells();
-          for (int row = 0; row < rows.count(); row++) {
-            facts.put(FactRows.nextRow(cells, arity), rows.added());
-          }
-        }
-      }
-    }
-    return facts;
-  }
-
   private static String signature(String name, Declaration declaration) {
     return declaration.columns().stream()
-        .map(column -> column.name() + ": " + column.type())
+        .map(Declaration.Column::toString)
         .collect(Collectors.joining(", ", name + "(", ")"));
   }
 

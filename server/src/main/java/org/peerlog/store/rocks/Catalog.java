@@ -1,7 +1,12 @@
 package org.peerlog.store.rocks;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.peerlog.language.ast.Declaration;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
@@ -69,32 +74,36 @@ final class Catalog {
   }
 
   /**
-   * Fills the indexes that a schema adds to existing relations. Until that schema is saved, nothing
-   * refers to their ids, so a crash leaves only litter, which the next call clears.
+   * Fills the indexes that a schema adds to existing relations. A relation that gains a column gets
+   * all its indexes anew, and earlier versions go on reading the old ones. Until that schema is
+   * saved, nothing refers to their ids, so a crash leaves only litter, which the next call clears.
    */
   void buildIndexes(Schema next) {
     database.clear(MetadataKeys.space(newest.nextId()), MetadataKeys.space(Integer.MAX_VALUE));
     for (StoredIndex index : next.indexes()) {
-      if (index.id() >= newest.nextId()) {
-        newest.indexes(index.relation()).stream()
-            .filter(index::sameRelation)
-            .findFirst()
-            .ifPresent(source -> copy(source, index, next.version()));
+      Declaration old = FactRows.declaration(newest.program(), index.relation());
+      Declaration shape = requireNonNull(FactRows.declaration(next.program(), index.relation()));
+      if (index.id() >= newest.nextId() && old != null && shape.conflictWith(old) == null) {
+        copy(newest.indexes(index.relation()).getFirst(), index, shape, next.version());
       }
     }
   }
 
-  private void copy(StoredIndex source, StoredIndex target, long version) {
+  private void copy(StoredIndex source, StoredIndex target, Declaration shape, long version) {
     byte[] prefix = MetadataKeys.space(source.id());
     var cells = new ByteWriter(4096);
+    int arity = source.arity();
+    List<Declaration.Column> added = shape.columns().subList(arity, target.arity());
     long seed = 0;
     for (byte[] from = prefix; from != null; ) {
       cells.clear();
       int count = 0;
       while (from != null && cells.size() < BUILD_BYTES) {
         Scan scan = Scan.of(database, source, prefix, from, version, version);
-        for (Value cell : scan.cells(source)) {
-          cells.putValue(cell);
+        List<Value> page = Arrays.asList(scan.cells(source));
+        for (int row = 0; row < scan.events().size(); row++) {
+          page.subList(row * arity, (row + 1) * arity).forEach(cells::putValue);
+          added.forEach(column -> cells.putValue(requireNonNull(column.byDefault())));
         }
         count += scan.events().size();
         from = scan.resume();

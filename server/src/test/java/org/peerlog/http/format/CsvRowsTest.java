@@ -45,6 +45,20 @@ class CsvRowsTest {
   }
 
   @Test
+  void aFileMayLeaveOutAnyColumnThatHasADefault() throws IOException {
+    var seven = new Declaration.Column("n", Type.INT, Value.of(7));
+    var none = new Declaration.Column("t", Type.TEXT, Value.of("none"));
+    assertThat(read("n\n1\n\n".getBytes(UTF_8), List.of(N, none))).containsExactly(row(1, "none"));
+    assertThat(read("t\nx\n".getBytes(UTF_8), List.of(seven, none))).containsExactly(row(7, "x"));
+    assertThat(read("n,t\n1,\n".getBytes(UTF_8), List.of(seven, none))).containsExactly(row(1, ""));
+    for (String bad : List.of("t,n\n", "n,tt\n", "n,n\n", "n,t\n1\n", "n\n1,x\n", "n,t\n,x\n")) {
+      assertThatThrownBy(() -> read(bad.getBytes(UTF_8), List.of(seven, none)))
+          .as(bad)
+          .isInstanceOf(InvalidException.class);
+    }
+  }
+
+  @Test
   void aBlankLineIsARowOnlyWhereOneCanLookLikeThat() throws IOException {
     assertThat(read("t\n\nx\n".getBytes(UTF_8), List.of(T)))
         .containsExactly(List.of(Value.of("")), List.of(Value.of("x")));

@@ -46,11 +46,9 @@ public final class StoredIndex {
 
   /** Whether the two hold the same facts in the same order, whatever their ids. */
   public boolean sameShape(StoredIndex other) {
-    return sameRelation(other) && Arrays.equals(columns, other.columns);
-  }
-
-  public boolean sameRelation(StoredIndex other) {
-    return relation.equals(other.relation) && types.equals(other.types);
+    return relation.equals(other.relation)
+        && types.equals(other.types)
+        && Arrays.equals(columns, other.columns);
   }
 
   /** Adds this index's event for each row. */
