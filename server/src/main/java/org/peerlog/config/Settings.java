@@ -187,14 +187,6 @@ public final class Settings {
               "Each copy's log of recent writes. A partner that is further behind gets a whole"
                   + " checkpoint."));
 
-  public static final Setting<Duration> STORE_COMMIT_DELAY =
-      add(
-          duration(
-              "store.commit-delay",
-              "25ms",
-              "How long a small write may wait to share a sync and a packet with other peers'"
-                  + " writes. None waits unless such writes are streaming in."));
-
   public static final Setting<Long> DISCLOSURE_LOG =
       add(
           bytes(

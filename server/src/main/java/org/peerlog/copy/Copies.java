@@ -4,8 +4,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -64,10 +62,8 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
       Path dataFolder,
       Stores stores,
       Links links,
-      MeterRegistry registry,
-      Duration commitDelay) {
-    this(
-        node, secret, dataFolder, stores, links, registry, commitDelay, ReplicationLimits.DEFAULTS);
+      MeterRegistry registry) {
+    this(node, secret, dataFolder, stores, links, registry, ReplicationLimits.DEFAULTS);
   }
 
   Copies(
@@ -77,7 +73,6 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
       Stores stores,
       Links links,
       MeterRegistry registry,
-      Duration commitDelay,
       ReplicationLimits limits) {
     this.dataFolder = dataFolder;
     pool =
@@ -86,7 +81,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
             THREADS,
             IDLE_THREAD_SECONDS,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(), // A task for each copy, and for each group commit.
+            new LinkedBlockingQueue<>(), // A task for each copy.
             Thread.ofPlatform().name("replication-", 0).daemon().factory());
     pool.allowCoreThreadTimeOut(true);
     timer =
@@ -95,17 +90,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     timer.setRemoveOnCancelPolicy(true);
     timer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     var meters = new CopyMeters(registry, this::all);
-    resources =
-        new CopyResources(
-            node,
-            secret,
-            stores,
-            links,
-            pool,
-            new GroupCommitQueue(commitDelay, pool, links),
-            timer,
-            meters,
-            limits);
+    resources = new CopyResources(node, secret, stores, links, pool, timer, meters, limits);
     var _ =
         timer.scheduleWithFixedDelay(
             () -> hosted.values().forEach(HostedCopy::tick),
@@ -145,25 +130,16 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   @Override
   public void received(int node, byte[] frame) {
-    List<Mailbox> addressees = new ArrayList<>();
     try {
-      boolean isGroupCommit = Replicator.peerOf(frame) == GroupCommitFrame.NO_PEER;
-      for (byte[] one : isGroupCommit ? GroupCommitFrame.unpack(frame) : List.of(frame)) {
-        HostedCopy copy = hosted.get(Replicator.peerOf(one));
-        if (copy == null || copy.partner() != node) {
-          resources.meters().framesRejected.increment();
-        } else {
-          resources.meters().bytesReceived.increment(one.length);
-          addressees.add(copy.received(node, one));
-        }
+      HostedCopy copy = hosted.get(Replicator.peerOf(frame));
+      if (copy == null || copy.partner() != node) {
+        resources.meters().framesRejected.increment();
+      } else {
+        resources.meters().bytesReceived.increment(frame.length);
+        copy.received(node, frame);
       }
     } catch (MalformedException _) {
       resources.meters().framesRejected.increment();
-    }
-    if (addressees.size() > 1) {
-      resources.groupCommitQueue().dispatch(addressees);
-    } else {
-      addressees.forEach(Mailbox::wake);
     }
   }
 

@@ -23,7 +23,6 @@ final class CopyMeters {
   final Counter framesRejected;
   final Counter reconciliations;
   final Counter checkpoints;
-  final Counter sharedTurns;
 
   private final MeterRegistry registry;
   private final Map<Copy, Meter> watched = new ConcurrentHashMap<>();
@@ -38,8 +37,6 @@ final class CopyMeters {
     framesRejected = counter("rejected.frames", "Frames that were malformed, or not a partner's");
     reconciliations = counter("meetings", "Times that a copy came into step with its partner");
     checkpoints = counter("checkpoints", "Catch-ups that needed a whole checkpoint from this node");
-    sharedTurns =
-        counter("shared.turns", "Turns in which a copy shared its sync or its packet with others");
     acknowledged = writes("acknowledged");
     refused = writes("refused");
     unavailable = writes("unavailable");

@@ -14,7 +14,6 @@ record CopyResources(
     Stores stores,
     Links links,
     Executor pool,
-    GroupCommitQueue groupCommitQueue,
     ScheduledExecutorService timer,
     CopyMeters meters,
     ReplicationLimits limits) {}

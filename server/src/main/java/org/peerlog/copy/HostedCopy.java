@@ -37,9 +37,6 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Reading UNAVAILABLE = new Reading.Unavailable();
 
-  /** A write of more rows than this is too much work to share a thread. */
-  private static final int FEW_ROWS = 64;
-
   private final CopyResources node;
   private final Mailbox mailbox;
   private final AtomicBoolean wantsTick = new AtomicBoolean();
@@ -50,12 +47,6 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   /** Null until the store is open, if it would not open, and once closed. */
   private @Nullable Replicator replicator;
-
-  /** Set during a flush that is part of one. */
-  private @Nullable GroupCommit groupCommit;
-
-  /** When a write was last answered; until then, long ago. */
-  private volatile long answeredNanos = System.nanoTime() - Long.MAX_VALUE / 4;
 
   HostedCopy(Peer peer, CopyResources node) {
     this.peer = peer;
@@ -93,8 +84,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   @Override
   public CompletableFuture<Long> write(Write write) {
-    var pending = new PendingWrite(write, node.timer(), node.meters(), this::answered);
-    mailbox.leave(
+    var pending = new PendingWrite(write, node.timer(), node.meters());
+    mailbox.post(
         () -> {
           if (replicator == null) {
             pending.failed(new UnavailableException(status.reason()));
@@ -102,18 +93,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
             replicator.write(write, pending);
           }
         });
-    if (!isSmall(write) || !node.groupCommitQueue().admits(mailbox, answeredNanos)) {
-      mailbox.wake();
-    }
     return pending.outcome();
-  }
-
-  private void answered() {
-    answeredNanos = System.nanoTime();
-  }
-
-  private static boolean isSmall(Write write) {
-    return write instanceof Write.Facts facts && facts.rows() <= FEW_ROWS;
   }
 
   @Override
@@ -164,9 +144,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
         });
   }
 
-  /** Returns the mailbox, which the caller must see gets a turn. */
-  Mailbox received(int from, byte[] frame) {
-    mailbox.leave(
+  void received(int from, byte[] frame) {
+    mailbox.post(
         () -> {
           try {
             if (replicator != null && from == partner()) {
@@ -177,7 +156,6 @@ final class HostedCopy implements Copy, Mailbox.Owner {
             LOG.warn("{}: node {} sent a malformed frame: {}", nameOf(peer), from, e.getMessage());
           }
         });
-    return mailbox;
   }
 
   void lost() {
@@ -227,26 +205,13 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   }
 
   @Override
-  public boolean stage() {
-    return replicator == null || replicator.stage();
-  }
-
-  @Override
-  public boolean flush(@Nullable GroupCommit company) {
+  public boolean flush() {
     if (replicator == null) {
       return false;
     }
-    if (company != null && company.isShared()) {
-      node.meters().sharedTurns.increment();
-    }
-    groupCommit = company;
-    try {
-      boolean more = replicator.flush();
-      wantsTick.set(!replicator.isIdle());
-      return more;
-    } finally {
-      groupCommit = null;
-    }
+    boolean more = replicator.flush();
+    wantsTick.set(!replicator.isIdle());
+    return more;
   }
 
   /** Our own invariant broke, or memory ran out. Neither leaves a state that can be trusted. */
@@ -302,12 +267,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     @Override
     public void send(byte[] frame) {
       node.meters().bytesSent.increment(frame.length);
-      if (groupCommit != null) {
-        groupCommit.send(partner(), frame);
-      } else {
-        node.links().send(partner(), frame);
-        node.links().flush();
-      }
+      node.links().send(partner(), frame);
+      node.links().flush();
     }
 
     @Override

@@ -20,11 +20,9 @@ final class PendingWrite implements Receipt {
   private final CompletableFuture<Long> outcome = new CompletableFuture<>();
   private final long startNanos = System.nanoTime();
   private final CopyMeters meters;
-  private final Runnable onEnd;
   private final Future<?> alarm;
 
-  PendingWrite(Write write, ScheduledExecutorService timer, CopyMeters meters, Runnable onEnd) {
-    this.onEnd = onEnd;
+  PendingWrite(Write write, ScheduledExecutorService timer, CopyMeters meters) {
     this.meters = meters;
     Runnable giveUp =
         () ->
@@ -52,7 +50,6 @@ final class PendingWrite implements Receipt {
 
   private void end(@Nullable Throwable failure) {
     alarm.cancel(false);
-    onEnd.run();
     meters.wrote(System.nanoTime() - startNanos, failure);
   }
 }

@@ -12,7 +12,6 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,7 +35,6 @@ import org.peerlog.node.query.Workers;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Stores;
 import org.peerlog.store.rocks.RocksStores;
-import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.netty.Mesh;
 import org.slf4j.Logger;
@@ -108,13 +106,12 @@ public final class Node implements AutoCloseable {
     InstantSource clock = InstantSource.system();
     int id = folder.id();
 
-    Stores stores = own(new RocksStores(budget.stores(), new CommitLog(data.resolve("commits"))));
+    Stores stores = own(new RocksStores(budget.stores()));
     DisclosureLog disclosures =
         own(
             new DisclosureLog(
                 data.resolve("disclosures"), folder.get(Settings.DISCLOSURE_LOG), clock, metrics));
     Mesh mesh = own(new Mesh(folder, metrics));
-    Duration commitDelay = folder.get(Settings.STORE_COMMIT_DELAY);
     Copies copies =
         own(
             new Copies(
@@ -123,8 +120,7 @@ public final class Node implements AutoCloseable {
                 data,
                 stores,
                 mesh.links(Lane.REPLICATION),
-                metrics,
-                commitDelay));
+                metrics));
     var signers =
         new Signers(
             () -> folder.credentials().keys(),

@@ -73,14 +73,10 @@ final class CatchUpReceiver implements AutoCloseable {
     taken++;
   }
 
-  List<Entry> unsynced() {
-    return List.copyOf(unsynced);
-  }
-
   /** Syncs what has arrived. Null if nothing has since the last call. */
   @Nullable Confirm sync() {
     if (!unsynced.isEmpty()) {
-      store.append(unsynced());
+      store.append(List.copyOf(unsynced));
       unsynced.clear();
     }
     if (taken == confirmed) {

@@ -46,9 +46,6 @@ final class Pipeline {
   private final Queue<Decided> decided = new ArrayDeque<>();
   private long unconfirmedBytes;
 
-  /** The next group, if it has been prepared already. */
-  private @Nullable List<Entry> prepared;
-
   Pipeline(Store store, ReplicationLimits limits, Executor outbox, UnaryOperator<Entry> addMac) {
     this.addMac = addMac;
     this.store = store;
@@ -74,25 +71,16 @@ final class Pipeline {
   }
 
   boolean canCommit() {
-    return prepared != null || (!queued.isEmpty() && unconfirmedBytes < limits.unconfirmedBytes());
+    return !queued.isEmpty() && unconfirmedBytes < limits.unconfirmedBytes();
   }
 
   /** Logs one frame's worth of writes with one sync, and returns their entries. */
   List<Entry> commitGroup(long epoch) {
-    List<Entry> group = nextGroup(epoch);
-    prepared = null;
+    List<Entry> group = prepareGroup(epoch);
     if (!group.isEmpty()) {
       store.append(group);
     }
     return group;
-  }
-
-  /** The entries that {@link #commitGroup} will log. */
-  List<Entry> nextGroup(long epoch) {
-    if (prepared == null) {
-      prepared = prepareGroup(epoch);
-    }
-    return prepared;
   }
 
   private List<Entry> prepareGroup(long epoch) {
@@ -131,7 +119,6 @@ final class Pipeline {
     queued.forEach(write -> fail(write.receipt, reason));
     decided.clear();
     queued.clear();
-    prepared = null;
     unconfirmedBytes = 0;
   }
 

@@ -131,11 +131,6 @@ final class Primary extends Replicator {
   }
 
   @Override
-  List<Entry> nextAppend(Reconciliation current) {
-    return pipeline.canCommit() ? pipeline.nextGroup(current.id) : List.of();
-  }
-
-  @Override
   void sync() {
     Reconciliation current = reconciliation;
     if (current != null && current.phase == Phase.MATCHING) {

@@ -76,11 +76,6 @@ final class Replica extends Replicator {
   }
 
   @Override
-  List<Entry> nextAppend(Reconciliation current) {
-    return current.catchUpReceiver.unsynced();
-  }
-
-  @Override
   void sync() {
     Reconciliation current = reconciliation;
     Confirm confirm = current == null ? null : current.catchUpReceiver.sync();

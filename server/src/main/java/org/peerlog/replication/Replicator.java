@@ -1,12 +1,10 @@
 package org.peerlog.replication;
 
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Leave;
-import org.peerlog.store.Entry;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Write;
@@ -150,25 +148,6 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   /**
-   * May come just before {@link #flush}, so that the flushes of several copies share one sync.
-   * Nothing gets out yet.
-   *
-   * @return whether that flush will be brief
-   */
-  public final boolean stage() {
-    Reconciliation current = reconciliation;
-    var isBrief = new boolean[1];
-    if (current != null && current.phase == Phase.OPEN) {
-      guard(
-          () -> {
-            List<Entry> entries = nextAppend(current);
-            isBrief[0] = entries.isEmpty() || store.stage(entries);
-          });
-    }
-    return isBrief[0];
-  }
-
-  /**
    * Syncs what the events so far have brought, and lets their effects out.
    *
    * @return whether there is more to do, even with no further event
@@ -203,9 +182,6 @@ public abstract sealed class Replicator permits Primary, Replica {
   abstract void waited();
 
   abstract boolean accept(Write write, Receipt receipt);
-
-  /** What the next {@link #sync} will append, in a reconciliation that is open. */
-  abstract List<Entry> nextAppend(Reconciliation current);
 
   abstract void sync();
 

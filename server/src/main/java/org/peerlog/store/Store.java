@@ -51,15 +51,6 @@ public interface Store extends AutoCloseable {
   void append(List<Entry> entries);
 
   /**
-   * Announces the next {@link #append}, which must follow with the same entries. The appends that
-   * several stores have announced share one sync. From now on the entries may survive a crash, but
-   * nothing else has changed.
-   *
-   * @return whether that append will be brief; if not, this has done nothing
-   */
-  boolean stage(List<Entry> entries);
-
-  /**
    * The first version that the log still has, or {@code lastVersion() + 1} if it is empty. Appends
    * trim the log as it outgrows its budget.
    */

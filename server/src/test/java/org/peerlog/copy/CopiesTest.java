@@ -64,7 +64,7 @@ class CopiesTest {
   }
 
   @Test
-  void smallWritesToManyPeersTravelTogetherAndEachHasItsOwnOutcome() throws InterruptedException {
+  void smallWritesToManyPeersEachHaveTheirOwnOutcome() {
     Peer[] peers =
         IntStream.rangeClosed(1, 20)
             .mapToObj(id -> id == 1 ? ACME : new Peer(id, Value.of("p" + id), 0, 1))
@@ -75,9 +75,7 @@ class CopiesTest {
     ruled.forEach(peer -> rack.copy(0, peer).write(RULES).join());
 
     int rounds = 0;
-    for (; rack.bundles.get() < 10; rounds++) {
-      assertThat(rounds).isLessThan(500);
-      Thread.sleep(30); // An owner in a hurry travels alone.
+    for (; rounds < 10; rounds++) {
       Write write = add(rounds, rounds + 1);
       var undeclared = rack.copy(0, peers[peers.length - 1]).write(write);
       var outcomes = ruled.stream().map(peer -> rack.copy(0, peer).write(write)).toList();

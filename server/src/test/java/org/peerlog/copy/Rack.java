@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -22,7 +19,6 @@ import javax.crypto.spec.SecretKeySpec;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.replication.ReplicationLimits;
-import org.peerlog.replication.Replicator;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -30,7 +26,6 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Write;
 import org.peerlog.store.rocks.RocksStores;
-import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.transport.PerfectLinks;
 import org.peerlog.value.Int;
 import org.peerlog.value.Value;
@@ -39,7 +34,6 @@ import org.peerlog.value.Value;
 final class Rack implements AutoCloseable {
   static final Write RULES = new Write.Rules(".decl n(value: int).");
 
-  private static final Duration COMMIT_DELAY = Duration.ofMillis(25);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** The log keeps only its last append, so a copy that is further behind needs a checkpoint. */
@@ -48,8 +42,6 @@ final class Rack implements AutoCloseable {
 
   /** For folders that no node has open. */
   final RocksStores stores = new RocksStores(SETTINGS);
-
-  final AtomicInteger bundles = new AtomicInteger();
 
   private final Map<Integer, RocksStores> disks = new ConcurrentHashMap<>();
   private final Map<Integer, Copies> running = new ConcurrentHashMap<>();
@@ -95,16 +87,10 @@ final class Rack implements AutoCloseable {
 
   void start(int node, Path data, ReplicationLimits limits) {
     meters.put(node, new SimpleMeterRegistry());
-    RocksStores own;
-    try {
-      own = new RocksStores(SETTINGS, new CommitLog(data.resolve("commits")));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    var own = new RocksStores(SETTINGS);
     disks.put(node, own);
     var secret = new SecretKeySpec(new byte[] {(byte) node}, "HmacSHA256");
-    var copies =
-        new Copies(node, secret, data, own, new Wire(node), meters(node), COMMIT_DELAY, limits);
+    var copies = new Copies(node, secret, data, own, new Wire(node), meters(node), limits);
     running.put(node, copies);
     copies.follow(directory);
     running.values().forEach(other -> other.restored(node));
@@ -160,7 +146,6 @@ final class Rack implements AutoCloseable {
 
     @Override
     public void send(int node, byte[] frame) {
-      bundles.addAndGet(Replicator.peerOf(frame) == GroupCommitFrame.NO_PEER ? 1 : 0);
       Copies to = running.get(node);
       if (to != null) {
         to.received(self, frame);

@@ -1,6 +1,5 @@
 package org.peerlog.replication;
 
-import static org.peerlog.value.Invariants.check;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -41,7 +40,6 @@ final class SimulatedNode implements ReplicatorHost {
   private final int logEntries;
   private final long secret;
   private SimulatedStore store;
-  private int flushes;
   private @Nullable Replicator replicator;
   private Status status;
 
@@ -110,21 +108,8 @@ final class SimulatedNode implements ReplicatorHost {
     }
   }
 
-  /**
-   * Every other flush is staged first, as it is in a group commit. Half of those survive a crash in
-   * between.
-   */
   void flush() {
-    if (flushes++ % 2 == 0) {
-      event(Replicator::stage);
-    }
     event(Replicator::flush);
-    if (store.hasStaged()) {
-      check(status.state() == CopyState.STOPPED, "entries were staged, and not appended");
-      if (flushes % 4 == 1) {
-        store.keepStaged();
-      }
-    }
   }
 
   Reading open(Pin pin) {

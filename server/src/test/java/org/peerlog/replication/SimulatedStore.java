@@ -76,7 +76,6 @@ final class SimulatedStore implements Store {
   private final int logEntries;
   private final Runnable hazard;
   private Image image;
-  private List<Entry> staged = List.of();
   private long logKeptAfter = Long.MAX_VALUE;
   private int prepared;
   private int openFiles;
@@ -144,25 +143,7 @@ final class SimulatedStore implements Store {
   }
 
   @Override
-  public boolean stage(List<Entry> entries) {
-    staged = List.copyOf(entries);
-    return true;
-  }
-
-  boolean hasStaged() {
-    return !staged.isEmpty();
-  }
-
-  /** Another store's sync has made the staged entries durable, just before a crash. */
-  void keepStaged() {
-    image = with(staged);
-    staged = List.of();
-  }
-
-  @Override
   public void append(List<Entry> entries) {
-    check(staged.isEmpty() || staged.equals(entries), "other entries were staged");
-    staged = List.of();
     prepared = Math.max(0, prepared - entries.size());
     sync(with(entries));
   }

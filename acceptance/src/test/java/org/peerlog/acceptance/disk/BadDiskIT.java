@@ -142,13 +142,11 @@ class BadDiskIT {
   void damagedLogsLookLikeAnOldDisk() throws Exception {
     Ledger ledger = startAndWrite();
     cluster.nodes().forEach(LocalNode::kill);
-    flipBytesIn(cluster.node(0), "[0-9][.]commits");
     flipBytesIn(cluster.node(0), "db/[0-9]+.log");
     cluster.node(0).start();
     await(
         () -> reasonOf(0).contains("waiting for the other copy") || reasonOf(0).contains("reach"));
     assertThat(ledger.check(copy(0))).isFalse();
-    assertThat(cluster.node(0).log()).contains("torn or damaged");
     recover(ledger);
   }
 

@@ -16,7 +16,6 @@ import org.peerlog.client.Query;
 
 /** One owner's numbered writes, and what an answer may therefore hold. */
 final class Ledger {
-  /** Enough that the write is synced by its copy's own database, not by the node's commit log. */
   static final int LARGE = 5000;
 
   static final int SMALL = 1;

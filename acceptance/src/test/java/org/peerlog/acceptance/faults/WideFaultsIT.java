@@ -34,8 +34,8 @@ class WideFaultsIT {
       List.of(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofSeconds(3));
 
   @Test
-  void promisesHoldWhileBatchesAreSortedAndSyncsAreShared(
-      @TempDir(cleanup = ON_SUCCESS) Path scratch) throws Exception {
+  void promisesHoldWhileBatchesAreSorted(@TempDir(cleanup = ON_SUCCESS) Path scratch)
+      throws Exception {
     Trial.Result result =
         Trial.wide(4)
             .run(
@@ -50,14 +50,12 @@ class WideFaultsIT {
                   nemesis.isolate(7, Silence.INCOMING);
                   nemesis.killAll();
                   nemesis.kill(0, Disk.OLD);
-                  nemesis.killBoth(9, 8, Disk.EMPTY); // All rests on the commit log of n8.
+                  nemesis.killBoth(9, 8, Disk.EMPTY); // All rests on the disk of n8.
                 });
     FaultsIT.assertKept(result, scratch);
     var coverage = new Coverage(result.history());
-    for (Mechanism each : List.of(Mechanism.BUNDLES, Mechanism.SHARED_TURNS)) {
-      assertThat(result.history().faults)
-          .allMatch(fault -> coverage.during(fault, each) > 0, "met " + each);
-    }
+    assertThat(result.history().faults)
+        .allMatch(fault -> coverage.during(fault, Mechanism.BUNDLES) > 0, "met bundles");
     assertThat(result.history().faults)
         .anyMatch(fault -> coverage.during(fault, Mechanism.SUSPICIONS) > 0, "met suspicion");
   }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Installation;
@@ -20,7 +19,6 @@ import org.peerlog.store.StoreSettings;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Preparer;
-import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.store.rocks.database.StoreHealth;
@@ -36,7 +34,6 @@ final class RocksStore implements Store {
   private final StoreSettings settings;
   private final Tuning tuning;
   private final ReadResources reads;
-  private final @Nullable CommitLog commitLog;
   private final Consumer<RocksStore> onClose;
   private final StoreHealth health;
   private final StoreFolder folder;
@@ -48,7 +45,6 @@ final class RocksStore implements Store {
   private final Preparer preparer = new Preparer();
 
   private volatile StoreState state;
-  private volatile Appender appender;
   private volatile byte[] metadata;
 
   /** It may lag the last version for as long as the partner is down, and must stay readable. */
@@ -59,20 +55,17 @@ final class RocksStore implements Store {
       StoreSettings settings,
       Tuning tuning,
       ReadResources reads,
-      @Nullable CommitLog commitLog,
       Consumer<RocksStore> onClose) {
     this.settings = settings;
     this.tuning = tuning;
     this.reads = reads;
-    this.commitLog = commitLog;
     this.onClose = onClose;
     this.health = new StoreHealth(root);
     this.folder = new StoreFolder(root, health);
     try {
       Path database = folder.recover();
       this.metadata = folder.readMetadata();
-      this.appender = open(database);
-      this.state = appender.state();
+      this.state = open(database);
     } catch (IOException e) {
       throw health.stop(e);
     }
@@ -80,18 +73,12 @@ final class RocksStore implements Store {
     folder.clearScratch();
   }
 
-  private Appender open(Path path) throws IOException {
+  private StoreState open(Path path) {
     var database = new Database(path, tuning, health);
-    Runnable close = database::close;
     try {
-      var opened = new StoreState(database, reads, folder.hashIndexes(), settings.logBytes());
-      close = opened::close;
-      return new Appender(opened, folder, commitLog);
-    } catch (IOException e) {
-      close.run();
-      throw e;
+      return new StoreState(database, reads, folder.hashIndexes(), settings.logBytes());
     } catch (RuntimeException e) {
-      close.run();
+      database.close();
       throw health.stop(StoreFolder.CORRUPT + " (" + e.getMessage() + ")", e);
     }
   }
@@ -145,24 +132,11 @@ final class RocksStore implements Store {
   public void append(List<Entry> entries) {
     inTurn(
         () -> {
-          appender.append(entries);
+          state.append(entries);
           synchronized (preparer) {
             preparer.forgetThrough(lastVersion());
           }
         });
-  }
-
-  @Override
-  public boolean stage(List<Entry> entries) {
-    if (!writing.tryLock()) {
-      return false; // A checkpoint or a sweep has its turn.
-    }
-    try {
-      state.database().checkOpen();
-      return appender.stage(entries);
-    } finally {
-      writing.unlock();
-    }
   }
 
   @Override
@@ -216,11 +190,9 @@ final class RocksStore implements Store {
   private void replaceState(Path replacement) throws IOException {
     synchronized (preparer) {
       preparer.abandon();
-      appender.settle();
       state.close();
       folder.supersede(replacement);
-      appender = open(folder.recover());
-      state = appender.state();
+      state = open(folder.recover());
       newestShown = Long.MAX_VALUE;
     }
   }
@@ -284,30 +256,10 @@ final class RocksStore implements Store {
     }
   }
 
-  /** Lets the commit log drop its full segments. A store that is busy is asked again later. */
-  void settleIfRecalled() {
-    if (appender.isRecalled() && writing.tryLock()) {
-      try {
-        settle();
-      } finally {
-        writing.unlock();
-      }
-    }
-  }
-
-  private void settle() {
-    try {
-      appender.settle();
-    } catch (StoreFailedException _) {
-      // It is closed, or has stopped. Either way the commit log keeps what it has for it.
-    }
-  }
-
   @Override
   public void close() {
     writing.lock();
     try {
-      settle();
       state.close();
     } finally {
       writing.unlock();

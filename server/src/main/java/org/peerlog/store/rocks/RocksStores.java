@@ -7,11 +7,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
-import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.store.rocks.database.NativeLibrary;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.store.rocks.read.ReadResources;
@@ -27,42 +25,24 @@ public final class RocksStores implements Stores {
 
   private final StoreSettings settings;
   private final Tuning tuning;
-  private final @Nullable CommitLog commitLog;
   private final ReadResources reads;
   private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService upkeep =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-upkeep").daemon().factory());
 
-  /** Each store syncs its own writes. Not for writing to the folders of a node that has crashed. */
   public RocksStores(StoreSettings settings) {
-    this(settings, null);
-  }
-
-  /**
-   * @param commitLog closes with these stores
-   */
-  public RocksStores(StoreSettings settings, @Nullable CommitLog commitLog) {
-    this.commitLog = commitLog;
     NativeLibrary.load();
     this.settings = settings;
     long memory = settings.memoryBytes();
     this.reads = new ReadResources(settings, open::size);
     this.tuning = new Tuning(settings.factCache() ? memory / 8 : memory * 3 / 4, memory / 4);
     repeat(1000, tuning.writeBuffers()::flushIdle);
-    repeat(1000, this::trimCommitLog);
     repeat(1000, () -> open.forEach(store -> store.mergeTail(System.nanoTime())));
     long sweepMillis = settings.retention().toMillis() / Retention.SWEEPS_PER_RETENTION;
     repeat(
         Math.clamp(sweepMillis, 100, Duration.ofHours(1).toMillis()),
         () -> open.forEach(store -> store.forgetOldVersions(System.currentTimeMillis())));
-  }
-
-  void trimCommitLog() {
-    if (commitLog != null) {
-      open.forEach(RocksStore::settleIfRecalled);
-      commitLog.trim();
-    }
   }
 
   private void repeat(long periodMillis, Runnable chore) {
@@ -80,7 +60,7 @@ public final class RocksStores implements Stores {
 
   @Override
   public Store open(Path folder) {
-    var store = new RocksStore(folder, settings, tuning, reads, commitLog, open::remove);
+    var store = new RocksStore(folder, settings, tuning, reads, open::remove);
     open.add(store);
     return store;
   }
@@ -91,8 +71,5 @@ public final class RocksStores implements Stores {
     upkeep.close();
     reads.close();
     tuning.close();
-    if (commitLog != null) {
-      commitLog.close();
-    }
   }
 }

@@ -148,11 +148,8 @@ final class StoreState {
     }
   }
 
-  /**
-   * @param changes what {@link #decode} made of the entries
-   * @param isDurable whether they are facts that the commit log has synced, and so need no sync
-   */
-  void append(List<Entry> entries, List<Change> changes, boolean isDurable) {
+  void append(List<Entry> entries) {
+    List<Change> changes = decode(entries);
     for (int from = 0, to = 0; from < entries.size(); from = to) {
       if (changes.get(from) instanceof Change.Rules(var program)) {
         appendRules(entries.get(to++), program);
@@ -165,13 +162,13 @@ final class StoreState {
             to++) {
           bytes += addEvents(writer, catalog.newest(), changes.get(to), entries.get(to).version());
         }
-        appendFacts(entries.subList(from, to), writer, isDurable);
+        appendFacts(entries.subList(from, to), writer);
       }
     }
   }
 
   /** Decodes them all first, so that a malformed one changes nothing. */
-  List<Change> decode(List<Entry> entries) {
+  private List<Change> decode(List<Entry> entries) {
     List<Change> changes = new ArrayList<>();
     Program program = catalog.newest().program();
     long version = progress.lastVersion();
@@ -192,38 +189,32 @@ final class StoreState {
     Progress next =
         commit(
             List.of(entry),
-            batch -> batch.put(MetadataKeys.SCHEMA.at(entry.version()), schema.encode()),
-            false);
+            batch -> batch.put(MetadataKeys.SCHEMA.at(entry.version()), schema.encode()));
     catalog.installed(schema);
     feed.add(Map.of(), entry.version());
     progress = next;
   }
 
-  private void appendFacts(List<Entry> entries, FactWriter writer, boolean isDurable) {
-    Progress next = commit(entries, writer::writeTo, isDurable);
+  private void appendFacts(List<Entry> entries, FactWriter writer) {
+    Progress next = commit(entries, writer::writeTo);
     feed.add(writer.events(), next.lastVersion());
     progress = next;
   }
 
-  private Progress commit(List<Entry> entries, Database.Changes effects, boolean isDurable) {
+  private Progress commit(List<Entry> entries, Database.Changes effects) {
     long bytes = 0;
     for (Entry entry : entries) {
       bytes += ENTRY_OVERHEAD + entry.payload().length;
     }
     Progress next = progress.appended(entries, bytes, logBudgetBytes, logKeptAfter);
-    Database.Changes changes =
+    database.write(
         batch -> {
           effects.writeTo(batch);
           for (Entry entry : entries) {
             log.append(batch, entry);
           }
           record(batch, next);
-        };
-    if (isDurable) {
-      database.writeUnsynced(changes);
-    } else {
-      database.write(changes);
-    }
+        });
     return next;
   }
 

@@ -5,7 +5,6 @@
  *   <li>A copy: {@code RocksStore} owns a folder, and the {@code StoreState} open in it.
  *   <li>A state is a {@code Log} of entries, a {@code Catalog} of rules, and {@code facts}, all in
  *       one {@code database}.
- *   <li>An {@code Appender} makes entries durable: small ones in the node's {@code commit} log.
  *   <li>{@code RocksSnapshot} reads a version, mostly through {@code read}, and {@code Retention}
  *       forgets old ones.
  * </ul>

@@ -32,16 +32,13 @@ import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
-import org.peerlog.store.rocks.commit.CommitLog;
 import org.peerlog.store.rocks.database.StoreFolder;
 
 /**
- * Stores that share a commit log. A crash is a copy of their files while they are open, which lacks
- * all that a database has not synced. Each version adds its own fact, so a state shows if it has a
- * hole.
+ * A crash is a copy of a store's files while they are open. Each version adds its own fact, so a
+ * state shows if it has a hole.
  */
 class CrashTest {
-  private static final int SEGMENT_BYTES = 2048;
 
   private final Path root;
   private final Path live;
@@ -49,10 +46,10 @@ class CrashTest {
   private final RocksStores stores;
   private int crashes;
 
-  CrashTest(@TempDir Path root) throws IOException {
+  CrashTest(@TempDir Path root) {
     this.root = root;
     this.live = root.resolve("live");
-    this.stores = start(live);
+    this.stores = start();
   }
 
   @AfterEach
@@ -61,83 +58,21 @@ class CrashTest {
   }
 
   @Test
-  void macsSurviveInTheCommitLogAndInTheDatabase() throws IOException {
+  void macsSurviveACrash() throws IOException {
     Store store = create("a");
     store.append(List.of(store.prepare(next(store), 1).withMac(7)));
     store.append(List.of(store.prepare(next(store), 1).withMac(-42)));
     Path disk = crash(live);
-    Store replayed = start(disk).open(disk.resolve("a"));
+    Store replayed = start().open(disk.resolve("a"));
     assertThat(replayed.lastMac()).isEqualTo(-42);
     assertThat(replayed.readLog(2, 1 << 20)).extracting(Entry::mac).containsExactly(7L, -42L);
 
     Path again = crash(disk);
-    StoreFolder.delete(again.resolve("commits"));
-    assertThat(start(again).open(again.resolve("a")).lastMac()).isEqualTo(-42);
+    assertThat(start().open(again.resolve("a")).lastMac()).isEqualTo(-42);
   }
 
   @Test
-  void whatOnlyTheCommitLogHeldComesBack() throws IOException {
-    Store a = create("a");
-    Store b = create("b");
-    for (int round = 0; round < 3; round++) {
-      Entry forA = a.prepare(next(a), 1);
-      Entry forB = b.prepare(next(b), 1);
-      assertThat(a.stage(List.of(forA)) && b.stage(List.of(forB))).isTrue();
-      assertThat(a.lastVersion()).isLessThan(forA.version());
-      a.append(List.of(forA));
-      b.append(List.of(forB));
-    }
-    Path withoutLog = crash(live);
-    StoreFolder.delete(withoutLog.resolve("commits"));
-    assertThat(versionOf(start(withoutLog).open(withoutLog.resolve("a")))).isEqualTo(1);
-
-    Path disk = crash(live);
-    RocksStores restarted = start(disk);
-    assertThat(versionOf(restarted.open(disk.resolve("a")))).isEqualTo(4);
-    restarted.trimCommitLog();
-    Path again = crash(disk); // The other store was never opened.
-    restarted = start(again);
-    assertThat(versionOf(restarted.open(again.resolve("a")))).isEqualTo(4);
-    assertThat(versionOf(restarted.open(again.resolve("b")))).isEqualTo(4);
-  }
-
-  @Test
-  void fullSegmentsGoOnceEveryStoreHasSyncedAndACleanStopLeavesNone() throws IOException {
-    Store idle = create("idle");
-    Store busy = create("busy");
-    grow(idle, 2);
-    grow(busy, 200);
-    stores.trimCommitLog();
-    assertThat(files(live.resolve("commits"))).hasSize(1);
-    Path disk = crash(live);
-    RocksStores restarted = start(disk);
-    assertThat(versionOf(restarted.open(disk.resolve("idle")))).isEqualTo(2);
-    assertThat(versionOf(restarted.open(disk.resolve("busy")))).isEqualTo(200);
-
-    grow(busy, 210);
-    stop(stores);
-    assertThat(live.resolve("commits")).isEmptyDirectory();
-    assertThat(versionOf(start(live).open(live.resolve("busy")))).isEqualTo(210);
-  }
-
-  @Test
-  void aStoreThatHasStoppedKeepsItsSegments() throws IOException {
-    Store stopped = create("stopped");
-    grow(stopped, 5);
-    Files.createDirectory(live.resolve("stopped/metadata.new"));
-    try {
-      stopped.saveMetadata(new byte[1]);
-    } catch (StoreFailedException _) {
-      grow(create("busy"), 200);
-    }
-    stores.trimCommitLog();
-    assertThat(files(live.resolve("commits"))).hasSize(2);
-    Path disk = crash(live);
-    assertThat(versionOf(start(disk).open(disk.resolve("stopped")))).isEqualTo(5);
-  }
-
-  @Test
-  void theCommitsOfAReplacedStateAreNotReplayedIntoTheNew() throws IOException {
+  void theWritesOfAReplacedStateAreNotReplayedIntoTheNew() throws IOException {
     Store store = create("a");
     try (Checkpoint early = store.checkpoint()) {
       grow(store, 5);
@@ -147,23 +82,14 @@ class CrashTest {
       }
     }
     Path disk = crash(live);
-    assertThat(versionOf(start(disk).open(disk.resolve("a")))).isEqualTo(1);
+    assertThat(versionOf(start().open(disk.resolve("a")))).isEqualTo(1);
   }
 
+  /**
+   * A damaged disk may keep a later file and lose the end of an earlier one, at a record's edge.
+   */
   @Test
-  void aCommitLogThatCannotBeMadeLeavesEachStoreToSyncItself() throws IOException {
-    Files.writeString(live.resolveSibling("file"), "");
-    Store store = create("a");
-    Files.createSymbolicLink(live.resolve("commits"), live.resolveSibling("file"));
-    grow(store, 5);
-    Files.delete(live.resolve("commits"));
-    Path disk = crash(live);
-    assertThat(versionOf(start(disk).open(disk.resolve("a")))).isEqualTo(5);
-  }
-
-  /** Power loss may keep a later file and lose the end of an earlier one, at a record's edge. */
-  @Test
-  void aHoleInTheDatabasesOwnLogIsFilledFromTheCommitLog() throws IOException {
+  void aHoleBetweenTwoLogsGivesTheStateBeforeIt() throws IOException {
     var store = (RocksStore) create("a");
     Path older =
         files(live.resolve("a/db")).stream()
@@ -172,17 +98,10 @@ class CrashTest {
             .orElseThrow();
     byte[] synced = Files.readAllBytes(older);
     grow(store, 5);
-    Path disk =
-        crashInMidFlush(
-            store,
-            live,
-            () -> {
-              grow(store, 10);
-              store.database().sync();
-            });
+    Path disk = crashInMidFlush(store, live, () -> grow(store, 10));
     assertThat(files(disk)).filteredOn(file -> file.toString().endsWith(".log")).hasSize(2);
     Files.write(disk.resolve(live.relativize(older)), synced);
-    assertThat(versionOf(start(disk).open(disk.resolve("a")))).isEqualTo(10);
+    assertThat(versionOf(start().open(disk.resolve("a")))).isEqualTo(1);
   }
 
   @Test
@@ -192,14 +111,7 @@ class CrashTest {
     Path disk = live;
     for (int life = 0; life < 30; life++) {
       RocksStore dying = store;
-      Runnable work =
-          () -> {
-            grow(dying, dying.lastVersion() + random.nextInt(3));
-            if (random.nextBoolean()) {
-              dying.database().sync();
-            }
-            grow(dying, dying.lastVersion() + random.nextInt(3));
-          };
+      Runnable work = () -> grow(dying, dying.lastVersion() + random.nextInt(5));
       work.run();
       if (random.nextBoolean()) {
         store.checkpoint().close();
@@ -207,7 +119,7 @@ class CrashTest {
       }
       disk = crashInMidFlush(store, disk, work);
       stop(nodes.getLast());
-      store = (RocksStore) start(disk).open(disk.resolve("a"));
+      store = (RocksStore) start().open(disk.resolve("a"));
       assertThat(versionOf(store)).isEqualTo(dying.lastVersion());
     }
   }
@@ -230,16 +142,14 @@ class CrashTest {
       store.checkpoint().close();
     }
     grow(store, 25);
-    ((RocksStore) store).database().sync();
     grow(store, 30);
     Path sound = crash(live);
     damageEachFile(sound, places);
 
     // A start makes a table of the logs, and begins a new manifest.
-    var restarted = (RocksStore) start(sound).open(sound.resolve("a"));
+    var restarted = (RocksStore) start().open(sound.resolve("a"));
     assertThat(versionOf(restarted)).as("with no damage").isEqualTo(30);
     grow(restarted, 35);
-    restarted.database().sync();
     damageEachFile(crash(sound), places);
   }
 
@@ -267,7 +177,7 @@ class CrashTest {
     if (damaged != null) {
       Files.write(disk.resolve(file), damaged);
     }
-    RocksStores restarted = start(disk);
+    RocksStores restarted = start();
     try {
       versionOf(restarted.open(disk.resolve("a")));
     } catch (StoreFailedException | UnreadableException refusal) {
@@ -280,9 +190,8 @@ class CrashTest {
     }
   }
 
-  private RocksStores start(Path disk) throws IOException {
-    nodes.add(
-        new RocksStores(Fixtures.SMALL, new CommitLog(disk.resolve("commits"), SEGMENT_BYTES)));
+  private RocksStores start() {
+    nodes.add(new RocksStores(Fixtures.SMALL));
     return nodes.getLast();
   }
 

@@ -49,7 +49,6 @@ public final class History {
   /** What nodes count in their metrics, to show that a run has put it to work. */
   public enum Mechanism {
     BUNDLES("peerlog_query_bundles_total"),
-    SHARED_TURNS("peerlog_replication_shared_turns_total"),
     SUSPICIONS("peerlog_links_suspicions_total"),
     WITHDRAWN("peerlog_query_withdrawn_total"),
     CHECKPOINTS("peerlog_replication_checkpoints_total");

@@ -171,15 +171,6 @@ public final class Database implements AutoCloseable {
     write(tuning.unsyncedWrites(), changes);
   }
 
-  /** Makes all the writes so far durable. */
-  public void sync() {
-    call(
-        db -> {
-          db.flushWal(true);
-          return db;
-        });
-  }
-
   private void write(WriteOptions options, Changes changes) {
     long bytes =
         call(

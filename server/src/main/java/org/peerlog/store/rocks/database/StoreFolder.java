@@ -20,7 +20,6 @@ import java.util.zip.CRC32C;
  * <pre>
  * FORMAT     the disk format's number
  * metadata   the copy's own few bytes, with a checksum
- * lease      which records of the node's commit log are this database's
  * db/        the database
  * next/      a whole database that is about to replace it
  * hashed/    hash index files, which are built again if they are missing
@@ -71,7 +70,6 @@ public final class StoreFolder {
 
   /** Makes a synced folder the state. The old one must be closed, and {@link #recover} follow. */
   public void supersede(Path replacement) throws IOException {
-    writeLease(0); // The old state's commits must never be replayed into the new.
     Files.move(replacement, root.resolve("next"), StandardCopyOption.ATOMIC_MOVE);
     sync(root);
   }
@@ -92,33 +90,15 @@ public final class StoreFolder {
     deleteScratch(scratch());
   }
 
-  public Path root() {
-    return root;
-  }
-
-  /** 0 if there is none. */
-  public long readLease() throws IOException {
-    byte[] lease = readSealed("lease");
-    return lease.length == Long.BYTES ? ByteBuffer.wrap(lease).getLong() : 0;
-  }
-
-  public void writeLease(long number) throws IOException {
-    replace(root.resolve("lease"), seal(Database.number(number)));
-  }
-
   public byte[] readMetadata() throws IOException {
-    return readSealed("metadata");
-  }
-
-  private byte[] readSealed(String name) throws IOException {
-    Path file = root.resolve(name);
+    Path file = root.resolve("metadata");
     if (!Files.exists(file)) {
       return new byte[0];
     }
     byte[] sealed = Files.readAllBytes(file);
     byte[] bytes = Arrays.copyOf(sealed, Math.max(0, sealed.length - Integer.BYTES));
     if (!Arrays.equals(sealed, seal(bytes))) {
-      throw health.stop(CORRUPT + " (the " + name + " has a bad checksum)", null);
+      throw health.stop(CORRUPT + " (the metadata has a bad checksum)", null);
     }
     return bytes;
   }

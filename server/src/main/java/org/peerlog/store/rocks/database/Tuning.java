@@ -59,8 +59,6 @@ public final class Tuning implements AutoCloseable {
             // Power loss may tear the last record. Damage further back looks like an old disk,
             // which a copy finds out when it meets its partner.
             .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
-            // A write that is not synced makes no system call, and dies with the process.
-            .setManualWalFlush(true)
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 4))
             .setMaxFileOpeningThreads(1)
             .setAllowFAllocate(false)
