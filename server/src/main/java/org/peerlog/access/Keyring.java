@@ -30,7 +30,9 @@ public final class Keyring {
   Keyring(TokenFile granted, TokenFile saved) throws IOException {
     this.saved = saved;
     byHash = with(granted.read());
-    byHash = with(saved.read());
+    List<Token> kept = saved.read();
+    byHash = with(kept);
+    unsaved = kept.isEmpty(); // It may be damaged.
     primarysList = saved.readSigned();
   }
 
@@ -82,7 +84,8 @@ public final class Keyring {
     become(next);
     if (primarysList == null
         || !primarysList.tokens().equals(list.tokens())
-        || !Arrays.equals(primarysList.signer(), list.signer())) {
+        || !Arrays.equals(primarysList.signer(), list.signer())
+        || !Arrays.equals(primarysList.signature(), list.signature())) {
       saved.writeSigned(list);
       primarysList = list;
     }

@@ -13,19 +13,33 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.trust.Keys;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One peer's hashed tokens, in a file that only its owner can read and that is replaced whole. */
+/**
+ * One peer's hashed tokens, in a file that only its owner can read and that is replaced whole. A
+ * damaged file counts as a missing one, so the peer's other copy supplies its tokens again.
+ */
 public final class TokenFile {
+  private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .build();
 
-  private record Contents(List<Token> tokens) {}
+  /**
+   * @param sha256 of the tokens as JSON, since a flipped bit can leave a token that looks sound
+   */
+  private record Contents(List<Token> tokens, String sha256) {
+    static Contents of(List<Token> tokens) throws JsonProcessingException {
+      return new Contents(tokens, Keys.sha256(JSON.writeValueAsBytes(tokens)));
+    }
+  }
 
   private final Path path;
 
@@ -44,22 +58,28 @@ public final class TokenFile {
     write(tokens);
   }
 
-  /** Empty if there is no such file. */
+  /** Empty if there is no such file, or it is damaged. */
   List<Token> read() throws IOException {
     if (Files.notExists(path)) {
       return List.of();
     }
+    byte[] bytes = Files.readAllBytes(path);
     try {
-      return JSON.readValue(path.toFile(), Contents.class).tokens();
-    } catch (JsonProcessingException e) {
-      throw new IOException(path + " is damaged; restore it from the peer's other copy", e);
+      Contents saved = JSON.readValue(bytes, Contents.class);
+      if (saved.equals(Contents.of(saved.tokens()))) {
+        return saved.tokens();
+      }
+    } catch (IOException e) {
+      LOG.debug("{} can't be parsed", path, e);
     }
+    LOG.warn("{} is damaged, and is ignored; the other copy will supply the tokens", path);
+    return List.of();
   }
 
   public void write(Collection<Token> tokens) throws IOException {
     replace(
         path,
-        JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(new Contents(List.copyOf(tokens))));
+        JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(Contents.of(List.copyOf(tokens))));
   }
 
   /** The primary's list, which a replica keeps beside its own. Null if there is none. */
@@ -70,7 +90,8 @@ public final class TokenFile {
           ? SignedTokens.decode(new ByteReader(Files.readAllBytes(file)))
           : null;
     } catch (MalformedException e) {
-      throw new IOException(file + " is damaged; delete it, and the primary will send it again", e);
+      LOG.warn("{} is damaged, and is ignored; the primary will send it again", file);
+      return null;
     }
   }
 

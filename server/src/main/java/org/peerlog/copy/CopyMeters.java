@@ -23,6 +23,7 @@ final class CopyMeters {
   final Counter framesRejected;
   final Counter reconciliations;
   final Counter checkpoints;
+  final Counter rebuilds;
 
   private final MeterRegistry registry;
   private final Map<Copy, Meter> watched = new ConcurrentHashMap<>();
@@ -37,6 +38,7 @@ final class CopyMeters {
     framesRejected = counter("rejected.frames", "Frames that were malformed, or not a partner's");
     reconciliations = counter("meetings", "Times that a copy came into step with its partner");
     checkpoints = counter("checkpoints", "Catch-ups that needed a whole checkpoint from this node");
+    rebuilds = counter("rebuilds", "Times that a copy's store was found corrupt and set aside");
     acknowledged = writes("acknowledged");
     refused = writes("refused");
     unavailable = writes("unavailable");

@@ -20,6 +20,7 @@ import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
+import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Write;
 import org.peerlog.value.MalformedException;
@@ -115,16 +116,52 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     mailbox.post(
         () -> {
           vacated.join();
-          try {
-            Store opened = node.stores().open(folder);
-            store = opened;
-            replicator =
-                Replicator.start(peer.id(), role(), opened, new Shell(opened), node.limits());
-            opened.onFailure(e -> post(copy -> copy.stop(String.valueOf(e.getMessage()))));
-          } catch (StoreFailedException e) {
-            publish(without(CopyState.STOPPED, String.valueOf(e.getMessage())));
-          }
+          open(folder, /* mayRebuild= */ true);
         });
+  }
+
+  /**
+   * @param mayRebuild false for a store that has just been emptied, lest a bad disk cause a loop
+   */
+  private void open(Path folder, boolean mayRebuild) {
+    try {
+      Store opened = node.stores().open(folder);
+      store = opened;
+      replicator = Replicator.start(peer.id(), role(), opened, new Shell(opened), node.limits());
+      opened.onFailure(failure -> post(copy -> failed(copy, folder, failure)));
+    } catch (StoreFailedException e) {
+      publish(without(CopyState.STOPPED, String.valueOf(e.getMessage())));
+      if (mayRebuild && e instanceof StoreDamagedException) {
+        rebuild(folder);
+      }
+    }
+  }
+
+  private void failed(Replicator copy, Path folder, StoreFailedException failure) {
+    copy.stop(String.valueOf(failure.getMessage()));
+    if (failure instanceof StoreDamagedException) {
+      copy.close(String.valueOf(failure.getMessage()));
+      replicator = null;
+      rebuild(folder);
+    }
+  }
+
+  /** Starts again from an empty store, which the next reconciliation fills. */
+  private void rebuild(Path folder) {
+    LOG.warn(
+        "{}: this copy will be rebuilt from the other. Its damaged files are kept in {}",
+        nameOf(peer),
+        folder.resolve("damaged"));
+    node.meters().rebuilds.increment();
+    try {
+      try (Store _ = store) {
+        store = null;
+      }
+      node.stores().setAside(folder, status.version());
+      open(folder, /* mayRebuild= */ false);
+    } catch (StoreFailedException e) {
+      publish(without(CopyState.STOPPED, String.valueOf(e.getMessage())));
+    }
   }
 
   /** The directory may have moved this peer's other copy, or swapped their roles. */
@@ -245,7 +282,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   }
 
   private Status without(CopyState state, String reason) {
-    return new Status(role(), state, 0, 0, false, null, reason);
+    Store open = store;
+    return new Status(role(), state, 0, open == null ? 0 : open.lastVersion(), false, null, reason);
   }
 
   private CopyRole role() {

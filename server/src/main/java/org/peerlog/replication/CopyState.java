@@ -11,11 +11,11 @@ public enum CopyState {
   /** Holds every acknowledged write. It stays so when its partner goes down. */
   SERVING,
   /**
-   * Each copy may hold acknowledged writes that the other lacks. Neither is changed, and neither
-   * serves, until an operator gives one of them up.
+   * Each copy may hold acknowledged writes that the other lacks, or damage has taken writes that
+   * neither has now. Neither is changed, and neither serves, until an operator chooses.
    */
   CONFLICT,
-  /** Its disk failed. Only a restart brings it back. */
+  /** Its disk failed. Only a restart brings it back, unless the failure was damaged data. */
   STOPPED;
 
   /** As clients see it. */

@@ -5,10 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.peerlog.store.Store;
-import org.peerlog.store.StoreFailedException;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
-import org.peerlog.value.MalformedException;
 
 /**
  * What a copy remembers of past epochs, in order to prove that some entries were never seen by any
@@ -37,20 +35,16 @@ final class Epochs {
     this.store = store;
     var saved = new ByteReader(store.metadata());
     if (saved.remaining() == 0) {
-      adopted = store.lastVersion(); // Any entry of a restored backup may have been read.
+      // Any entry of a restored backup may have been read.
+      adopted = Math.max(store.lastVersion(), store.lostVersion());
       return;
     }
-    try {
-      adopted = saved.getLong();
-      var read = new ArrayList<End>();
-      while (saved.remaining() > 0) {
-        read.add(new End(saved.getLong(), new Position(saved.getLong(), saved.getLong())));
-      }
-      ends = List.copyOf(read);
-    } catch (MalformedException e) {
-      throw new StoreFailedException(
-          "the copy's epochs are corrupt; move its folder away, and it will be rebuilt", e);
+    adopted = Math.max(saved.getLong(), store.lostVersion());
+    var read = new ArrayList<End>();
+    while (saved.remaining() > 0) {
+      read.add(new End(saved.getLong(), new Position(saved.getLong(), saved.getLong())));
     }
+    ends = List.copyOf(read);
   }
 
   LogSummary summary(boolean serving) {

@@ -69,7 +69,10 @@ final class Primary extends Replicator {
   private void compareLogs(Reconciliation current, Welcome welcome) {
     LogSummary theirs = welcome.summary();
     current.match(theirs);
-    if (theirs.end().isIn(store)) {
+    if (summary().isShortTogetherWith(theirs)) {
+      send(new ReplicationMessage.Conflict());
+      enterConflict(current);
+    } else if (theirs.end().isIn(store)) {
       feed(current);
     } else if (welcome.holdsYours() && mayTake(theirs)) {
       send(new ReplicationMessage.Fetch(Position.endOf(store)));
@@ -77,10 +80,10 @@ final class Primary extends Replicator {
       feed(current);
     } else if (welcome.holdsYours()) {
       leave(
-          ("the replica claims versions up to %d, with no proof that this node wrote them. If"
-                  + " another node was the primary meanwhile, move this copy's folder away, and it"
-                  + " will be rebuilt. Otherwise the replica's disk has been tampered with")
-              .formatted(theirs.end().version()));
+          ("the replica claims versions up to %d, with no proof that this node wrote them, and this"
+                  + " copy is at version %d. Neither has been changed. Keep both folders, and see"
+                  + " the runbook")
+              .formatted(theirs.end().version(), store.lastVersion()));
     } else {
       send(new ReplicationMessage.Conflict());
       enterConflict(current);
@@ -91,11 +94,13 @@ final class Primary extends Replicator {
    * Whether to let the replica's log replace or extend this one. The replica's host must not be
    * able to write, so it has to show that this disk has really gone back in time, by naming a later
    * version with this node's own code. A copy that has not yet written as the primary, such as an
-   * empty one, has no such means, and must believe its partner.
+   * empty one, has no such means, and must believe its partner. A copy that knows itself that it
+   * has lost entries needs no proof of that.
    */
   private boolean mayTake(LogSummary theirs) {
     LogSummary mine = summary();
-    return !isOwnWork(mine)
+    return mine.isDamaged()
+        || !isOwnWork(mine)
         || (isOwnWork(theirs) && theirs.end().version() > Math.max(mine.adopted(), readable()));
   }
 

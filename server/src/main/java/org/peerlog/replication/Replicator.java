@@ -201,11 +201,17 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** Stops serving, since the partner may hold acknowledged writes that this copy lacks. */
   final void enterConflict(Reconciliation current) {
     long theirs = current.partnersEnd.version();
+    LogSummary mine = summary();
+    String problem =
+        mine.isShortTogetherWith(current.partnersLog)
+            ? "a damaged disk had reached version %d or later, so both copies may lack acknowledged writes"
+                .formatted(Math.max(mine.adopted(), current.partnersLog.adopted()))
+            : "the copies hold two histories, and each may have acknowledged writes that the other"
+                + " lacks";
     conflict =
-        ("the copies hold two histories, this one up to version %d and the other up to %d, and"
-                + " each may have acknowledged writes that the other lacks. Neither has been"
-                + " changed. An operator must move away the folder of the one to give up")
-            .formatted(store.lastVersion(), theirs);
+        ("%s. This one goes up to version %d and the other up to %d. Neither has been changed. An"
+             + " operator must keep both folders, and choose what to go on from; see the runbook")
+            .formatted(problem, store.lastVersion(), theirs);
     part(conflict);
     absentPartner = new Status.Partner(CopyState.CONFLICT, theirs);
     withdraw();
@@ -342,7 +348,9 @@ public abstract sealed class Replicator permits Primary, Replica {
       return conflict;
     }
     if (reconciliation == null || reconciliation.phase == Phase.CALLING) {
-      return whyApart;
+      return summary().isDamaged()
+          ? "this copy was damaged, and will be rebuilt from the other; " + whyApart
+          : whyApart;
     }
     return reconciliation.phase == Phase.OPEN ? "" : reconciliation.describe();
   }

@@ -68,13 +68,19 @@ public interface Store extends AutoCloseable {
    */
   void keepLogAfter(long version);
 
-  /** What {@link #saveMetadata} last saved; empty at first. */
+  /** What {@link #saveMetadata} last saved; empty at first, and if that was damaged. */
   byte[] metadata();
 
   /**
    * Saves a few bytes, atomically and durably. They are this copy's own: no checkpoint has them.
    */
   void saveMetadata(byte[] metadata);
+
+  /**
+   * If the store's data was {@link Stores#setAside set aside}, and no metadata has been saved
+   * since: a version that the data is known to have reached, and at least 1. Otherwise 0.
+   */
+  long lostVersion();
 
   /** The state at {@link #lastVersion}. Writes may go on while it is read. */
   Checkpoint checkpoint();

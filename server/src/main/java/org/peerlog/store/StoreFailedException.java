@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * The disk is full, corrupt, in use, of another format, or failed to sync. The store has stopped:
  * it takes no more writes, and serves no more reads. The message tells an operator what to do.
  */
-public final class StoreFailedException extends RuntimeException {
+public sealed class StoreFailedException extends RuntimeException permits StoreDamagedException {
   public StoreFailedException(String problem, @Nullable Throwable cause) {
     super(problem, cause);
   }

@@ -12,6 +12,15 @@ public interface Stores extends AutoCloseable {
    */
   Store open(Path folder);
 
+  /**
+   * Moves a damaged store's data out of the way and keeps it, so that the store next opens empty.
+   * The store must be closed.
+   *
+   * @param version one that it is known to have reached; 0 if none is known
+   * @throws StoreFailedException if the folder can't be changed
+   */
+  void setAside(Path folder, long version);
+
   /** Also closes the stores that are still open. */
   @Override
   void close();

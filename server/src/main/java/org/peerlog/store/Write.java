@@ -48,16 +48,5 @@ public sealed interface Write {
       }
       return total;
     }
-
-    public long rows() {
-      long rows = 0;
-      for (List<Value[]> some : remove.values()) {
-        rows += some.size();
-      }
-      for (List<Value[]> some : add.values()) {
-        rows += some.size();
-      }
-      return rows;
-    }
   }
 }

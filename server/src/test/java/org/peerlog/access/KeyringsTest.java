@@ -240,6 +240,23 @@ class KeyringsTest {
     return new KeyringMessage(ACME.id(), false, 0, list).encode();
   }
 
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {0, 1})
+  void aDamagedFileIsMadeGoodByThePartner(int node) throws IOException {
+    Path file = folder.resolve("n" + node + "/data/tokens/acme.json");
+    TwoCopies.eventually(() -> Files.exists(folder.resolve("n1/data/tokens/acme.json.signed")));
+    List<Token> before = keyring(node).tokens();
+    String sound = Files.readString(file);
+    for (String damaged :
+        List.of(sound.replace("1000001", "9000001"), sound.substring(0, sound.length() / 2), "")) {
+      Files.writeString(file, damaged);
+      copies.restart(node, "data");
+      copies.awaitCurrent(node);
+      assertThat(keyring(node).tokens()).isEqualTo(before);
+      assertThat(file).hasContent(sound);
+    }
+  }
+
   @Test
   void filesHoldNoSecretAndOnlyTheirOwnerCanReadThem() throws IOException {
     Path file = folder.resolve("n0/data/tokens/acme.json");

@@ -8,6 +8,7 @@ import static org.peerlog.copy.Rack.await;
 import static org.peerlog.copy.Rack.facts;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +30,7 @@ import org.peerlog.replication.CopyState;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.transport.Links;
 import org.peerlog.value.Value;
@@ -173,10 +176,103 @@ class CopiesTest {
   @Test
   void aStoreThatWillNotOpenStopsItsCopyAndSaysWhatToDo() throws IOException {
     rack.stop(1);
-    Files.writeString(Copies.folderOf(folder.resolve("n1"), "acme").resolve("metadata"), "garbage");
+    Files.writeString(folderOf(1).resolve("FORMAT"), "peerlog store format 99\n");
     rack.start(1, folder.resolve("n1"));
     await(() -> rack.copy(1, ACME).status().state() == CopyState.STOPPED);
-    assertThat(rack.copy(1, ACME).status().reason()).contains("corrupt", "move that folder away");
+    assertThat(rack.copy(1, ACME).status().reason()).contains("run the version that wrote it");
+  }
+
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {0, 1})
+  void aCopyWithAnyFileDamagedIsRebuiltWithNoOperator(int node) throws IOException {
+    long facts = 0;
+    for (String kind :
+        List.of("FORMAT", "metadata", "CURRENT", "MANIFEST.*", ".*[.]sst", ".*[.]log")) {
+      for (String damage : List.of("flipped", "cut short", "deleted")) {
+        save(add(facts, facts + 100));
+        rack.copy(node, ACME).backUp().close(); // It leaves a table.
+        save(add(facts + 100, facts + 200));
+        facts += 200;
+        rack.stop(1 - node); // So that an epoch begins after the last write.
+        rack.start(1 - node, folder.resolve("n" + (1 - node)));
+        rack.awaitPaired();
+
+        rack.stop(node);
+        damage(folderOf(node), kind, damage);
+        rack.start(node, folder.resolve("n" + node));
+        List<Long> expected = range(0, facts);
+        await(() -> holds(node, expected));
+        rack.awaitPaired();
+      }
+    }
+  }
+
+  @Test
+  void damageThatAQueryFindsIsMendedWhileTheOtherCopyServes() throws IOException {
+    save(add(0, 30_000));
+    rack.copy(0, ACME).backUp().close();
+    damage(folderOf(0), ".*[.]sst", "flipped");
+    assertThat(holds(0, range(0, 30_000))).isFalse();
+    await(() -> holds(1, range(0, 30_000)) && holds(0, range(0, 30_000)));
+    assertThat(count(0, "rebuilds")).isEqualTo(1);
+  }
+
+  @Test
+  void twoCorruptStoresAreKeptAndDoNotServeAsANewPeer() throws IOException {
+    save(add(0, 10));
+    for (int node = 0; node < 2; node++) {
+      rack.stop(node);
+      damage(folderOf(node), "CURRENT", "flipped");
+    }
+    rack.start(0, folder.resolve("n0"));
+    rack.start(1, folder.resolve("n1"));
+    for (int node : List.of(0, 1)) {
+      await(() -> rack.copy(node, ACME).status().state() == CopyState.CONFLICT);
+      assertThat(folderOf(node).resolve("damaged")).isNotEmptyDirectory();
+    }
+  }
+
+  /** False if the copy does not answer. If it does, it must have just these facts. */
+  private boolean holds(int node, List<Long> expected) {
+    try {
+      List<Long> found = facts(rack.copy(node, ACME), LATEST);
+      assertThat(found).isEqualTo(expected);
+      return true;
+    } catch (UnreadableException _) {
+      return false;
+    }
+  }
+
+  private static void damage(Path copy, String names, String how) throws IOException {
+    List<Path> files;
+    try (Stream<Path> own = Files.list(copy);
+        Stream<Path> database = Files.list(copy.resolve("db"))) {
+      files =
+          Stream.concat(own, database)
+              .filter(file -> file.getFileName().toString().matches(names))
+              .filter(file -> file.toFile().length() > 0)
+              .toList();
+    }
+    assertThat(files).as(names).isNotEmpty();
+    for (Path file : files) {
+      try (var bytes = new RandomAccessFile(file.toFile(), "rw")) {
+        long middle = bytes.length() / 2;
+        switch (how) {
+          case "flipped" -> {
+            bytes.seek(middle);
+            int sound = bytes.read();
+            bytes.seek(middle);
+            bytes.write(sound ^ 1);
+          }
+          case "cut short" -> bytes.setLength(middle);
+          default -> Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private Path folderOf(int node) {
+    return Copies.folderOf(folder.resolve("n" + node), "acme");
   }
 
   private void save(Write write) {

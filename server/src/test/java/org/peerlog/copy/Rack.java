@@ -24,6 +24,7 @@ import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.StoreSettings;
+import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.transport.PerfectLinks;
@@ -59,7 +60,9 @@ final class Rack implements AutoCloseable {
   }
 
   static List<Long> facts(Copy copy, Pin pin) {
-    Snapshot snapshot = ((Reading.Ready) copy.open(pin)).snapshot();
+    if (!(copy.open(pin) instanceof Reading.Ready(Snapshot snapshot))) {
+      throw new UnreadableException(copy.status().toString(), null);
+    }
     var facts = new ArrayList<Long>();
     Page page = snapshot.read(snapshot.program().indexes().getFirst(), Value.NONE);
     while (true) {

@@ -45,8 +45,9 @@ final class FakeCopy implements Copy, Snapshot {
 
   @Override
   public Status status() {
+    long readable = state == CopyState.SERVING ? VERSION : 0;
     return new Status(
-        CopyRole.PRIMARY, state, VERSION, VERSION, true, new Status.Partner(state, VERSION), "");
+        CopyRole.PRIMARY, state, readable, VERSION, true, new Status.Partner(state, VERSION), "");
   }
 
   @Override

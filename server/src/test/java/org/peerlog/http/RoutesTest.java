@@ -200,6 +200,14 @@ class RoutesTest {
   }
 
   @Test
+  void aCopyInConflictShowsTheVersionOnItsDisk() throws Exception {
+    api.copy.state = CopyState.CONFLICT;
+    assertThat(api.asOwner("GET /status", "").json().get("version").asInt()).isEqualTo(7);
+    assertThat(api.asOwner("GET /copies", "").json().findValuesAsText("version"))
+        .containsExactly("7", "7");
+  }
+
+  @Test
   void anOwnerSeesSizesCopiesAndDisclosures() throws Exception {
     assertThat(api.asOwner("GET /relations", "").json().at("/relations/0/facts").asInt())
         .isEqualTo(1);

@@ -1,6 +1,5 @@
 package org.peerlog.replication;
 
-
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;

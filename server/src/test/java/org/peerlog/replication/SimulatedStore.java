@@ -32,12 +32,32 @@ import org.peerlog.value.Value;
 /** A store in memory, whose writes are just names, and which can fail in the middle of any sync. */
 final class SimulatedStore implements Store {
   /** All that survives a crash. */
-  record Image(List<Entry> entries, long firstLogged, byte[] metadata) {
+  record Image(List<Entry> entries, long firstLogged, byte[] metadata, long lostVersion) {
     static final Image EMPTY = new Image(List.of(), 1, new byte[0]);
+
+    Image(List<Entry> entries, long firstLogged, byte[] metadata) {
+      this(entries, firstLogged, metadata, 0);
+    }
+
+    /** What is left once an unreadable store has been set aside. */
+    Image setAside(long version) {
+      return new Image(List.of(), 1, metadata, Math.max(1, Math.max(lostVersion, version)));
+    }
+
+    Image withoutMetadata() {
+      return new Image(entries, firstLogged, new byte[0], lostVersion);
+    }
 
     /** What restoring a backup of this disk gives: the log, without the copy's own metadata. */
     Image asBackup() {
       return new Image(entries, firstLogged, new byte[0]);
+    }
+
+    /** What a bad checksum in the log leaves: the entries before it, and all of the metadata. */
+    Image withoutLast(int count) {
+      int kept = Math.max(0, entries.size() - count);
+      return new Image(
+          entries.subList(0, kept), Math.min(firstLogged, kept + 1), metadata, lostVersion);
     }
 
     List<String> content() {
@@ -154,7 +174,11 @@ final class SimulatedStore implements Store {
       check(entry.version() == all.size() + 1, "version %d is out of order", entry.version());
       all.add(entry);
     }
-    return new Image(all, Math.max(image.firstLogged, all.size() + 1 - logEntries), image.metadata);
+    return new Image(
+        all,
+        Math.max(image.firstLogged, all.size() + 1 - logEntries),
+        image.metadata,
+        image.lostVersion);
   }
 
   @Override
@@ -183,6 +207,11 @@ final class SimulatedStore implements Store {
   @Override
   public void saveMetadata(byte[] metadata) {
     sync(new Image(image.entries, image.firstLogged, metadata));
+  }
+
+  @Override
+  public long lostVersion() {
+    return image.lostVersion;
   }
 
   /** A checkpoint as one file, which is cut into a few parts whatever its size. */
@@ -230,7 +259,7 @@ final class SimulatedStore implements Store {
         for (int left = in.getCount(); left > 0; left--) {
           entries.add(new Entry(entries.size() + 1, in.getVarint(), in.getBytes(), in.getLong()));
         }
-        sync(new Image(entries, firstLogged, image.metadata));
+        sync(new Image(entries, firstLogged, image.metadata, image.lostVersion));
       }
 
       @Override

@@ -91,6 +91,7 @@ final class Simulation {
             new Action(oneOf(0, 5), () -> any().congested = random.nextBoolean()),
             new Action(oneOf(0, 2, 10), fault(() -> tamper(any(), Image.EMPTY))),
             new Action(oneOf(0, 5, 20), fault(() -> rollBack(any()))),
+            new Action(oneOf(0, 2, 10), fault(() -> damage(any()))),
             new Action(oneOf(0, 0, 1), fault(() -> primaryInDirectory = any())));
   }
 
@@ -131,6 +132,9 @@ final class Simulation {
     for (int episode = 0; episode < EPISODES; episode++) {
       if (random.nextInt(5) > 0) {
         rollBack(toRollBack.get());
+      }
+      if (random.nextInt(4) == 0) {
+        damage(toRollBack.get());
       }
       if (random.nextBoolean()) {
         toCrash.get().crash();
@@ -225,7 +229,19 @@ final class Simulation {
   private void settleConflict() {
     List<String> first = nodes.getFirst().disk().content();
     List<String> second = nodes.getLast().disk().content();
-    check(hasOperator, "%s and %s are in conflict, though the replica never died", first, second);
+    if (first.isEmpty() && second.isEmpty()) {
+      // An unreadable store can't show that it was empty, nor an empty one that it is not new.
+      check(witness.newestSeen() == 0, "both copies are empty, though a write was seen");
+      requireNonNull(tampered, "two sound disks are in conflict").replaceDisk(Image.EMPTY);
+      return;
+    }
+    // Without its metadata, an old disk can't show that its stranded write was never read.
+    boolean isLikeABackup = tampered != null && tampered.disk().metadata().length == 0;
+    check(
+        hasOperator || isLikeABackup,
+        "%s and %s are in conflict, though the replica never died",
+        first,
+        second);
     check(
         !first.containsAll(second) && !second.containsAll(first),
         "%s and %s are in conflict, though one extends the other",
@@ -308,6 +324,18 @@ final class Simulation {
       int back = random.nextInt(Math.min(history.size(), oneOf(4, 12, 1000)));
       tamper(node, history.get(history.size() - 1 - back));
     }
+  }
+
+  /** The store is unreadable, or its metadata is, or its log has lost its last entries. */
+  private void damage(SimulatedNode node) {
+    Image disk = node.disk();
+    tamper(
+        node,
+        switch (random.nextInt(5)) {
+          case 0 -> disk.setAside(node.status().version());
+          case 1 -> disk.withoutMetadata();
+          default -> disk.withoutLast(oneOf(1, 1, 2, 1000));
+        });
   }
 
   private void tamper(SimulatedNode node, Image disk) {

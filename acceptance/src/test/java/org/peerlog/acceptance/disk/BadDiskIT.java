@@ -112,7 +112,7 @@ class BadDiskIT {
 
   @Test
   @Tag("long")
-  void aDamagedTableStopsItsCopyWhichTheRunbookThenRebuilds() throws Exception {
+  void aCopyWithADamagedTableIsRebuiltWithNoOperator() throws Exception {
     Ledger ledger = startAndWrite();
     try (InputStream backup = copy(0).backup()) { // Moves all the facts into tables.
       backup.transferTo(OutputStream.nullOutputStream());
@@ -125,14 +125,13 @@ class BadDiskIT {
     await(
         () -> {
           ledger.check(copy(0));
-          return reasonOf(0).contains("is corrupt");
+          assertThat(ledger.check(copy(1))).isTrue();
+          return node.log().contains("is corrupt") && copy(0).status().isServing();
         });
-    awaitStopped(0, "move that folder away");
-    expectRefusal(ledger, Ledger.SMALL);
-    assertThat(ledger.check(copy(1))).isTrue();
+    assertThat(ledger.check(copy(0))).isTrue();
+    assertThat(node.data().resolve("peers").resolve(PEER).resolve("damaged")).isNotEmptyDirectory();
 
-    node.kill();
-    Files.move(node.data().resolve("peers").resolve(PEER), scratch.resolve("damaged"));
+    cluster.node(1).wipe(); // So all that was acknowledged must be in the copy that was rebuilt.
     recover(ledger);
   }
 

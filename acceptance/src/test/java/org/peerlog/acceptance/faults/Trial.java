@@ -66,8 +66,8 @@ record Trial(
   }
 
   /**
-   * A graph that fans out, on enough nodes that origins sort its batches, beside a stream of writes
-   * that share their syncs. The smaller trials meet neither.
+   * A graph that fans out, on enough nodes that origins sort its batches, beside a stream of small
+   * writes. The smaller trials meet neither.
    */
   static Trial wide(long seed) {
     var pace = new Pace(2, 1, Duration.ofMillis(50), DEADLINE);

@@ -62,7 +62,9 @@ public final class StatusRoutes {
     boolean lacksTokens = status.serving() && !keyrings.isCurrent(call.peer());
     ObjectNode copy = place(call.peer(), thisNode);
     copy.put("state", (lacksTokens ? CopyState.CATCHING_UP : status.state()).label());
-    copy.put("version", status.version()).put("paired", status.paired());
+    // A copy that is not serving must not look empty, or an operator might give it up.
+    copy.put("version", status.serving() ? status.version() : status.storedVersion());
+    copy.put("paired", status.paired());
     // Any other reason may name the disk's files, which are no business of an auditor's.
     boolean maySeeReason = call.isOwner() || status.state() == CopyState.CONFLICT;
     return maySeeReason && !status.reason().isEmpty() ? copy.put("reason", status.reason()) : copy;

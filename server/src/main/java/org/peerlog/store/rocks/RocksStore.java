@@ -22,6 +22,7 @@ import org.peerlog.store.entry.Preparer;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.store.rocks.database.StoreHealth;
+import org.peerlog.store.rocks.database.TableCheck;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.store.rocks.read.ReadResources;
 
@@ -46,6 +47,7 @@ final class RocksStore implements Store {
 
   private volatile StoreState state;
   private volatile byte[] metadata;
+  private volatile long lostVersion;
 
   /** It may lag the last version for as long as the partner is down, and must stay readable. */
   private volatile long newestShown = Long.MAX_VALUE;
@@ -65,6 +67,7 @@ final class RocksStore implements Store {
     try {
       Path database = folder.recover();
       this.metadata = folder.readMetadata();
+      this.lostVersion = folder.readLostVersion();
       this.state = open(database);
     } catch (IOException e) {
       throw health.stop(e);
@@ -79,7 +82,7 @@ final class RocksStore implements Store {
       return new StoreState(database, reads, folder.hashIndexes(), settings.logBytes());
     } catch (RuntimeException e) {
       database.close();
-      throw health.stop(StoreFolder.CORRUPT + " (" + e.getMessage() + ")", e);
+      throw health.stopAsDamaged(String.valueOf(e.getMessage()), e);
     }
   }
 
@@ -166,7 +169,13 @@ final class RocksStore implements Store {
         () -> {
           folder.writeMetadata(bytes);
           metadata = bytes.clone();
+          lostVersion = 0;
         });
+  }
+
+  @Override
+  public long lostVersion() {
+    return lostVersion;
   }
 
   @Override
@@ -244,6 +253,16 @@ final class RocksStore implements Store {
       state.database().compactions().mergeTail(nowNanos);
     } catch (StoreFailedException _) {
       // It was closed or replaced meanwhile; or it stopped, and the listener has been told.
+    }
+  }
+
+  void checkTables() {
+    try {
+      TableCheck.run(state.database());
+    } catch (StoreFailedException _) {
+      // It was closed or replaced meanwhile; or it stopped, and the listener has been told.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt(); // The node is stopping.
     }
   }
 

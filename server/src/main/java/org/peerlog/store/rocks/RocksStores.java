@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -11,6 +12,8 @@ import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
 import org.peerlog.store.rocks.database.NativeLibrary;
+import org.peerlog.store.rocks.database.StoreFolder;
+import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.store.rocks.read.ReadResources;
 import org.slf4j.Logger;
@@ -31,6 +34,11 @@ public final class RocksStores implements Stores {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-upkeep").daemon().factory());
 
+  /** Checks each store's tables when it opens, and then once a day. */
+  private final ScheduledExecutorService checker =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("store-checker").daemon().factory());
+
   public RocksStores(StoreSettings settings) {
     NativeLibrary.load();
     this.settings = settings;
@@ -39,6 +47,9 @@ public final class RocksStores implements Stores {
     this.tuning = new Tuning(settings.factCache() ? memory / 8 : memory * 3 / 4, memory / 4);
     repeat(1000, tuning.writeBuffers()::flushIdle);
     repeat(1000, () -> open.forEach(store -> store.mergeTail(System.nanoTime())));
+    var _ =
+        checker.scheduleWithFixedDelay(
+            () -> open.forEach(RocksStore::checkTables), 1, 1, TimeUnit.DAYS);
     long sweepMillis = settings.retention().toMillis() / Retention.SWEEPS_PER_RETENTION;
     repeat(
         Math.clamp(sweepMillis, 100, Duration.ofHours(1).toMillis()),
@@ -62,12 +73,25 @@ public final class RocksStores implements Stores {
   public Store open(Path folder) {
     var store = new RocksStore(folder, settings, tuning, reads, open::remove);
     open.add(store);
+    checker.execute(store::checkTables);
     return store;
+  }
+
+  @Override
+  public void setAside(Path folder, long version) {
+    var health = new StoreHealth(folder);
+    try {
+      new StoreFolder(folder, health).setAside(version);
+    } catch (IOException e) {
+      throw health.stop(e);
+    }
   }
 
   @Override
   public void close() {
     open.parallelStream().forEach(RocksStore::close);
+    checker.shutdownNow();
+    checker.close();
     upkeep.close();
     reads.close();
     tuning.close();

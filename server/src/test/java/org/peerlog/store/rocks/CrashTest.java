@@ -29,6 +29,7 @@ import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Installation;
 import org.peerlog.store.Store;
+import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
@@ -181,7 +182,10 @@ class CrashTest {
     try {
       versionOf(restarted.open(disk.resolve("a")));
     } catch (StoreFailedException | UnreadableException refusal) {
-      assertThat(refusal).hasMessageContaining(disk.toString());
+      assertThat(refusal instanceof UnreadableException ? refusal.getCause() : refusal)
+          .as("with %s damaged", file)
+          .isInstanceOf(StoreDamagedException.class)
+          .hasMessageContaining(disk.toString());
     } catch (AssertionError hole) {
       throw new AssertionError(file + " is damaged", hole);
     } finally {

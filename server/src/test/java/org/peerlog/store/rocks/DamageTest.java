@@ -13,10 +13,13 @@ import static org.peerlog.store.rocks.Fixtures.write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +29,7 @@ import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Installation;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
+import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.value.MalformedException;
@@ -64,23 +68,54 @@ class DamageTest {
 
   @Test
   void aBadChecksumStopsTheStoreRatherThanShortenARead() throws IOException {
-    source.checkpoint().close();
-    source.close();
-    Path table =
-        CheckpointFiles.list(root.resolve("a/db")).stream()
-            .filter(file -> file.toString().endsWith(".sst"))
-            .max(Comparator.comparingLong(file -> file.toFile().length()))
-            .orElseThrow();
-    Files.write(table, flipped(Files.readAllBytes(table)));
-
-    Store store = stores.open(root.resolve("a"));
+    Store store = source;
     List<StoreFailedException> failures = new ArrayList<>();
     store.onFailure(failures::add);
+    damageLargestTable();
     assertThatThrownBy(() -> read(latest(store), "e")).isInstanceOf(UnreadableException.class);
     assertThat(failures).singleElement().asString().contains("is corrupt", root.toString());
     assertThat(store.snapshot(2, 2)).isInstanceOf(Reading.Unavailable.class);
     assertThatThrownBy(() -> write(store, add("e", row("x")))).isSameAs(failures.getFirst());
     assertThat(store.lastVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void aDamagedTableIsFoundThoughNothingReadsIt() throws IOException {
+    damageLargestTable();
+    source.close();
+    var failure = new CompletableFuture<StoreFailedException>();
+    stores.open(root.resolve("a")).onFailure(failure::complete);
+    assertThat(failure.orTimeout(2, TimeUnit.MINUTES).join())
+        .isInstanceOf(StoreDamagedException.class);
+  }
+
+  @Test
+  void whatIsSetAsideIsKeptAndIsKnownToBeLostUntilMetadataIsSaved() {
+    Path folder = root.resolve("a");
+    source.close();
+    stores.setAside(folder, 2);
+    stores.open(folder).close();
+    stores.setAside(folder, 0); // This must not replace the facts by the empty database.
+    try (Store store = stores.open(folder)) {
+      assertThat(store.lastVersion()).isZero();
+      assertThat(store.lostVersion()).isEqualTo(2);
+      store.saveMetadata(new byte[1]);
+    }
+    assertThat(stores.open(folder).lostVersion()).isZero();
+
+    assertThat(root.resolve("b").toFile().mkdir()).isTrue();
+    assertThat(folder.resolve("damaged").toFile().renameTo(root.resolve("b/db").toFile())).isTrue();
+    assertThat(read(latest(stores.open(root.resolve("b"))), "e")).hasSize(FACTS);
+  }
+
+  private void damageLargestTable() throws IOException {
+    source.checkpoint().close();
+    Path table =
+        CheckpointFiles.list(root.resolve("a/db")).stream()
+            .filter(file -> file.toString().endsWith(".sst"))
+            .max(Comparator.comparingLong(file -> file.toFile().length()))
+            .orElseThrow();
+    Files.write(table, flipped(Files.readAllBytes(table)), StandardOpenOption.WRITE);
   }
 
   @Test
@@ -105,7 +140,9 @@ class DamageTest {
     source.close();
     Path metadata = folder.resolve("metadata");
     Files.write(metadata, flipped(Files.readAllBytes(metadata)));
-    assertThatThrownBy(() -> stores.open(folder)).hasMessageContaining("bad checksum");
+    try (Store store = stores.open(folder)) {
+      assertThat(store.metadata()).isEmpty();
+    }
     Files.writeString(folder.resolve("FORMAT"), "peerlog store format 99\n");
     assertThatThrownBy(() -> stores.open(folder))
         .isInstanceOf(StoreFailedException.class)

@@ -59,7 +59,7 @@ public final class Database implements AutoCloseable {
     this.health = health;
     try {
       if (ManifestSeal.isBroken(folder)) {
-        throw health.stop(StoreFolder.CORRUPT + " (the manifest is damaged)", null);
+        throw health.stopAsDamaged("the manifest has changed", null);
       }
       db = RocksDB.open(tuning.database(), folder.toString(), tuning.families(), families);
     } catch (RocksDBException | IOException e) {

@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One store's files.
@@ -22,6 +24,8 @@ import java.util.zip.CRC32C;
  * metadata   the copy's own few bytes, with a checksum
  * db/        the database
  * next/      a whole database that is about to replace it
+ * damaged/   the last database that was found damaged, kept in case it is the only one with a write
+ * lost       a version that it had reached, until the copy has been rebuilt
  * hashed/    hash index files, which are built again if they are missing
  * scratch/   checkpoints on their way in or out, which a restart deletes
  * </pre>
@@ -31,9 +35,11 @@ import java.util.zip.CRC32C;
  */
 public final class StoreFolder {
   public static final String FORMAT = "peerlog store format 2";
-  public static final String CORRUPT =
-      "is corrupt; if the other copy is sound, stop the node, move that folder away and start"
-          + " again, and it will be rebuilt";
+
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
+
+  /** Twice, so that a flipped bit is not taken for another format. */
+  private static final String FORMAT_TEXT = (FORMAT + "\n").repeat(2);
 
   private final Path root;
   private final StoreHealth health;
@@ -48,16 +54,16 @@ public final class StoreFolder {
     Path format = root.resolve("FORMAT");
     Path database = root.resolve("db");
     Path next = root.resolve("next");
-    if (!Files.exists(format)) {
-      createDurably(root);
-      replace(format, (FORMAT + "\n").getBytes(UTF_8));
-    }
-    String found = new String(Files.readAllBytes(format), UTF_8).strip();
-    if (!found.equals(FORMAT)) {
+    createDurably(root);
+    String found = Files.exists(format) ? new String(Files.readAllBytes(format), UTF_8) : "";
+    if (found.matches("(peerlog store format \\d+\n){1,2}") && !found.contains(FORMAT + "\n")) {
       throw health.stop(
           "is in \"%.40s\", but this version reads \"%s\"; run the version that wrote it"
-              .formatted(found, FORMAT),
+              .formatted(found.lines().findFirst().orElseThrow(), FORMAT),
           null);
+    }
+    if (!found.equals(FORMAT_TEXT)) {
+      replace(format, FORMAT_TEXT.getBytes(UTF_8));
     }
     if (Files.exists(next)) {
       delete(database);
@@ -72,6 +78,34 @@ public final class StoreFolder {
   public void supersede(Path replacement) throws IOException {
     Files.move(replacement, root.resolve("next"), StandardCopyOption.ATOMIC_MOVE);
     sync(root);
+  }
+
+  /**
+   * Leaves no database. The loss is noted first, so that the folder can't pass for a new one. What
+   * was set aside earlier is replaced only if the copy has been rebuilt since.
+   */
+  public void setAside(long version) throws IOException {
+    Path database = root.resolve("db");
+    Path damaged = root.resolve("damaged");
+    long earlier = readLostVersion();
+    if (earlier == 0) {
+      delete(damaged);
+    }
+    replace(root.resolve("lost"), seal(Database.number(Math.max(1, Math.max(earlier, version)))));
+    if (Files.exists(database) && !Files.exists(damaged)) {
+      Files.move(database, damaged, StandardCopyOption.ATOMIC_MOVE);
+    }
+    delete(database);
+    sync(root);
+  }
+
+  /** See {@link org.peerlog.store.Store#lostVersion}. */
+  public long readLostVersion() throws IOException {
+    if (!Files.exists(root.resolve("lost"))) {
+      return 0;
+    }
+    byte[] number = readSealed("lost");
+    return number.length == Long.BYTES ? ByteBuffer.wrap(number).getLong() : 1;
   }
 
   public Path hashIndexes() {
@@ -91,20 +125,29 @@ public final class StoreFolder {
   }
 
   public byte[] readMetadata() throws IOException {
-    Path file = root.resolve("metadata");
+    return readSealed("metadata");
+  }
+
+  /** Empty if the file is missing or damaged. */
+  private byte[] readSealed(String name) throws IOException {
+    Path file = root.resolve(name);
     if (!Files.exists(file)) {
       return new byte[0];
     }
     byte[] sealed = Files.readAllBytes(file);
     byte[] bytes = Arrays.copyOf(sealed, Math.max(0, sealed.length - Integer.BYTES));
     if (!Arrays.equals(sealed, seal(bytes))) {
-      throw health.stop(CORRUPT + " (the metadata has a bad checksum)", null);
+      LOG.warn("{} has a bad checksum, and is ignored", file);
+      return new byte[0];
     }
     return bytes;
   }
 
   public void writeMetadata(byte[] metadata) throws IOException {
     replace(root.resolve("metadata"), seal(metadata));
+    if (Files.deleteIfExists(root.resolve("lost"))) {
+      sync(root);
+    }
   }
 
   private static byte[] seal(byte[] bytes) {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -33,16 +34,28 @@ public final class StoreHealth {
   }
 
   public StoreFailedException stop(Exception cause) {
-    return stop(advice(cause) + " (" + cause.getMessage() + ")", cause);
+    return cause instanceof RocksDBException e && isDamage(e)
+        ? stopAsDamaged(String.valueOf(e.getMessage()), e)
+        : stop(advice(cause) + " (" + cause.getMessage() + ")", cause);
+  }
+
+  public StoreFailedException stop(String problem, @Nullable Exception cause) {
+    return stopWith(new StoreFailedException("the store in " + folder + " " + problem, cause));
+  }
+
+  public StoreFailedException stopAsDamaged(String evidence, @Nullable Exception cause) {
+    return stopWith(
+        new StoreDamagedException(
+            "the store in %s is corrupt (%s)".formatted(folder, evidence), cause));
   }
 
   /** Returns the first failure, to be thrown. */
-  public StoreFailedException stop(String problem, @Nullable Exception cause) {
+  private StoreFailedException stopWith(StoreFailedException next) {
     StoreFailedException first;
     synchronized (this) {
       first = failure;
       if (first == null) {
-        first = new StoreFailedException("the store in " + folder + " " + problem, cause);
+        first = next;
         failure = first;
       }
     }
@@ -55,6 +68,14 @@ public final class StoreHealth {
     return new StoreFailedException("the store in " + folder + " was closed or replaced", null);
   }
 
+  /** A flipped bit in a table's footer makes it seem to be in a format that is not supported. */
+  static boolean isDamage(RocksDBException error) {
+    Status.Code code = error.getStatus() == null ? null : error.getStatus().getCode();
+    return code == Status.Code.Corruption
+        || code == Status.Code.NotSupported
+        || String.valueOf(error.getMessage()).contains("No such file");
+  }
+
   private static String advice(Exception cause) {
     String message = String.valueOf(cause.getMessage());
     if (message.contains("No space left") || message.contains("quota exceeded")) {
@@ -62,11 +83,6 @@ public final class StoreHealth {
     }
     if (message.contains("LOCK")) {
       return "is already in use; stop the other node, or give this one a folder of its own";
-    }
-    if (cause instanceof RocksDBException e
-        && e.getStatus() != null
-        && e.getStatus().getCode() == Status.Code.Corruption) {
-      return StoreFolder.CORRUPT;
     }
     return "has stopped because the disk could not be read or written; check the disk and the"
         + " folder's permissions, and restart the node";
