@@ -194,9 +194,10 @@ public final class Engine {
       return;
     }
     long began = host.nowMillis();
+    long attempt = own.coordinator.attemptId();
     try {
       event.accept(own.coordinator);
-      sites.countWork(query, host.nowMillis() - began);
+      sites.countWork(attempt, host.nowMillis() - began);
     } catch (MemoryLimitException _) {
       own.coordinator.shed();
     } catch (RuntimeException e) {

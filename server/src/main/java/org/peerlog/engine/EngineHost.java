@@ -11,6 +11,7 @@ public interface EngineHost {
   /** Never goes back. Shared with no other node. */
   long nowMillis();
 
+  /** No member can predict it, since ids and the key for tags are made from it. */
   long randomLong();
 
   /** {@link Engine#hasWork} has become true without an event. Any thread may call. */

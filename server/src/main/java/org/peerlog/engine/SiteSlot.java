@@ -14,7 +14,7 @@ import org.peerlog.memory.MemoryAccount;
  */
 final class SiteSlot {
   final long query;
-  final int attempt;
+  final long attempt;
   final int originNode;
   final Asker asker;
 
@@ -54,7 +54,7 @@ final class SiteSlot {
 
   long arrival;
 
-  SiteSlot(long query, int attempt, int originNode, Asker asker, long deadline) {
+  SiteSlot(long query, long attempt, int originNode, Asker asker, long deadline) {
     this.query = query;
     this.attempt = attempt;
     this.originNode = originNode;

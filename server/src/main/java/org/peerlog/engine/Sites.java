@@ -4,6 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
@@ -11,6 +16,7 @@ import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.NodeHealth;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.SiteContext;
+import org.peerlog.engine.table.Tags;
 import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
@@ -22,8 +28,14 @@ import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.value.MalformedException;
 
-/** Opens, schedules and closes the sites of all the queries that pass through one engine. */
+/**
+ * Opens, schedules and closes the sites of all the queries that pass through one engine.
+ *
+ * <p>Invariant: a site is found by its attempt's id, which fixes its terms, and only the origin
+ * that those terms name can finish it. So it does not matter whose message reaches this node first.
+ */
 final class Sites {
   /** How long a site outlives its query's deadline, so that the origin, not the site, decides. */
   private static final long GRACE_MILLIS = 2000;
@@ -40,6 +52,14 @@ final class Sites {
   /** Terms are kept both as they came and decoded. */
   private static final long TERMS_EXPANSION = 8;
 
+  /** What an idle site takes, besides its terms. */
+  private static final long SITE_BYTES = 2048;
+
+  // For all senders together. Beyond these the oldest is forgotten, which changes no answer: a site
+  // that opens again has a new id, and an origin does not mistake it for the old one.
+  static final int MOST_FAILED_SITES = 1024;
+  static final int MOST_TOMBSTONES = 16_384;
+
   private final SiteContext context;
   private final EngineHost host;
   private final MessageSink sink;
@@ -48,14 +68,20 @@ final class Sites {
   private final Accounts accounts;
   private final Workspace workspace;
   private final BufferPool buffers = new BufferPool();
+  private final Tags tags;
   private final RunQueue runQueue;
+
+  /** By attempt. */
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** By query, in order of expiry. Expired ones are dropped as new ones are added. */
-  private final Long2ObjectLinkedOpenHashMap<Tombstone> tombstones =
-      new Long2ObjectLinkedOpenHashMap<>();
+  /** The slots whose sites have given up, oldest first. */
+  private final SequencedSet<SiteSlot> failed = new LinkedHashSet<>();
 
-  private record Tombstone(int attempt, long expiresAt) {}
+  /** When each expires, soonest first. Expired ones are dropped as new ones are added. */
+  private final SequencedMap<Tombstone, Long> tombstones = new LinkedHashMap<>();
+
+  /** That node has said that the attempt is over, which counts only if it is the origin. */
+  private record Tombstone(long attempt, int node) {}
 
   /** Opens memory accounts. If one is revoked, its action runs later, on the engine's thread. */
   interface Accounts {
@@ -76,6 +102,7 @@ final class Sites {
     this.health = health;
     this.timers = timers;
     this.workspace = new Workspace(context.expansions());
+    this.tags = new Tags(host.randomLong(), host.randomLong());
     this.runQueue = new RunQueue(context.limits().sliceFuel());
   }
 
@@ -108,7 +135,7 @@ final class Sites {
       return;
     }
     for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {
-      long context = Message.SealedBatch.context(bundle.query(), sealedBatch.id());
+      long context = Message.SealedBatch.context(bundle.attempt(), sealedBatch.id());
       byte[] batch = sink.seals().open(sealedBatch.node(), context, sealedBatch.sealed());
       if (batch == null) {
         // Its key is from before this node started, and a new connection will bring it another.
@@ -139,8 +166,7 @@ final class Sites {
    */
   boolean passOn(int sender, Message.Fault fault) {
     if (fault.cause() == Cause.ORIGIN_UNKNOWN
-        && slots.get(fault.query()) instanceof SiteSlot slot
-        && slot.attempt == fault.attempt()
+        && find(fault) instanceof SiteSlot slot
         && slot.hasSentTo(sender)) {
       giveUp(slot, Cause.ORIGIN_UNKNOWN, sender);
       return true;
@@ -163,20 +189,15 @@ final class Sites {
   }
 
   void finish(int sender, Message.Finish finish) {
-    if (slots.get(finish.query()) instanceof SiteSlot slot) {
-      if (slot.originNode != sender || slot.attempt > finish.attempt()) {
-        return;
-      }
+    if (find(sender, finish) instanceof SiteSlot slot) {
       remove(slot);
     }
     long now = host.nowMillis();
-    while (!tombstones.isEmpty() && tombstones.get(tombstones.firstLongKey()).expiresAt <= now) {
-      tombstones.removeFirst();
+    while (!tombstones.isEmpty()
+        && (tombstones.size() >= MOST_TOMBSTONES || tombstones.firstEntry().getValue() <= now)) {
+      tombstones.pollFirstEntry();
     }
-    if (!isFinished(finish)) {
-      tombstones.putAndMoveToLast(
-          finish.query(), new Tombstone(finish.attempt(), now + TOMBSTONE_MILLIS));
-    }
+    tombstones.putIfAbsent(new Tombstone(finish.attempt(), sender), now + TOMBSTONE_MILLIS);
   }
 
   /**
@@ -184,7 +205,7 @@ final class Sites {
    * coordinators.
    */
   void lost(int node) {
-    for (SiteSlot slot : slots.values()) {
+    for (SiteSlot slot : List.copyOf(slots.values())) {
       if (slot.originNode != context.node() && slot.hasSentTo(node)) {
         giveUp(slot, Cause.LINK_LOST, node);
       }
@@ -232,8 +253,8 @@ final class Sites {
   }
 
   /** The origin has spent this long on a query outside its site: on reports, relays and rows. */
-  void countWork(long query, long millis) {
-    if (millis > 0 && slots.get(query) instanceof SiteSlot slot) {
+  void countWork(long attempt, long millis) {
+    if (millis > 0 && slots.get(attempt) instanceof SiteSlot slot) {
       runQueue.countWork(slot, millis, host.nowMillis());
     }
   }
@@ -242,26 +263,34 @@ final class Sites {
     return slots.size();
   }
 
+  private @Nullable SiteSlot find(Message message) {
+    SiteSlot slot = slots.get(message.attempt());
+    return slot != null && slot.query == message.query() ? slot : null;
+  }
+
   private @Nullable SiteSlot find(int origin, Message message) {
-    SiteSlot slot = slots.get(message.query());
-    return slot != null && slot.attempt == message.attempt() && slot.originNode == origin
-        ? slot
-        : null;
+    return find(message) instanceof SiteSlot slot && slot.originNode == origin ? slot : null;
   }
 
   /** Null if that attempt is over, or can't have a site here, which the origin will hear of. */
   private @Nullable SiteSlot findOrOpen(int sender, Message.Opening message) {
-    SiteSlot slot = slots.get(message.query());
-    if (slot != null && slot.attempt >= message.attempt()) {
-      return slot.attempt == message.attempt() ? slot : null;
+    if (slots.containsKey(message.attempt()) || message.terms().length == 0) {
+      return find(message);
     }
-    return isFinished(message) || message.terms().length == 0 ? null : open(sender, message);
+    if (message.attempt() != Terms.attemptId(message.query(), message.terms())) {
+      throw new MalformedException("terms that are not those of their attempt");
+    }
+    return open(sender, message);
   }
 
-  /** Replaces the site of any earlier attempt. The slot has a fault if there is no memory. */
+  /** The slot has a fault if there is no memory. */
   private @Nullable SiteSlot open(int sender, Message.Opening first) {
     Terms terms = Terms.decode(first.terms());
     Route route = terms.route();
+    if (tombstones.get(new Tombstone(first.attempt(), route.originNode())) instanceof Long expiresAt
+        && expiresAt > host.nowMillis()) {
+      return null;
+    }
     if (!(context.directory().get().peer(route.originPeer()) instanceof Peer origin
         && origin.livesOn(route.originNode()))) {
       var fault =
@@ -270,9 +299,7 @@ final class Sites {
       sink.send(sender, fault);
       return null;
     }
-    if (slots.get(first.query()) instanceof SiteSlot earlier) {
-      remove(earlier);
-    }
+
     long deadline = host.nowMillis() + first.millisLeft();
     var asker = new Asker(origin.id(), terms.token());
     var slot = new SiteSlot(first.query(), first.attempt(), route.originNode(), asker, deadline);
@@ -280,11 +307,11 @@ final class Sites {
     slot.memory = accounts.open(asker, () -> giveUpAsTooBig(slot));
     slot.expiry = timers.newTimer(() -> remove(slot));
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
-    slots.put(first.query(), slot);
+    slots.put(first.attempt(), slot);
     try {
-      slot.memory.reserve(TERMS_EXPANSION * first.terms().length);
+      slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
       slot.site =
-          new Site(context, workspace, buffers, first, terms, slot.memory, host.randomLong());
+          new Site(context, workspace, buffers, tags, first, terms, slot.memory, host.randomLong());
     } catch (MemoryLimitException _) {
       giveUp(slot, Cause.TOO_BIG, origin.id());
     }
@@ -307,15 +334,10 @@ final class Sites {
   }
 
   private void remove(SiteSlot slot) {
-    slots.remove(slot.query);
+    slots.remove(slot.attempt);
+    failed.remove(slot);
     requireNonNull(slot.expiry).cancel();
     slot.closeSite();
-  }
-
-  private boolean isFinished(Message message) {
-    return tombstones.get(message.query()) instanceof Tombstone finished
-        && finished.attempt >= message.attempt()
-        && finished.expiresAt > host.nowMillis();
   }
 
   private void schedule(SiteSlot slot, boolean isFresh) {
@@ -357,6 +379,9 @@ final class Sites {
     slot.fault = new Message.Fault(slot.query, slot.attempt, cause, subject);
     host.gaveUp(slot.originNode, slot.fault);
     reportFault(slot);
+    if (failed.add(slot) && failed.size() > MOST_FAILED_SITES) {
+      remove(failed.getFirst());
+    }
   }
 
   private void reportFault(SiteSlot slot) {

@@ -15,6 +15,12 @@ public interface Snapshot {
 
   long version();
 
+  /**
+   * The epoch in which this version was written. A peer that is restored from a backup gives old
+   * numbers to new writes, but in a new epoch, so the two together name one state of the facts.
+   */
+  long epoch();
+
   /** The rules at this version. */
   Program program();
 

@@ -162,9 +162,10 @@ class FailoverTest {
   void aSealedBatchThatCannotBeOpenedEndsTheAttemptAndFetchesANewKey() {
     String one = ".export p. p(1).";
     var fan = new Peers("", one, one, one).withSeals();
+    var first = new FirstAttempt();
     fan.tamper(
         message -> {
-          if (message instanceof Message.Bundle bundle && bundle.attempt() == 0) {
+          if (first.test(message) && message instanceof Message.Bundle bundle) {
             bundle.sealedBatches().getFirst().sealed()[0]++;
           }
           return message;

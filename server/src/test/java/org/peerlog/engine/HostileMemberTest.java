@@ -46,7 +46,7 @@ class HostileMemberTest {
     var spying = peers.start("?- open@b(X).", false, false);
     peers.pass(5);
     Message.Work second = last(Message.Work.class);
-    long id = Message.SealedBatch.context(toKeeper.query(), answer.id()) ^ second.query();
+    long id = Message.SealedBatch.context(toKeeper.attempt(), answer.id()) ^ second.attempt();
     var sealedBatch = new Message.SealedBatch(4, id, answer.sealed());
     inject(
         peers,
@@ -54,7 +54,7 @@ class HostileMemberTest {
         2,
         new Message.Bundle(
             second.query(),
-            0,
+            second.attempt(),
             second.terms(),
             CriticalPath.START,
             1000,
@@ -72,7 +72,11 @@ class HostileMemberTest {
   void troubleWithAMadeUpNodeLeavesNoMarkOnLaterQueries(int node) {
     var peers = new Peers("", ONE);
     long query = askAndHold(peers);
-    inject(peers, 2, 0, new Message.Fault(query, 0, Message.Fault.Cause.LINK_SILENT, node));
+    inject(
+        peers,
+        2,
+        0,
+        new Message.Fault(query, sent.getFirst().attempt(), Message.Fault.Cause.LINK_SILENT, node));
     peers.release();
     peers.pass(20);
 
@@ -87,7 +91,7 @@ class HostileMemberTest {
     for (int sequence = 0; sequence < 100; sequence++) {
       List<Message.PeerWork> madeUp =
           IntStream.range(1000 * (sequence + 1), 1000 * (sequence + 2))
-              .mapToObj(peer -> new Message.PeerWork(peer, 1, 0, 0))
+              .mapToObj(peer -> new Message.PeerWork(peer, 1, 1, 0, 0))
               .toList();
       inject(peers, 2, 0, report(query, sequence, madeUp, List.of()));
       peers.step();
@@ -146,10 +150,22 @@ class HostileMemberTest {
     askAndHold(peers);
     Terms honest = Terms.decode(last(Message.Work.class).terms());
     byte[] terms =
-        new Terms(honest.route(), "x".repeat(MIB), 1000, honest.today(), honest.pins(), false, true)
+        new Terms(
+                1,
+                honest.route(),
+                "x".repeat(MIB),
+                1000,
+                honest.today(),
+                honest.pins(),
+                false,
+                true)
             .encode();
     inject(
-        peers, 0, 2, new Message.Bundle(7, 0, terms, CriticalPath.START, 1000, false, List.of()));
+        peers,
+        0,
+        2,
+        new Message.Bundle(
+            7, Terms.attemptId(7, terms), terms, CriticalPath.START, 1000, false, List.of()));
     assertThat(peers.memory(2).heldBytes()).isGreaterThan(MIB);
   }
 
@@ -174,19 +190,18 @@ class HostileMemberTest {
     return new Message.SealedBatch(node, 1, new byte[bytes]);
   }
 
-  private static Message.Report report(
-      long query, int sequence, List<Message.SealedBatch> sealedBatches) {
+  private Message.Report report(long query, int sequence, List<Message.SealedBatch> sealedBatches) {
     return report(query, sequence, List.of(), sealedBatches);
   }
 
-  private static Message.Report report(
+  private Message.Report report(
       long query,
       int sequence,
       List<Message.PeerWork> work,
       List<Message.SealedBatch> sealedBatches) {
     return new Message.Report(
         query,
-        0,
+        sent.getFirst().attempt(),
         1,
         sequence,
         CriticalPath.START,

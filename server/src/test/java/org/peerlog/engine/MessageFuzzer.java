@@ -144,6 +144,11 @@ public final class MessageFuzzer {
     }
 
     @Override
+    public long epoch() {
+      return 1;
+    }
+
+    @Override
     public boolean isUnchanged(int keyHash, long otherVersion) {
       return true;
     }

@@ -83,7 +83,8 @@ class OriginTest {
     peers.tamper(
         firstAttempts(
             report ->
-                edited(report, report.criticalPath(), List.of(new Message.PeerWork(2, 99, 0, 0)))));
+                edited(
+                    report, report.criticalPath(), List.of(new Message.PeerWork(2, 99, 1, 0, 0)))));
     var answer = peers.asAuditor("?- p@b(X).");
     assertThat(answer.rows()).containsExactly("1");
     assertThat(answer.verdict().versions()).containsOnlyKeys("a", "b");
@@ -101,8 +102,9 @@ class OriginTest {
   }
 
   private static UnaryOperator<Message> firstAttempts(UnaryOperator<Message.Report> edit) {
+    var first = new FirstAttempt();
     return message ->
-        message instanceof Message.Report report && report.attempt() == 0
+        first.test(message) && message instanceof Message.Report report
             ? edit.apply(report)
             : message;
   }

@@ -65,14 +65,17 @@ final class Peers {
   private UnaryOperator<Message> tamper = UnaryOperator.identity();
   private long nowMillis;
   private long latestVersion = 1;
+  private final Map<Integer, Long> epochs = new HashMap<>();
   private final Set<List<Integer>> probes = new HashSet<>();
   private BiPredicate<Integer, Integer> isHeld = (_, _) -> false;
-  private final List<Runnable> held = new ArrayList<>();
+  private final List<Delivery> held = new ArrayList<>();
   private final List<String> disclosed = new ArrayList<>();
   private IntPredicate isCongested = _ -> false;
   private IntPredicate lacksOrigin = _ -> false;
   private boolean othersServe = true;
   private boolean hasSeals;
+
+  private record Delivery(int to, Runnable action) {}
 
   static final class Answer implements AnswerListener {
     final List<List<Value>> cells = new ArrayList<>();
@@ -283,8 +286,14 @@ final class Peers {
 
   void release() {
     isHeld = (_, _) -> false;
-    network.addAll(held);
+    held.forEach(each -> network.add(each.action));
     held.clear();
+  }
+
+  /** Lets through what has been held for one node so far. */
+  void release(int to) {
+    held.stream().filter(each -> each.to == to).forEach(each -> network.add(each.action));
+    held.removeIf(each -> each.to == to);
   }
 
   void installAtOrigin(String rules) {
@@ -313,6 +322,12 @@ final class Peers {
     latestVersion++;
   }
 
+  /** The peer goes back to a backup, and writes these rules under the same version number. */
+  void restore(char peer, String rules) {
+    programs.set(peer - 'a', Program.parse(rules));
+    epochs.merge(peer - 'a', 2L, Long::sum);
+  }
+
   /** From now on, neither copy of any peer but the origin serves. */
   void stopServing() {
     othersServe = false;
@@ -324,11 +339,12 @@ final class Peers {
     }
     long version = pin instanceof Pin.Served(long served) ? served : latestVersion;
     Program program = programs.get(peer.id());
+    long epoch = epochs.getOrDefault(peer.id(), 1L);
     return new Reading.Ready(
-        new RulesOnly(program, newerPrograms.getOrDefault(peer.id(), program), version));
+        new RulesOnly(program, newerPrograms.getOrDefault(peer.id(), program), version, epoch));
   }
 
-  private record RulesOnly(Program program, Program currentProgram, long version)
+  private record RulesOnly(Program program, Program currentProgram, long version, long epoch)
       implements Snapshot {
     @Override
     public Page read(Index index, Value[] key) {
@@ -361,7 +377,12 @@ final class Peers {
       }
       byte[] frame = new Codec().encode(tamper.apply(Codec.decode(honest)));
       heard.get(to / 2).append(new String(frame, ISO_8859_1));
-      (isHeld.test(node, to) ? held : network).add(() -> engines.get(to).receive(node, frame));
+      Runnable delivery = () -> engines.get(to).receive(node, frame);
+      if (isHeld.test(node, to)) {
+        held.add(new Delivery(to, delivery));
+      } else {
+        network.add(delivery);
+      }
     }
 
     @Override

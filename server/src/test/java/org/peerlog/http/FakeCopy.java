@@ -92,6 +92,11 @@ final class FakeCopy implements Copy, Snapshot {
   }
 
   @Override
+  public long epoch() {
+    return 1;
+  }
+
+  @Override
   public boolean isUnchanged(int keyHash, long otherVersion) {
     return false;
   }

@@ -83,6 +83,11 @@ final class SimulatedStore implements Store {
     }
 
     @Override
+    public long epoch() {
+      return 1;
+    }
+
+    @Override
     public boolean isUnchanged(int keyHash, long otherVersion) {
       return false;
     }

@@ -46,6 +46,11 @@ final class FixedFacts {
       }
 
       @Override
+      public long epoch() {
+        return 1;
+      }
+
+      @Override
       public boolean isUnchanged(int keyHash, long otherVersion) {
         return false;
       }

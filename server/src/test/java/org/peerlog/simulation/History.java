@@ -111,6 +111,11 @@ final class History {
       BooleanSupplier readable)
       implements Snapshot {
     @Override
+    public long epoch() {
+      return 1;
+    }
+
+    @Override
     public boolean isUnchanged(int keyHash, long otherVersion) {
       return versions
           .subList(

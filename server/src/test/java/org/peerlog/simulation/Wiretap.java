@@ -22,7 +22,7 @@ import org.peerlog.value.Row;
 
 /** Sees every frame, and so knows what no node can: whether any is still on its way. */
 final class Wiretap {
-  private record Attempt(long query, int number) {}
+  private record Attempt(long query, long id) {}
 
   /** One frame, from when it is sent until the first of its duplicates reaches an engine. */
   final class Passage {
@@ -68,7 +68,7 @@ final class Wiretap {
                     .toString();
             default -> message.toString();
           };
-      return "n%d>n%d %x/%d %s %s"
+      return "n%d>n%d %x/%x %s %s"
           .formatted(
               from,
               to,
@@ -84,6 +84,9 @@ final class Wiretap {
 
   /** By id. A sealed batch is under way while it lies at the origin too. */
   private final Map<Long, Passage> sealedBatches = new HashMap<>();
+
+  /** The id of each attempt that has left its origin, by the low byte of its number. */
+  private final Map<Attempt, Long> ids = new HashMap<>();
 
   private final Offers offers = new Offers();
   private long frames;
@@ -107,6 +110,12 @@ final class Wiretap {
         || message instanceof Message.Bundle
         || message instanceof Message.Report) {
       underway(message.query(), message.attempt()).add(passage);
+    }
+    if (message instanceof Message.Opening opening && opening.terms().length > 0) {
+      Terms terms = Terms.decode(opening.terms());
+      if (from == terms.route().originNode()) {
+        ids.put(new Attempt(message.query(), terms.nonce() & 0xFF), message.attempt());
+      }
     }
     if (message instanceof Message.Work work) {
       offers.read(work);
@@ -152,7 +161,9 @@ final class Wiretap {
    * Subqueries, answers, releases and reports that were sent and have not arrived, or never will.
    */
   List<Passage> inFlight(long query, int attempt) {
-    return List.copyOf(underway(query, attempt));
+    return ids.get(new Attempt(query, attempt & 0xFF)) instanceof Long id
+        ? List.copyOf(underway(query, id))
+        : List.of();
   }
 
   long queriesWithOffers() {
@@ -168,7 +179,7 @@ final class Wiretap {
     return fingerprint;
   }
 
-  private Set<Passage> underway(long query, int attempt) {
+  private Set<Passage> underway(long query, long attempt) {
     return underway.computeIfAbsent(new Attempt(query, attempt), _ -> new LinkedHashSet<>());
   }
 

@@ -93,7 +93,8 @@ public final class PeerContext {
 
   /** The work since the last report. */
   public Message.PeerWork takeWork() {
-    var work = new Message.PeerWork(id, snapshot.version(), factsRead, tuplesShipped);
+    var work =
+        new Message.PeerWork(id, snapshot.version(), snapshot.epoch(), factsRead, tuplesShipped);
     factsRead = 0;
     tuplesShipped = 0;
     isReported = true;

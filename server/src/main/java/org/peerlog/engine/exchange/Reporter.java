@@ -27,7 +27,7 @@ public final class Reporter {
   private static final int CHAIN_BATCHES = 2;
 
   private final long query;
-  private final int attempt;
+  private final long attempt;
   private final byte[] terms;
   private final int node;
   private final int originNode;
@@ -91,8 +91,8 @@ public final class Reporter {
     return usedLinks;
   }
 
-  public void consume(long messageId) {
-    consumed.add(messageId);
+  public void consume(int sender, long messageId) {
+    consumed.add(Message.nameOf(sender, messageId));
   }
 
   /** That node has the terms, so they need not be sent to it. */
@@ -129,7 +129,7 @@ public final class Reporter {
       if (draft.node == originNode) {
         forOrigin = batch;
       } else if (batch.length <= Math.min(relayBytesLeft, limits.sealedBatchBytes())
-          && sink.seals().seal(draft.node, Message.SealedBatch.context(query, id), batch)
+          && sink.seals().seal(draft.node, Message.SealedBatch.context(attempt, id), batch)
               instanceof byte[] sealed) {
         relayed.add(new Message.SealedBatch(draft.node, id, sealed));
         relayBytesLeft -= sealed.length;
@@ -144,7 +144,7 @@ public final class Reporter {
     if (progress.leftoverLevel >= 0) {
       long id = siteId + messagesSent++;
       produced.add(new Message.Produced(id, node, progress.leftoverLevel, progress.busiestPeer));
-      consumed.add(id);
+      consume(node, id);
     }
     int sequence = reports++;
     usedLinks.add(originNode);

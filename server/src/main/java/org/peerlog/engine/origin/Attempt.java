@@ -1,5 +1,7 @@
 package org.peerlog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -25,7 +27,7 @@ final class Attempt {
   /** Among more nodes, the news of a good end is worth holding until it can share packets. */
   private static final int FEW_NODES = 16;
 
-  final int number;
+  final long id;
   final Route route;
   final long startedAt;
 
@@ -45,18 +47,14 @@ final class Attempt {
   private long checkAt;
 
   Attempt(
-      CoordinatorContext context,
-      long query,
-      int number,
-      Terms terms,
-      long deadline,
-      ResultCollector results) {
+      CoordinatorContext context, long query, Terms terms, long deadline, ResultCollector results) {
     this.deadline = deadline;
     this.context = context;
     this.query = query;
-    this.number = number;
+
     this.results = results;
     this.terms = terms.encode();
+    this.id = Terms.attemptId(query, this.terms);
     this.nextId = context.freshId();
     this.route = terms.route();
     this.startedAt = context.nowMillis();
@@ -66,19 +64,18 @@ final class Attempt {
 
   void start(Question question, Pinning pinning) {
     long millisLeft = millisLeft();
-    long id = nextId++;
+    long first = nextId++;
     ledger.produce(
-        context.node(), new Message.Produced(id, context.node(), 0, question.origin().id()));
+        context.node(), new Message.Produced(first, context.node(), 0, question.origin().id()));
     nodes.add(context.node());
     context.openSite(
-        new Message.Work(query, number, id, terms, CriticalPath.START, millisLeft, new byte[0]),
+        new Message.Work(query, id, first, terms, CriticalPath.START, millisLeft, new byte[0]),
         question);
     for (int node : pinning.versionPins().keySet()) {
       nodes.add(node);
       send(
           node,
-          new Message.VersionPins(
-              query, number, terms, millisLeft, pinning.versionPins().get(node)));
+          new Message.VersionPins(query, id, terms, millisLeft, pinning.versionPins().get(node)));
     }
   }
 
@@ -86,7 +83,7 @@ final class Attempt {
    * Returns false if the attempt can't go on, because a node lost its tables, or a peer was seen at
    * two versions.
    */
-  boolean receive(int node, Message.Report report, AnswerListener listener) {
+  boolean receive(int node, Message.Report report, AnswerListener listener, Blame blame) {
     if (ledger.isDuplicate(node, report)) {
       return true;
     }
@@ -104,7 +101,7 @@ final class Attempt {
       movedAt = context.nowMillis();
       checkAt = movedAt + stallMillis;
       for (Message.Failure failure : applied.failures()) {
-        missing.add(failure.missing(), context.directory());
+        missing.add(blame.reported(failure.missing(), sender, route), context.directory());
         hasModeRefusal |= failure.missing().reason() == Missing.Reason.NO_MODE;
       }
       for (Message.Produced message : applied.produced()) {
@@ -114,19 +111,19 @@ final class Attempt {
           context.deliver(
               sender,
               new Message.Work(
-                  query, number, message.id(), terms, applied.criticalPath(), 0, applied.batch()));
+                  query, id, message.id(), terms, applied.criticalPath(), 0, applied.batch()));
         }
       }
       results.deliver(applied.rows(), listener);
       listener.progress(applied.criticalPath().load());
     }
     for (Ledger.Release release : ledger.takeReleases()) {
-      long id = nextId++;
+      long message = nextId++;
       ledger.produce(
-          context.node(), new Message.Produced(id, release.node(), release.level(), ANY_PEER));
+          context.node(), new Message.Produced(message, release.node(), release.level(), ANY_PEER));
       send(
           release.node(),
-          new Message.Release(query, number, id, release.level(), release.throughReport()));
+          new Message.Release(query, id, message, release.level(), release.throughReport()));
     }
     return true;
   }
@@ -143,7 +140,7 @@ final class Attempt {
           each.node,
           new Message.Bundle(
               query,
-              number,
+              id,
               needed,
               each.criticalPath,
               millisLeft(),
@@ -186,10 +183,12 @@ final class Attempt {
     return missing.toList();
   }
 
-  /** The peers that have been sent work and have not reported it done. */
-  IntSet awaitedPeers() {
-    IntSet peers = new IntLinkedOpenHashSet();
-    ledger.outstanding().forEach(each -> peers.add(each.message().peer()));
+  /** The peers that have been sent work and have not reported it done, each with a witness. */
+  Int2IntMap awaitedPeers() {
+    Int2IntMap peers = new Int2IntLinkedOpenHashMap();
+    ledger
+        .outstanding()
+        .forEach(each -> peers.putIfAbsent(each.message().peer(), ledger.witnessOf(each)));
     peers.remove(ANY_PEER);
     return peers;
   }
@@ -242,7 +241,7 @@ final class Attempt {
     suspects.remove(context.node());
     suspects.forEach(
         node -> {
-          send(node, new Message.Check(query, number));
+          send(node, new Message.Check(query, id));
           context.links().probe(node);
         });
     return true;
@@ -250,7 +249,7 @@ final class Attempt {
 
   /** Tells every node that took part to drop its site. */
   void finish() {
-    var finish = new Message.Finish(query, number);
+    var finish = new Message.Finish(query, id);
     boolean canWait = ledger.isSettled() && nodes.size() > FEW_NODES;
     for (int node : nodes) {
       if (node == context.node() || !context.health().isLost(node)) {

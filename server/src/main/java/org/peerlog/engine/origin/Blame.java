@@ -1,35 +1,77 @@
 package org.peerlog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Wait;
+import org.peerlog.engine.wire.Route;
 import org.peerlog.value.Value;
 
-/** Whom an incomplete verdict names, and in what words, for the faults that the origin sees. */
+/**
+ * Whom an incomplete verdict names, and in what words.
+ *
+ * <p>Invariant: a member's entry has only the origin's words or those of its own nodes. If it rests
+ * on the word of any other node, it says which.
+ */
 final class Blame {
+  /** Of the peers on a node that is named as a witness. */
+  private static final int MOST_PEERS_NAMED = 4;
+
   private final CoordinatorContext context;
   private final long query;
   private final int originPeer;
+  private final RoutePlanner routePlanner;
 
   /** From the last attempt that ran to its end, if that lacked a peer that may yet come back. */
   private List<Missing> absent = List.of();
 
-  Blame(CoordinatorContext context, long query, int originPeer) {
+  Blame(CoordinatorContext context, long query, int originPeer, RoutePlanner routePlanner) {
+    this.routePlanner = routePlanner;
     this.context = context;
     this.query = query;
     this.originPeer = originPeer;
   }
 
-  /**
-   * @param lacksOrigin whether a node said that the origin is not in its directory
-   */
-  void settledWithout(List<Missing> missing, IntPredicate lacksOrigin) {
-    absent = missing.stream().map(each -> explain(each, lacksOrigin)).toList();
+  void settledWithout(List<Missing> missing) {
+    absent = missing;
+  }
+
+  /** What the verdict may say of a failure that a site has reported. */
+  Missing reported(Missing failure, int reporter, Route route) {
+    Peer peer = context.directory().peer(Value.of(failure.peer()));
+    if (peer != null && failure.isUnreachable() && route.nodeOf(peer) == Route.NOWHERE) {
+      return unreachable(peer);
+    }
+    if (peer == null || isTrusted(reporter, peer)) {
+      return attribute(failure, reporter);
+    }
+    return attribute(new Missing(failure.peer(), failure.reason(), "not confirmed"), reporter);
+  }
+
+  /** Names the reporter, unless that is the origin or one of the peer's own nodes. */
+  Missing attribute(Missing missing, int reporter) {
+    Directory directory = context.directory();
+    if (isTrusted(reporter, directory.peer(Value.of(missing.peer())))) {
+      return missing;
+    }
+    String detail =
+        "according to node %s, of %s: %s"
+            .formatted(
+                directory.node(reporter) instanceof NodeAddress node ? node.name() : "#" + reporter,
+                directory.peers().stream()
+                    .filter(peer -> peer.livesOn(reporter))
+                    .limit(MOST_PEERS_NAMED)
+                    .map(Peer::name)
+                    .toList(),
+                missing.detail());
+    return new Missing(missing.peer(), missing.reason(), detail);
   }
 
   List<Missing> absent() {
@@ -73,6 +115,13 @@ final class Blame {
         "this copy has stopped serving; ask the other");
   }
 
+  Missing restored(int peer) {
+    return new Missing(
+        nameOf(peer),
+        Missing.Reason.VERSION_GONE,
+        "it went back to an older history while the query ran; ask again");
+  }
+
   Missing tooBig(int peer) {
     return new Missing(
         nameOf(peer),
@@ -95,25 +144,36 @@ final class Blame {
 
   private List<Missing> unanswered(Attempt attempt) {
     List<Missing> missing = new ArrayList<>(attempt.missing());
-    for (int id : attempt.awaitedPeers()) {
+    Int2IntMap witnesses = attempt.awaitedPeers();
+    for (int id : witnesses.keySet()) {
       missing.add(
           context.directory().peer(id) instanceof Peer peer
                   && context.health().isDown(peer, context.nowMillis())
               ? Missing.unreachable(peer)
-              : late(id));
+              : attribute(late(id), witnesses.get(id)));
     }
     return missing;
   }
 
-  private Missing explain(Missing missing, IntPredicate lacksOrigin) {
-    if (missing.isUnreachable()
-        && context.directory().peer(Value.of(missing.peer())) instanceof Peer peer
-        && (lacksOrigin.test(peer.primary()) || lacksOrigin.test(peer.replica()))) {
-      return new Missing(
-          missing.peer(),
-          missing.reason(),
-          "its directory does not list %s yet; it needs the current one"
-              .formatted(nameOf(originPeer)));
+  private boolean isTrusted(int reporter, @Nullable Peer about) {
+    return reporter == context.node() || (about != null && about.livesOn(reporter));
+  }
+
+  /** For a peer that the origin's own route leaves out. */
+  private Missing unreachable(Peer peer) {
+    Missing missing = Missing.unreachable(peer);
+    if (routePlanner.lacksOriginAt(peer.primary()) || routePlanner.lacksOriginAt(peer.replica())) {
+      missing =
+          new Missing(
+              missing.peer(),
+              missing.reason(),
+              "its directory does not list %s yet; it needs the current one"
+                  .formatted(nameOf(originPeer)));
+    }
+    IntStream witnesses =
+        IntStream.of(peer.primary(), peer.replica()).flatMap(routePlanner::witnessesAgainst);
+    for (int witness : witnesses.distinct().toArray()) {
+      missing = attribute(missing, witness);
     }
     return missing;
   }

@@ -28,7 +28,7 @@ public interface CoordinatorContext extends MessageSink {
   /** For probes and congestion only. Messages leave by {@link #send}. */
   Links links();
 
-  /** Opens the origin's own site for an attempt, in place of any earlier one. */
+  /** Opens the origin's own site for an attempt. */
   void openSite(Message.Work first, Question question);
 
   /** Gives the origin's own site a batch that came in a report. */

@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -24,14 +23,14 @@ import org.peerlog.engine.wire.Message;
  * <p>Invariant: the reports applied so far are a consistent cut. Each site's are applied in its own
  * order, and none before the messages that it consumed are known. So an empty ledger means that
  * nothing is in flight, whatever was delayed, reordered or duplicated.
+ *
+ * <p>A message is known by a name that includes its sender, and only its addressee can consume it.
+ * So whatever a member reports, a message between two honest nodes stays here until it is done.
  */
 final class Ledger {
   private final Long2ObjectMap<Outstanding> outstanding = new Long2ObjectLinkedOpenHashMap<>();
   private final LevelCounts outstandingByLevel = new LevelCounts();
   private final Int2ObjectMap<SiteReports> sites = new Int2ObjectLinkedOpenHashMap<>();
-
-  /** By the id of the unknown message that each one's next report consumed. */
-  private final Long2ObjectMap<SiteReports> blocked = new Long2ObjectOpenHashMap<>();
 
   private final ArrayDeque<SiteReports> ready = new ArrayDeque<>();
 
@@ -55,6 +54,9 @@ final class Ledger {
     int next;
     int[] waitingLevels = {};
 
+    /** The name of a message that the next report consumed, and that is not known yet. */
+    @Nullable Long blockedBy;
+
     SiteReports(int node, long site) {
       this.node = node;
       this.site = site;
@@ -62,12 +64,15 @@ final class Ledger {
   }
 
   void produce(int sender, Message.Produced message) {
-    if (outstanding.put(message.id(), new Outstanding(sender, message))
-        instanceof Outstanding repeated) {
+    long name = Message.nameOf(sender, message.id());
+    if (outstanding.put(name, new Outstanding(sender, message)) instanceof Outstanding repeated) {
       outstandingByLevel.add(repeated.message.level(), -1);
     }
     outstandingByLevel.add(message.level(), 1);
-    if (!blocked.isEmpty() && blocked.remove(message.id()) instanceof SiteReports reports) {
+    if (sites.get(message.node()) instanceof SiteReports reports
+        && reports.blockedBy != null
+        && reports.blockedBy == name) {
+      reports.blockedBy = null;
       ready.add(reports);
     }
   }
@@ -158,10 +163,22 @@ final class Ledger {
     return outstanding.values();
   }
 
+  /**
+   * The node on whose word a message is still outstanding: its sender, unless the addressee's
+   * reports wait for another node to report what it has sent.
+   */
+  int witnessOf(Outstanding each) {
+    return sites.get(each.message.node()) instanceof SiteReports reports
+            && reports.blockedBy != null
+        ? Message.senderOf(reports.blockedBy)
+        : each.sender;
+  }
+
   private boolean causesAreKnown(SiteReports reports, Message.Report report) {
-    for (long id : report.consumed()) {
-      if (!outstanding.containsKey(id)) {
-        blocked.put(id, reports);
+    for (long name : report.consumed()) {
+      if (!(outstanding.get(name) instanceof Outstanding sent
+          && sent.message.node() == reports.node)) {
+        reports.blockedBy = name;
         return false;
       }
     }
@@ -169,8 +186,8 @@ final class Ledger {
   }
 
   private void apply(SiteReports reports, Message.Report report) {
-    for (long id : report.consumed()) {
-      if (outstanding.remove(id) instanceof Outstanding done) {
+    for (long name : report.consumed()) {
+      if (outstanding.remove(name) instanceof Outstanding done) {
         outstandingByLevel.add(done.message.level(), -1);
       }
     }

@@ -85,7 +85,7 @@ public final class QueryCoordinator {
     memory = context.openAccount(query, question);
     results = new ResultCollector(memory);
     routePlanner = new RoutePlanner(context.node(), question.origin().id(), context.health());
-    blame = new Blame(context, query, question.origin().id());
+    blame = new Blame(context, query, question.origin().id(), routePlanner);
     notices = new WaitNotices(listener);
     state = new Retrying(startedAt);
     reviewHedgeAt = startedAt;
@@ -100,6 +100,7 @@ public final class QueryCoordinator {
     long allowedMillis = question.waited().plus(question.timeLeft()).toMillis();
     var terms =
         new Terms(
+            context.freshId() << Byte.SIZE | (attempts & 0xFF),
             route,
             question.token(),
             allowedMillis,
@@ -107,7 +108,8 @@ public final class QueryCoordinator {
             pinning.inTerms(),
             asWritten,
             mayRelay);
-    var attempt = new Attempt(context, query, attempts++, terms, deadline, results);
+    var attempt = new Attempt(context, query, terms, deadline, results);
+    attempts++;
     become(new Running(attempt));
     attempt.start(question, pinning);
   }
@@ -116,8 +118,13 @@ public final class QueryCoordinator {
     return state instanceof Done;
   }
 
-  public boolean isRunning(int number) {
-    return state instanceof Running(Attempt attempt) && attempt.number == number;
+  public boolean isRunning(long id) {
+    return state instanceof Running(Attempt attempt) && attempt.id == id;
+  }
+
+  /** 0 if none is running. */
+  public long attemptId() {
+    return state instanceof Running(Attempt attempt) ? attempt.id : 0;
   }
 
   /**
@@ -136,9 +143,9 @@ public final class QueryCoordinator {
       peers.forEach(blame::cameBack);
       notices.heardFrom(peers);
     }
-    if (!attempt.receive(node, report, listener)) {
+    if (!attempt.receive(node, report, listener, blame)) {
       sawInconsistency = true;
-      retry();
+      results.restoredPeer().ifPresentOrElse(peer -> giveUp(blame.restored(peer)), this::retry);
     } else if (!asWritten && attempt.hasModeRefusal()) {
       asWritten = true;
       retry(/* atOnce= */ true);
@@ -170,15 +177,15 @@ public final class QueryCoordinator {
         retry();
       }
       case COPY_UNAVAILABLE -> {
-        if (subject == question.origin().id()) {
+        if (subject == question.origin().id() && node == context.node()) {
           end(List.of(blame.originStopped()));
         } else {
           retry(routePlanner.copyUnavailable(subject, node, now));
         }
       }
-      case ORIGIN_UNKNOWN -> retry(routePlanner.lacksOrigin(subject));
-      case TOO_BIG -> giveUp(blame.tooBig(subject));
-      case INTERNAL_ERROR -> giveUp(blame.internalError(subject));
+      case ORIGIN_UNKNOWN -> retry(routePlanner.lacksOrigin(subject, node));
+      case TOO_BIG -> giveUp(blame.attribute(blame.tooBig(subject), node));
+      case INTERNAL_ERROR -> giveUp(blame.attribute(blame.internalError(subject), node));
     }
   }
 
@@ -303,7 +310,7 @@ public final class QueryCoordinator {
       return;
     }
     notices.waitFor(blame.waits(runningAttempt()));
-    blame.settledWithout(missing, routePlanner::lacksOriginAt);
+    blame.settledWithout(missing);
     long pause = Math.min(BACKOFF_MILLIS * attempts, MAX_BACKOFF_MILLIS);
     become(new AwaitingPeer(context.nowMillis() + pause));
     listener.awaitsPeer();

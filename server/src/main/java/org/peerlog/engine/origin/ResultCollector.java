@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
@@ -27,14 +28,17 @@ final class ResultCollector {
   private long messages;
   private long bytes;
   private CriticalPath criticalPath = CriticalPath.START;
+  private OptionalInt restoredPeer = OptionalInt.empty();
 
   private static final class Share {
     final long version;
+    final long epoch;
     long factsRead;
     long tuplesShipped;
 
-    Share(long version) {
+    Share(long version, long epoch) {
       this.version = version;
+      this.epoch = epoch;
     }
   }
 
@@ -43,16 +47,23 @@ final class ResultCollector {
     this.rows = new DistinctRows(memory);
   }
 
-  /** Returns false if the report rests on another version of some peer than earlier ones did. */
+  /**
+   * Returns false if the report rests on another version or history of a peer than earlier ones
+   * did.
+   */
   boolean add(Message.Report report) {
     for (Message.PeerWork work : report.peers()) {
       Share share = shares.get(work.peer());
       if (share == null) {
         memory.reserve(PEER_BYTES);
-        share = new Share(work.version());
+        share = new Share(work.version(), work.epoch());
         shares.put(work.peer(), share);
       }
       if (share.version != work.version()) {
+        return false;
+      }
+      if (share.epoch != work.epoch()) {
+        restoredPeer = OptionalInt.of(work.peer());
         return false;
       }
       share.factsRead += work.factsRead();
@@ -62,6 +73,11 @@ final class ResultCollector {
     bytes += report.bytes();
     criticalPath = criticalPath.longest(report.criticalPath());
     return true;
+  }
+
+  /** A peer whose pinned version has come to mean other facts, so that no attempt can succeed. */
+  OptionalInt restoredPeer() {
+    return restoredPeer;
   }
 
   /**

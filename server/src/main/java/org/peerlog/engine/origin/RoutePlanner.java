@@ -1,11 +1,14 @@
 package org.peerlog.engine.origin;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.peerlog.engine.wire.Route;
 
 /** What one query's attempts have run into, and so which copies its next attempt should use. */
@@ -17,8 +20,8 @@ final class RoutePlanner {
   private final NodeHealth health;
   private final LongSet unavailable = new LongOpenHashSet(0);
 
-  /** The nodes whose directory does not list the origin. */
-  private final IntSet lackOrigin = new IntOpenHashSet(0);
+  /** The nodes whose directory does not list the origin, each with the node that said so. */
+  private final Int2IntMap lackOrigin = new Int2IntOpenHashMap(0);
 
   /** How often each link between two other nodes has failed. */
   private final Map<Cut, Integer> cuts = new LinkedHashMap<>();
@@ -39,12 +42,23 @@ final class RoutePlanner {
   }
 
   /** Returns whether that is news. */
-  boolean lacksOrigin(int node) {
-    return lackOrigin.add(node);
+  boolean lacksOrigin(int node, int reporter) {
+    boolean isNews = !lacksOriginAt(node);
+    lackOrigin.put(node, reporter);
+    return isNews;
   }
 
   boolean lacksOriginAt(int node) {
-    return lackOrigin.contains(node);
+    return lackOrigin.containsKey(node);
+  }
+
+  /** The nodes on whose word this one is not used, if the origin has not seen that for itself. */
+  IntStream witnessesAgainst(int node) {
+    IntStream ofCuts =
+        cuts.entrySet().stream()
+            .filter(cut -> cut.getKey().silent == node && cut.getValue() >= FAILURES_TO_GIVE_UP)
+            .mapToInt(cut -> cut.getKey().reporter);
+    return lacksOriginAt(node) ? IntStream.of(lackOrigin.get(node)) : ofCuts;
   }
 
   void linkLost(int reporter, int silent, long now) {
@@ -71,7 +85,7 @@ final class RoutePlanner {
    */
   Route route(long now) {
     IntSet down = health.down(now);
-    down.addAll(lackOrigin);
+    down.addAll(lackOrigin.keySet());
     IntSet shunned = cuts.isEmpty() ? health.shunned(now) : new IntOpenHashSet();
     cuts.forEach(
         (cut, failures) -> {

@@ -162,6 +162,11 @@ final class CallRouter implements Router {
   }
 
   @Override
+  public boolean hosts(int host, Row name) {
+    return directory.peer(name) instanceof Peer peer && peer.livesOn(host);
+  }
+
+  @Override
   public void row(Row row) {
     outbox.row(row);
   }
@@ -244,6 +249,11 @@ final class CallRouter implements Router {
           || !(this == local || caller.livesOn(sender))) {
         throw new MalformedException("a node spoke for a peer that is not its own");
       }
+      // Only such a call is told that it is complete, so it must not be made for another's table.
+      if (header.kind() == CallHeader.Kind.CALL
+          && (header.address().peer() != callerId || header.address().node() != sender)) {
+        throw new MalformedException("a peer's own call with another's return address");
+      }
       lastCallee = callee;
       if (subqueries.ofCall(limitEvidence(header, callerId), caller, callee)
           instanceof Subquery subquery) {
@@ -256,6 +266,9 @@ final class CallRouter implements Router {
     public void answer(long inbox, long tag, Row answer) {
       Inbox target = inbox(inbox);
       answer.checkWidth(target.width());
+      if (!target.accepts(sender, answer)) {
+        throw new MalformedException("a node answered for a peer that is not its own");
+      }
       tables.agenda().spend(1);
       target.answer(tag, answer);
     }
@@ -267,7 +280,7 @@ final class CallRouter implements Router {
 
     @Override
     public void complete(long inbox, long tag) {
-      inbox(inbox).complete(tag);
+      inbox(inbox).complete(sender, tag);
     }
 
     /** A proof may show what the asker may read only if it goes straight to the origin. */

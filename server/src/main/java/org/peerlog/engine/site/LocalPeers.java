@@ -56,7 +56,7 @@ final class LocalPeers {
     if (peers.get(peerId) instanceof PeerTables known) {
       return known;
     }
-    if (!(directory.peer(peerId) instanceof Peer peer)) {
+    if (!(directory.peer(peerId) instanceof Peer peer && peer.livesOn(context.node()))) {
       throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peerId);
     }
     return switch (context.snapshots().open(peer, terms.pinOf(peer))) {

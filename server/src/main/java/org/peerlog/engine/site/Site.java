@@ -19,6 +19,7 @@ import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.exchange.Reporter;
 import org.peerlog.engine.table.Agenda;
 import org.peerlog.engine.table.TableContext;
+import org.peerlog.engine.table.Tags;
 import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.FaultException;
@@ -51,7 +52,7 @@ public final class Site {
   private final LocalPeers peers;
   private final CallRouter router;
 
-  /** The ids of all the messages that have come, so that a duplicate is dropped. */
+  /** The names of all the messages that have come, so that a duplicate is dropped. */
   private final LongSet seen = new LongOpenHashSet(4);
 
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(4);
@@ -69,6 +70,7 @@ public final class Site {
       SiteContext context,
       Workspace workspace,
       BufferPool buffers,
+      Tags tags,
       Message.Opening first,
       Terms terms,
       MemoryAccount memory,
@@ -96,7 +98,9 @@ public final class Site {
             new CallRouter.Parts(node, id, directory, route, outbox),
             evaluation,
             peers,
-            self -> new TableContext(node, workspace, memory, agenda, self, reporter.waits()));
+            self ->
+                new TableContext(
+                    node, id, tags, workspace, memory, agenda, self, reporter.waits()));
   }
 
   /** Makes this the origin's site, which evaluates the query's own text. */
@@ -125,7 +129,7 @@ public final class Site {
     if (!terms.pins().isEmpty()) { // Without pins, the terms are too short to be worth leaving out.
       reporter.informed(sender);
     }
-    if (seen.add(message.id())) {
+    if (seen.add(Message.nameOf(sender, message.id()))) {
       memory.reserve(MESSAGE_BYTES + batchBytes(message));
       arrivals.add(new Arrival(sender, message));
     }
@@ -207,7 +211,7 @@ public final class Site {
     if (arrival.sender != node) {
       lastSender = arrival.sender;
     }
-    reporter.consume(arrival.message.id());
+    reporter.consume(arrival.sender, arrival.message.id());
     agenda.spend(1);
     try {
       switch (arrival.message) {

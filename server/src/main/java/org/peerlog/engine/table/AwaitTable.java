@@ -24,6 +24,7 @@ import org.peerlog.plan.Operand;
 import org.peerlog.plan.Operands;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
+import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
@@ -116,9 +117,14 @@ final class AwaitTable extends CallTable {
     }
   }
 
+  /** A peer that the call was forwarded to knows the tag too, but only a part of the answers. */
   @Override
-  public void complete(long tag) {
-    complete(seedOf(tag));
+  public void complete(int sender, long tag) {
+    int seed = seedOf(tag);
+    if (sender != context.node && !context.router.hosts(sender, calleeOf(seed))) {
+      throw new MalformedException("only the peer that was called can say that it has finished");
+    }
+    complete(seed);
   }
 
   private void complete(int seed) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
-import org.peerlog.engine.wire.Codec;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
 
@@ -73,15 +72,6 @@ final class CallGraph {
     memory = context.memory;
     answers = RowSet.sharingLongValues(memory);
     answersByVertex = new Chains(memory);
-  }
-
-  /** An odd tag that no other node will make. */
-  static long vertexTag(int node, int number) {
-    return ((long) number * (Codec.MAX_NODE + 1) + node) * 2 + 1;
-  }
-
-  static boolean isVertex(long tag) {
-    return (tag & 1) == 1;
   }
 
   void seed(int seed, long childTag) {

@@ -6,6 +6,7 @@ import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Continuation;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
@@ -33,6 +34,12 @@ abstract class CallTable implements Inbox {
   private final int width;
   private final int level;
   private @Nullable CallGraph graph;
+
+  /** One of this table's inboxes, which sets its tags apart from those of all other tables. */
+  private long tagScope;
+
+  /** Answers come in runs, so the last tag that was checked is not checked again. It starts odd. */
+  private long checkedTag = 1;
 
   /**
    * @param level of the call, which is one below the caller's for a negation or an aggregate
@@ -62,7 +69,7 @@ abstract class CallTable implements Inbox {
 
   @Override
   public final void answer(long tag, Row answer) {
-    if (CallGraph.isVertex(tag)) {
+    if (Tags.isVertex(tag)) {
       graph().answer(tag, answer);
     } else {
       answerSeed(seedOf(tag), answer);
@@ -71,7 +78,7 @@ abstract class CallTable implements Inbox {
 
   @Override
   public final void edge(long parent, long child) {
-    if (CallGraph.isVertex(parent)) {
+    if (Tags.isVertex(parent)) {
       graph().edge(parent, child);
     } else {
       graph().seed(seedOf(parent), child);
@@ -83,16 +90,31 @@ abstract class CallTable implements Inbox {
     return seeds.add(0, arguments.all());
   }
 
-  /** A seed's tag is even. The odd ones are vertices, which other sites make up. */
   final void send(CallHeader header, int seed, Arguments arguments) {
-    context.router.call(caller.evaluator(), target.callee(), header, 2L * seed, arguments);
+    if (seed >> (ReturnAddress.TAG_BITS - 1) != 0) {
+      throw MemoryLimitException.tooLarge();
+    }
+    long tag = context.tags.ofSeed(tagScope, seed);
+    context.router.call(caller.evaluator(), target.callee(), header, tag, arguments);
   }
 
+  /** The name of the peer that a seed was sent to. */
+  final Row calleeOf(int seed) {
+    return seeds.row(seed).dropFirst(target.callee().goal().adornment().given());
+  }
+
+  /**
+   * A false tag ends the attempt, and is never just ignored. A member may have sent an honest peer
+   * a binding under that tag, for which the same binding under the true one was dropped as a
+   * repeat.
+   */
   final int seedOf(long tag) {
-    if (tag < 0 || tag / 2 >= seeds.size()) {
+    int seed = (int) tag >>> 1;
+    if (Tags.isVertex(tag) || (tag != checkedTag && tag != context.tags.ofSeed(tagScope, seed))) {
       throw new MalformedException("an answer to a binding that was never sent");
     }
-    return (int) (tag / 2);
+    checkedTag = tag;
+    return seed;
   }
 
   /** Registers an inbox, and returns the header of a call whose answers go there. */
@@ -111,6 +133,7 @@ abstract class CallTable implements Inbox {
             traced,
             /* awaits= */ negated.size() > caller.level(),
             continuation);
+    tagScope = address.inbox();
     return context.headers.of(CallHeader.Kind.CALL, goal, address);
   }
 

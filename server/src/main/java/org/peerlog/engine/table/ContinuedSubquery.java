@@ -8,6 +8,7 @@ import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.plan.Continuation;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Projection;
+import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
 
 /**
@@ -18,11 +19,15 @@ public final class ContinuedSubquery extends QueuedSubquery {
   private final ReturnAddress address;
   private final boolean isNegated;
   private final Projection toBinding;
+  private final Continuation continuation;
+  private final Row ownName;
+  private final Row view = new Row();
 
   public ContinuedSubquery(GoalTable table, CallHeader header, boolean discloses) {
     super(table, header, discloses, 3);
     address = header.address();
-    Continuation continuation = requireNonNull(address.continuation());
+    continuation = requireNonNull(address.continuation());
+    ownName = Row.of(evaluator.peer().name());
     isNegated = continuation.negated();
     toBinding = continuation.binding();
   }
@@ -40,6 +45,9 @@ public final class ContinuedSubquery extends QueuedSubquery {
    */
   @Override
   public void add(long tag, Row first) {
+    if (!continuation.peerIn(first, view).equals(ownName)) {
+      throw new MalformedException("an offer to a peer that its row does not name");
+    }
     int kept = keep(tag, first, first);
     if (RowSet.isNew(kept)) {
       enqueue(tag, kept);
@@ -81,7 +89,7 @@ public final class ContinuedSubquery extends QueuedSubquery {
 
   private void send(Request request, Row row) {
     countAnswer();
-    context.router.deliver(
-        evaluator.peer(), address, address.continuationInbox(), request.tag, row);
+    long tag = request.tag ^ header.addressDigest();
+    context.router.deliver(evaluator.peer(), address, address.continuationInbox(), tag, row);
   }
 }

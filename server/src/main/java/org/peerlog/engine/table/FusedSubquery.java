@@ -32,7 +32,9 @@ public final class FusedSubquery implements Subquery {
       throw new MalformedException("an offer to a peer that its row does not name");
     }
     Row binding = view.wrap(row.bytes(), row.from(), view.from());
-    if (!(offer instanceof ContinuedSubquery continued && call instanceof ForwardedSubquery)) {
+    if (!(offer instanceof ContinuedSubquery continued
+        && call instanceof ForwardedSubquery
+        && call.header.addressNumber() == continued.header.addressNumber())) {
       offer.add(tag, row);
       call.add(tag, binding);
       return;

@@ -14,9 +14,14 @@ public interface Inbox {
 
   void answer(long tag, Row answer);
 
+  /** Whether an answer may come from that node, given that it knows the tag. */
+  default boolean accepts(int sender, Row answer) {
+    return true;
+  }
+
   default void edge(long parent, long child) {
     throw new MalformedException("an edge of a call that is not traced");
   }
 
-  default void complete(long tag) {}
+  default void complete(int sender, long tag) {}
 }

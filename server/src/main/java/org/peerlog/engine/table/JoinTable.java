@@ -54,7 +54,7 @@ final class JoinTable extends CallTable {
             step.target().traced(),
             continuation);
     if (continuation != null) {
-      context.router.register(plan, continuationInbox(branch.next()[0]));
+      context.router.register(plan, new ContinuedAnswers(continuation, branch.next()[0]));
     }
   }
 
@@ -100,7 +100,6 @@ final class JoinTable extends CallTable {
         });
   }
 
-  /** Takes the answers that have been through the query's second step on their way here. */
   private Inbox continuationInbox(Branch second) {
     Match both =
         second.step() instanceof Step.Call call
@@ -128,6 +127,38 @@ final class JoinTable extends CallTable {
   }
 
   /**
+   * Takes the answers that have been through the query's second step on their way here. Every peer
+   * that the first step reaches knows their tag, so each must come from the peer that it names.
+   */
+  private final class ContinuedAnswers implements Inbox {
+    private final Continuation continuation;
+    private final Inbox target;
+    private final long digest = header.address().digest();
+    private final Row view = new Row();
+
+    ContinuedAnswers(Continuation continuation, Branch second) {
+      this.continuation = continuation;
+      this.target = continuationInbox(second);
+    }
+
+    @Override
+    public int width() {
+      return target.width();
+    }
+
+    @Override
+    public boolean accepts(int sender, Row answer) {
+      return context.router.hosts(sender, continuation.peerIn(answer, view));
+    }
+
+    @Override
+    public void answer(long tag, Row answer) {
+      seedOf(tag ^ digest);
+      target.answer(tag ^ digest, answer);
+    }
+  }
+
+  /**
    * Takes answers that become the query's rows with no more work. They need no table, since the
    * origin drops repeated rows anyway.
    */
@@ -148,6 +179,7 @@ final class JoinTable extends CallTable {
 
     @Override
     public void answer(long tag, Row answer) {
+      seedOf(tag);
       context.router.row(projection.apply(answer, view));
     }
   }

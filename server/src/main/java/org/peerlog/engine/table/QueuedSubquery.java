@@ -43,8 +43,8 @@ public abstract class QueuedSubquery implements Subquery {
     this.evaluator = table.evaluator;
     this.header = header;
     this.discloses = discloses;
-    // A binding is a repeat whether or not the continuation has come with it.
-    long address = context.headers.withoutContinuation(header).addressNumber();
+    // The whole address counts, so a call with a false continuation is no repeat of the true one.
+    long address = header.addressNumber();
     if ((address | table.number) >> NUMBER_BITS != 0) {
       throw MemoryLimitException.tooLarge();
     }
@@ -78,7 +78,7 @@ public abstract class QueuedSubquery implements Subquery {
 
   /** Keeps a row for as long as the site lasts. The rest is as for {@link RowSet#add}. */
   final int keep(long tag, Row key, Row row) {
-    return context.bindings.add(keyBits | tag, key, row);
+    return context.bindings.add(keyBits | (tag & ((1 << ReturnAddress.TAG_BITS) - 1)), key, row);
   }
 
   /**

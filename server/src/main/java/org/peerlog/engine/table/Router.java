@@ -34,6 +34,9 @@ public interface Router {
 
   void complete(PeerContext from, ReturnAddress address, long tag);
 
+  /** Whether that node has a copy of the peer with this name. */
+  boolean hosts(int node, Row peerName);
+
   /** A row of the query's own answer. */
   void row(Row row);
 

@@ -11,6 +11,8 @@ import org.peerlog.value.Row;
 /** What all the tables of one site share. */
 public final class TableContext {
   final int node;
+  final long siteId;
+  final Tags tags;
   final Workspace workspace;
   final MemoryAccount memory;
   final Agenda agenda;
@@ -30,12 +32,16 @@ public final class TableContext {
 
   public TableContext(
       int node,
+      long siteId,
+      Tags tags,
       Workspace workspace,
       MemoryAccount memory,
       Agenda agenda,
       Router router,
       Waits waits) {
     this.node = node;
+    this.siteId = siteId;
+    this.tags = tags;
     this.workspace = workspace;
     this.memory = memory;
     this.agenda = agenda;

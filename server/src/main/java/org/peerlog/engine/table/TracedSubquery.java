@@ -28,7 +28,7 @@ public final class TracedSubquery extends QueuedSubquery {
   void run(Request request) {
     int number = RowSet.numberOf(request.kept);
     long parent = request.tag;
-    request.tag = CallGraph.vertexTag(context.node, number);
+    request.tag = context.tags.ofVertex(context.siteId, number);
     if (RowSet.isNew(request.kept) && evaluate(request) == GoalTable.Outcome.EMPTY) {
       context.barren.set(number);
     }

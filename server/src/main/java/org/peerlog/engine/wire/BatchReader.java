@@ -12,6 +12,7 @@ public final class BatchReader {
   private final CallHeaders interned;
   private final List<CallHeader> headers = new ArrayList<>(2);
   private final Row row = new Row();
+  private long lastTag;
 
   private BatchReader(byte[] batch, CallHeaders interned) {
     this.in = new ByteReader(batch);
@@ -36,11 +37,11 @@ public final class BatchReader {
       switch (start & ((1 << BatchWriter.ENTRY_BITS) - 1)) {
         case BatchWriter.CALL -> {
           CallHeader header = header(subject);
-          receiver.call(header, in.getInt(), in.getInt(), tag(header), row(header));
+          receiver.call(header, in.getInt(), in.getInt(), tag(), row(header));
         }
-        case BatchWriter.ANSWER -> receiver.answer(site + subject, in.getVarint(), in.getRow(row));
-        case BatchWriter.EDGE -> receiver.edge(site + subject, in.getVarint(), in.getVarint());
-        case BatchWriter.COMPLETE -> receiver.complete(site + subject, in.getVarint());
+        case BatchWriter.ANSWER -> receiver.answer(site + subject, tag(), in.getRow(row));
+        case BatchWriter.EDGE -> receiver.edge(site + subject, tag(), tag());
+        case BatchWriter.COMPLETE -> receiver.complete(site + subject, tag());
         case BatchWriter.SITE -> site = in.getLong();
         default -> throw new MalformedException("an unknown kind of entry");
       }
@@ -61,10 +62,12 @@ public final class BatchReader {
     return headers.get(number);
   }
 
-  private long tag(CallHeader header) {
-    return header.address().traced()
-        ? in.getVarint()
-        : in.getInt((1 << ReturnAddress.TAG_BITS) - 1);
+  private long tag() {
+    long low = in.getVarint();
+    if (low != 0) {
+      lastTag = (long) in.getFixedInt() << 32 | (low - 1);
+    }
+    return lastTag;
   }
 
   private Row row(CallHeader header) {

@@ -38,6 +38,7 @@ public final class BatchWriter implements Batch {
   private final List<CallHeader> headers = new ArrayList<>(2);
   private long reservedFor = BufferPool.FIRST_BYTES;
   private long lastSite;
+  private long lastTag;
 
   public BatchWriter(BufferPool buffers, MemoryAccount memory) {
     this.buffers = buffers;
@@ -53,25 +54,30 @@ public final class BatchWriter implements Batch {
     if (number == headers.size()) {
       define(header);
     }
-    out.putVarint(caller).putVarint(callee).putVarint(tag).putRow(binding);
+    out.putVarint(caller).putVarint(callee);
+    putTag(tag).putRow(binding);
   }
 
   @Override
   public void answer(long inbox, long tag, Row answer) {
     reserve(answer.length());
-    startReply(ANSWER, inbox).putVarint(tag).putRow(answer);
+    startReply(ANSWER, inbox);
+    putTag(tag).putRow(answer);
   }
 
   @Override
   public void edge(long inbox, long parent, long child) {
     reserve(0);
-    startReply(EDGE, inbox).putVarint(parent).putVarint(child);
+    startReply(EDGE, inbox);
+    putTag(parent);
+    putTag(child);
   }
 
   @Override
   public void complete(long inbox, long tag) {
     reserve(0);
-    startReply(COMPLETE, inbox).putVarint(tag);
+    startReply(COMPLETE, inbox);
+    putTag(tag);
   }
 
   public int size() {
@@ -106,13 +112,22 @@ public final class BatchWriter implements Batch {
     headers.add(header);
   }
 
-  private ByteWriter startReply(int entry, long inbox) {
+  /** A tag's high half is random, but most tags repeat the one before, and a zero says so. */
+  private ByteWriter putTag(long tag) {
+    if (tag == lastTag) {
+      return out.putByte(0);
+    }
+    lastTag = tag;
+    return out.putVarint(Integer.toUnsignedLong((int) tag) + 1).putFixedInt((int) (tag >> 32));
+  }
+
+  private void startReply(int entry, long inbox) {
     long site = inbox & ~ReturnAddress.MAX_INBOX;
     if (site != lastSite) {
       lastSite = site;
       start(SITE, 0).putLong(site);
     }
-    return start(entry, (int) (inbox - site));
+    start(entry, (int) (inbox - site));
   }
 
   private ByteWriter start(int entry, int subject) {

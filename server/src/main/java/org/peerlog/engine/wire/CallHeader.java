@@ -35,6 +35,7 @@ public final class CallHeader {
   private final int level;
   private final int rowWidth;
   private final boolean canCarryOffers;
+  private long addressDigest;
   final Row encodedAddress;
   final Row encodedGoal;
 
@@ -97,6 +98,14 @@ public final class CallHeader {
   /** The same for all of this site's headers with an equal address. */
   public int addressNumber() {
     return addressNumber;
+  }
+
+  /** See {@link ReturnAddress#digest}. It is worked out when first needed. */
+  public long addressDigest() {
+    if (addressDigest == 0) {
+      addressDigest = address.digest();
+    }
+    return addressDigest;
   }
 
   /** Whether this call's arguments, if they are an answer too, would be offered to its callee. */

@@ -43,14 +43,13 @@ public final class Codec {
   /** For a frame that is known to be well formed. */
   public static boolean isBundle(byte[] frame) {
     var in = new ByteReader(frame);
-    in.getLong();
-    in.getVarint();
+    in.skip(2 * Long.BYTES);
     return in.getByte() == BUNDLE;
   }
 
   public byte[] encode(Message message) {
     out.clear();
-    out.putLong(message.query()).putVarint(message.attempt());
+    out.putLong(message.query()).putLong(message.attempt());
     switch (message) {
       case Message.Work work -> {
         out.putByte(WORK).putLong(work.id()).putBytes(work.terms());
@@ -92,7 +91,7 @@ public final class Codec {
   public static Message decode(byte[] frame) {
     var in = new ByteReader(frame);
     long query = in.getLong();
-    int attempt = in.getInt();
+    long attempt = in.getLong();
     return switch (in.getByte()) {
       case WORK ->
           new Message.Work(
@@ -157,6 +156,7 @@ public final class Codec {
     for (Message.PeerWork work : report.peers()) {
       out.putVarint(work.peer())
           .putVarint(work.version())
+          .putLong(work.epoch())
           .putVarint(work.factsRead())
           .putVarint(work.tuplesShipped());
     }
@@ -179,7 +179,7 @@ public final class Codec {
     }
   }
 
-  private static Message.Report decodeReport(long query, int attempt, ByteReader in) {
+  private static Message.Report decodeReport(long query, long attempt, ByteReader in) {
     long site = in.getLong();
     int sequence = in.getInt();
     CriticalPath criticalPath = criticalPath(in);
@@ -201,7 +201,8 @@ public final class Codec {
         list(
             in,
             () ->
-                new Message.PeerWork(in.getInt(), in.getVarint(), in.getVarint(), in.getVarint()));
+                new Message.PeerWork(
+                    in.getInt(), in.getVarint(), in.getLong(), in.getVarint(), in.getVarint()));
     List<Message.Failure> failures =
         list(
             in,

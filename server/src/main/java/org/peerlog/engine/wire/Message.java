@@ -11,8 +11,21 @@ public sealed interface Message {
 
   long query();
 
-  /** Counts from 0. A higher attempt supersedes a lower one. */
-  int attempt();
+  /** See {@link Terms#attemptId}. */
+  long attempt();
+
+  /**
+   * The name of a message in reports and in the ledger. It has the sender's number, as the link or
+   * the seal proved it, in place of the id's top bits. So no node can send, or claim to have
+   * produced, a message under another node's name.
+   */
+  static long nameOf(int sender, long id) {
+    return (long) sender << 48 | (id << 16 >>> 16);
+  }
+
+  static int senderOf(long name) {
+    return (int) (name >>> 48);
+  }
 
   /** Counted in the origin's ledger, and so reported once consumed. */
   sealed interface Ledgered extends Message {
@@ -35,7 +48,7 @@ public sealed interface Message {
    */
   record Work(
       long query,
-      int attempt,
+      long attempt,
       long id,
       byte[] terms,
       CriticalPath criticalPath,
@@ -52,7 +65,7 @@ public sealed interface Message {
    */
   record Bundle(
       long query,
-      int attempt,
+      long attempt,
       byte[] terms,
       CriticalPath criticalPath,
       long millisLeft,
@@ -66,19 +79,21 @@ public sealed interface Message {
   }
 
   /** From the origin, as a later attempt starts: the versions that were seen of your peers. */
-  record VersionPins(long query, int attempt, byte[] terms, long millisLeft, List<Version> versions)
+  record VersionPins(
+      long query, long attempt, byte[] terms, long millisLeft, List<Version> versions)
       implements Opening {}
 
   /**
    * From the origin: the calls that were awaited at this level, as of that report, are complete.
    */
-  record Release(long query, int attempt, long id, int level, int throughReport)
+  record Release(long query, long attempt, long id, int level, int throughReport)
       implements Ledgered {}
 
   /**
    * To the origin: what one site did since its last report.
    *
    * @param site a fresh id for the site's tables; two from one node mean that tables were lost
+   * @param consumed by {@link #nameOf}
    * @param waiting the levels at which the site now has negations or aggregates waiting
    * @param batch the message that {@code produced} lists for the origin's node, if there is one
    * @param sealedBatches those of the produced messages that the origin is to pass on
@@ -86,7 +101,7 @@ public sealed interface Message {
    */
   record Report(
       long query,
-      int attempt,
+      long attempt,
       long site,
       int sequence,
       CriticalPath criticalPath,
@@ -116,7 +131,7 @@ public sealed interface Message {
   }
 
   /** To the origin: the site has met a fault. But for a silent link, it has dropped its tables. */
-  record Fault(long query, int attempt, Cause cause, int subject) implements Message {
+  record Fault(long query, long attempt, Cause cause, int subject) implements Message {
     public enum Cause {
       /** Frames to or from the subject, a node, were lost or garbled. */
       LINK_LOST,
@@ -143,16 +158,20 @@ public sealed interface Message {
   }
 
   /** From the origin, when nothing has moved for a while: probe the links that you have used. */
-  record Check(long query, int attempt) implements Message {}
+  record Check(long query, long attempt) implements Message {}
 
   /** From the origin: drop this attempt's state. */
-  record Finish(long query, int attempt) implements Message {}
+  record Finish(long query, long attempt) implements Message {}
 
-  /** From the origin, between attempts: is your copy of this peer serving? Silence means no. */
-  record Poll(long query, int attempt, int peer) implements Message {}
+  /**
+   * From the origin, between attempts: is your copy of this peer serving? Silence means no.
+   *
+   * @param attempt here only a number for the reply to repeat
+   */
+  record Poll(long query, long attempt, int peer) implements Message {}
 
   /** To the origin, in reply to a {@link Poll}: it is. */
-  record Serving(long query, int attempt) implements Message {}
+  record Serving(long query, long attempt) implements Message {}
 
   /**
    * A message that a site has sent. Work left over counts as one to itself.
@@ -169,11 +188,11 @@ public sealed interface Message {
    */
   record SealedBatch(int node, long id, byte[] sealed) {
     /**
-     * Binds a seal to one message of one query. An origin can get round that by its choice of ids,
-     * so replies name their site too: see {@link ReturnAddress#inbox}.
+     * Binds a seal to one message of one attempt. An origin can get round that by its choice of
+     * ids, so replies name their site too: see {@link ReturnAddress#inbox}.
      */
-    public static long context(long query, long id) {
-      return query ^ id;
+    public static long context(long attempt, long id) {
+      return attempt ^ id;
     }
 
     public int memoryBytes() {
@@ -183,7 +202,7 @@ public sealed interface Message {
 
   record Version(int peer, long version) {}
 
-  record PeerWork(int peer, long version, long factsRead, long tuplesShipped) {}
+  record PeerWork(int peer, long version, long epoch, long factsRead, long tuplesShipped) {}
 
   /** Something at this level can never be complete. */
   record Failure(int level, Missing missing) {}

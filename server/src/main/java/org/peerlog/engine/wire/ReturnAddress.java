@@ -8,7 +8,8 @@ import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 
 /**
- * The table that a call's answers go to. Each answer carries a tag that only that table can read.
+ * The table that a call's answers go to. Each answer carries a tag that only that table can read,
+ * and that only those who were asked can know.
  *
  * @param inbox the table's number at its site, up to {@link #MAX_INBOX}, and in the bits above,
  *     that site's id. An origin holds the sealed batches that it relays, and must not be able to
@@ -30,7 +31,7 @@ public record ReturnAddress(
     @Nullable Continuation continuation) {
   public static final int MAX_INBOX = (1 << 20) - 1;
 
-  /** The tags of a call that is not traced have at most this many bits. */
+  /** In a call that is not traced, so many low bits tell one honest tag from another. */
   public static final int TAG_BITS = 28;
 
   private static final int TRACED = 1;
@@ -45,6 +46,17 @@ public record ReturnAddress(
   /** Where an answer goes once its continuation has been run. */
   public long continuationInbox() {
     return inbox + 1;
+  }
+
+  /**
+   * Is mixed into the tag of an answer that has been through the continuation. The origin so learns
+   * whether the peer ran the continuation that the origin wrote, or one that was altered on the
+   * way.
+   */
+  public long digest() {
+    var out = new ByteWriter(64);
+    writeTo(out);
+    return Digests.of(out);
   }
 
   public ReturnAddress withoutContinuation() {

@@ -12,6 +12,8 @@ import org.peerlog.value.MalformedException;
 /**
  * What the origin lays down for one attempt.
  *
+ * @param nonce random, so that no member knows an attempt's id before the attempt begins; but the
+ *     low byte counts the query's attempts, for whoever reads a trace
  * @param token the name of the token that asked, on the origin's word
  * @param allowedMillis from the asking to the deadline, so that the time left tells the age
  * @param today the value of {@code today} in every rule
@@ -20,6 +22,7 @@ import org.peerlog.value.MalformedException;
  * @param mayRelay whether batches may be sealed and sent by way of the origin
  */
 public record Terms(
+    long nonce,
     Route route,
     String token,
     long allowedMillis,
@@ -36,12 +39,21 @@ public record Terms(
   private static final int AS_WRITTEN = 1;
   private static final int NO_RELAY = 2;
 
+  /**
+   * The id of the attempt that has these encoded terms. A site opens only under the id of its own
+   * terms. So a member that passes on another date, version, route or origin has merely begun
+   * another attempt, which the true origin does not know, and whose reports it does not take.
+   */
+  public static long attemptId(long query, byte[] terms) {
+    return Digests.of(new ByteWriter(terms.length + 32).putLong(query).putBytes(terms));
+  }
+
   public Pin pinOf(Peer peer) {
     return pins.getOrDefault(peer.id(), LATEST);
   }
 
   public byte[] encode() {
-    var out = new ByteWriter(64);
+    var out = new ByteWriter(64).putLong(nonce);
     route.writeTo(out);
     out.putString(token)
         .putVarint(allowedMillis)
@@ -61,6 +73,7 @@ public record Terms(
 
   public static Terms decode(byte[] bytes) {
     var in = new ByteReader(bytes);
+    long nonce = in.getLong();
     Route route = Route.readFrom(in);
     String token = in.getString();
     long allowedMillis = in.getVarint();
@@ -68,6 +81,7 @@ public record Terms(
     int flags = in.getInt(AS_WRITTEN | NO_RELAY);
     var terms =
         new Terms(
+            nonce,
             route,
             token,
             allowedMillis,

@@ -1,9 +1,9 @@
 package org.peerlog.node.query;
 
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  * read its frames: see {@link Jobs}.
  */
 final class Worker implements EngineHost, Jobs.Job {
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final Logger log = LoggerFactory.getLogger(Worker.class);
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Admissions.TICK_MILLIS);
@@ -157,7 +158,7 @@ final class Worker implements EngineHost, Jobs.Job {
 
   @Override
   public long randomLong() {
-    return ThreadLocalRandom.current().nextLong();
+    return RANDOM.nextLong();
   }
 
   @Override

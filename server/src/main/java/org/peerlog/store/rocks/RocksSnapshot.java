@@ -44,6 +44,11 @@ final class RocksSnapshot implements Snapshot {
   }
 
   @Override
+  public long epoch() {
+    return state.log().epochAt(version);
+  }
+
+  @Override
   public Program program() {
     return schema.program();
   }

@@ -141,6 +141,11 @@ class EvaluatorTest {
     }
 
     @Override
+    public long epoch() {
+      return 1;
+    }
+
+    @Override
     public boolean isUnchanged(int keyHash, long otherVersion) {
       return otherVersion == version;
     }

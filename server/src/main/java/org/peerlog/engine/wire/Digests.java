@@ -1,0 +1,22 @@
+package org.peerlog.engine.wire;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.peerlog.value.ByteWriter;
+
+/** Short names for bytes, such that no member can find other bytes for a name that it is given. */
+final class Digests {
+  private Digests() {}
+
+  /** The first 64 bits of SHA-256. */
+  static long of(ByteWriter bytes) {
+    try {
+      var sha = MessageDigest.getInstance("SHA-256");
+      sha.update(bytes.array(), 0, bytes.size());
+      return ByteBuffer.wrap(sha.digest()).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("this JDK lacks SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package org.peerlog.engine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.peerlog.engine.wire.Batch;
+import org.peerlog.engine.wire.BatchReader;
+import org.peerlog.engine.wire.BatchWriter;
+import org.peerlog.engine.wire.BufferPool;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.CallHeaders;
+import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.fairness.Asker;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryBudget;
+import org.peerlog.plan.Continuation;
+import org.peerlog.value.Date;
+import org.peerlog.value.Row;
+
+/** Takes honest messages apart, and makes well-formed ones that no honest node would send. */
+public final class Forgeries {
+  private final MemoryAccount memory = new MemoryBudget(1L << 60).open(new Asker(0, "liar"));
+  private final CallHeaders headers = new CallHeaders(memory);
+
+  /** One entry of a batch. */
+  public record Call(CallHeader header, int caller, int callee, long tag, Row row) {
+    public ReturnAddress address() {
+      return header.address();
+    }
+
+    /** The best guess of a member that was not given the tag: all but its random half. */
+    public long guessedTag() {
+      return tag & 0xFFFF_FFFFL;
+    }
+
+    /** The tag of its answers once they have been through the continuation. */
+    public long continuedTag() {
+      return tag ^ header.addressDigest();
+    }
+  }
+
+  public List<Call> callsIn(byte[] batch) {
+    List<Call> calls = new ArrayList<>();
+    replay(
+        batch,
+        new Batch() {
+          @Override
+          public void call(CallHeader header, int caller, int callee, long tag, Row binding) {
+            calls.add(new Call(header, caller, callee, tag, binding.copy()));
+          }
+
+          @Override
+          public void answer(long inbox, long tag, Row answer) {}
+
+          @Override
+          public void edge(long inbox, long parent, long child) {}
+
+          @Override
+          public void complete(long inbox, long tag) {}
+        });
+    return calls;
+  }
+
+  public void replay(byte[] batch, Batch receiver) {
+    BatchReader.read(batch, headers, receiver);
+  }
+
+  public byte[] batch(Consumer<Batch> entries) {
+    var writer = new BatchWriter(new BufferPool(), memory);
+    entries.accept(writer);
+    return writer.finish();
+  }
+
+  /** That call's header, as another kind and with another continuation. */
+  public CallHeader header(Call call, CallHeader.Kind kind, Continuation next) {
+    ReturnAddress to = call.address();
+    return headers.of(
+        kind,
+        call.header.goal(),
+        new ReturnAddress(
+            to.node(), to.peer(), to.inbox(), to.negated(), to.traced(), to.awaits(), next));
+  }
+
+  public static Continuation negationOf(Continuation next) {
+    return new Continuation(
+        next.goal(), !next.negated(), next.width(), next.binding(), next.peerColumn());
+  }
+
+  public static Terms on(Date today, byte[] honest) {
+    Terms terms = Terms.decode(honest);
+    return new Terms(
+        terms.nonce(),
+        terms.route(),
+        terms.token(),
+        terms.allowedMillis(),
+        today,
+        terms.pins(),
+        terms.asWritten(),
+        terms.mayRelay());
+  }
+
+  /** A report that is being put together, for the attempt of an honest message. */
+  public static final class Report {
+    public final List<Long> consumed = new ArrayList<>();
+    public final List<Message.Produced> produced = new ArrayList<>();
+    public final List<Message.PeerWork> peers = new ArrayList<>();
+    public final List<Message.Failure> failures = new ArrayList<>();
+    public final List<Message.SealedBatch> sealedBatches = new ArrayList<>();
+    public int[] waiting = {};
+    public byte[] batch = {};
+
+    public static Report copyOf(Message.Report honest) {
+      var copy = new Report();
+      Arrays.stream(honest.consumed()).forEach(copy.consumed::add);
+      copy.produced.addAll(honest.produced());
+      copy.peers.addAll(honest.peers());
+      copy.failures.addAll(honest.failures());
+      copy.sealedBatches.addAll(honest.sealedBatches());
+      copy.waiting = honest.waiting();
+      copy.batch = honest.batch();
+      return copy;
+    }
+
+    public Message.Report build(Message like, long site, int sequence) {
+      return new Message.Report(
+          like.query(),
+          like.attempt(),
+          site,
+          sequence,
+          CriticalPath.START,
+          consumed.stream().mapToLong(Long::longValue).toArray(),
+          produced,
+          waiting,
+          peers,
+          failures,
+          0,
+          0,
+          batch,
+          sealedBatches,
+          List.of());
+    }
+  }
+}
