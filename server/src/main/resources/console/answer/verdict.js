@@ -92,9 +92,8 @@ export class VerdictBanner {
   /**
    * @param finding what stands out among the rows, if anything does
    * @param outcome for a complete answer that is no pass: `findings`, `partly` or `empty`
-   * @param noun what one of the answer's rows is called, if the table shows something else
    */
-  show({ finding, outcome, noun = "row" } = {}) {
+  show({ finding, outcome } = {}) {
     const { state, verdict } = this.answer;
     const [tone, title] = STATES[state === "complete" && outcome ? outcome : state];
     const hadFocus = this.#actions.contains(document.activeElement);
@@ -104,7 +103,7 @@ export class VerdictBanner {
       this.#message,
       h("h2", {}, title),
       finding,
-      h("p", {}, h("b", {}, `${visible(this.subject)}. `), this.#explanation(noun)),
+      h("p", {}, h("b", {}, `${visible(this.subject)}. `), this.#explanation()),
       state === "running" && this.#waits,
       state === "incomplete" && missingList(verdict.missing),
     );
@@ -123,7 +122,7 @@ export class VerdictBanner {
     return this.answer.error?.code === "invalid";
   }
 
-  #explanation(noun) {
+  #explanation() {
     const { state, rows, verdict, error } = this.answer;
     const notAnAnswer = rows.length
       ? ` The ${count(rows.length, "row")} that arrived cannot be taken for the answer.`
@@ -133,9 +132,11 @@ export class VerdictBanner {
         return "This is not the whole answer yet.";
       case "complete": {
         const { peers, facts_read, elapsed_ms } = verdict.stats;
-        return `${count(rows.length, noun)} from ${count(peers, "peer")} in ${duration(elapsed_ms)}, reading ${count(facts_read, "fact")}. No ${noun} is missing.`;
+        return `${count(rows.length, "row")} from ${count(peers, "peer")} in ${duration(elapsed_ms)}, reading ${count(facts_read, "fact")}. No row is missing.`;
       }
       case "incomplete":
+        if (rows.length && this.answer.question.form)
+          return "Rows may be missing, and so may evidence for those shown.";
         return rows.length
           ? `Rows may be missing. Those shown (${number(rows.length)}) are all true${verdict.ordered ? ", but may not be the first" : ""}.`
           : "No rows were found, but there may be some.";

@@ -7,7 +7,6 @@ import { button, h } from "../ui/dom.js";
 import { count, number, visible } from "../ui/text.js";
 import { flagLabel } from "./flag.js";
 import { Table } from "./table.js";
-import { totals, TOTALS_COLUMNS, TOTALS_FLAG } from "./totals.js";
 import { VerdictBanner } from "./verdict.js";
 
 const REDRAW_MILLIS = 100;
@@ -20,7 +19,6 @@ export class AnswerView {
   #inquiry;
   #banner;
   #table;
-  #totals;
   #picture;
   #proof;
   #disposed = false;
@@ -31,7 +29,7 @@ export class AnswerView {
     this.#answer = answer;
     this.#inquiry = inquiry;
     this.#banner = new VerdictBanner(answer, inquiry.title, askAgain, [
-      button("Export CSV", () => download(inquiry.name, answer, "csv", this.#csv())),
+      button("Export CSV", () => download(inquiry.name, answer, "csv", toCsv(answer))),
       button("Export audit record", async () =>
         download(inquiry.name, answer, "json", recordText(await toRecord(answer))),
       ),
@@ -56,10 +54,10 @@ export class AnswerView {
   #catchUp() {
     const { columns, rows } = this.#answer;
     this.#banner.showProgress();
-    if (columns && !this.#table && !this.#inquiry.totals) {
+    if (columns && !this.#table) {
       this.#table = new Table("Answer", columns, rows, {
         flag: this.#inquiry.flag,
-        open: (row) => this.#explain(row),
+        open: this.#inquiry.hasTotals ? undefined : (row) => this.#explain(row),
       });
       this.#panes.append(this.#table.element);
     }
@@ -71,7 +69,7 @@ export class AnswerView {
     const { verdict, rows, columns } = this.#answer;
     const { picture } = this.#inquiry;
     if (!verdict) this.#banner.show();
-    else if (this.#inquiry.totals) this.#banner.show({ ...this.#addUp(), noun: "bill line" });
+    else if (this.#inquiry.hasTotals) this.#banner.show(this.#summaryOfTotals());
     else this.#banner.show(this.#summary());
     if (
       verdict &&
@@ -86,21 +84,17 @@ export class AnswerView {
     }
   }
 
-  /** The sum of some of the lines would be a wrong number, so an incomplete answer gives none. */
-  #addUp() {
-    const { item, group } = this.#inquiry.totals;
-    const complete = this.#answer.state === "complete";
-    this.#totals = complete ? totals(item, group, this.#answer.rows) : [];
-    if (!complete) return { finding: h("strong", {}, "no totals: a missing line could change any") };
-    this.#table = new Table("Answer", TOTALS_COLUMNS, this.#totals, { flag: TOTALS_FLAG });
-    this.#panes.append(this.#table.element);
+  #summaryOfTotals() {
+    const { state, rows } = this.#answer;
+    if (state !== "complete")
+      return { finding: h("strong", {}, "no totals: a missing line could change any") };
     const lacking = this.#table.flagged;
     if (lacking) {
-      const text = `${count(lacking, "part")} on a loop or inside one`;
+      const text = `${count(lacking, "part")} without a total`;
       return { finding: h("strong.flag", {}, text), outcome: "partly" };
     }
-    return this.#totals.length
-      ? { finding: h("strong", {}, `totals for ${count(this.#totals.length, "part")}`) }
+    return rows.length
+      ? { finding: h("strong", {}, `totals for ${count(rows.length, "part")}`) }
       : this.#nothingFound();
   }
 
@@ -117,20 +111,13 @@ export class AnswerView {
       return { finding: h("strong.flag", {}, text), outcome: "findings" };
     }
     if (!complete) return {};
-    if (!rows.length && (hasFlag || this.#inquiry.isForm)) return this.#nothingFound();
+    if (!rows.length && (hasFlag || this.#answer.question.form)) return this.#nothingFound();
     return hasFlag ? { finding: h("strong", {}, "no findings") } : {};
   }
 
   #nothingFound() {
     const text = this.#inquiry.empty ?? "nothing found: check what you typed";
     return { finding: h("strong", {}, text), outcome: "empty" };
-  }
-
-  #csv() {
-    const { state, verdict } = this.#answer;
-    return toCsv(
-      this.#totals ? { state, verdict, columns: TOTALS_COLUMNS, rows: this.#totals } : this.#answer,
-    );
   }
 
   #restrict(group) {

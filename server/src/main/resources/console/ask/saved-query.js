@@ -1,30 +1,16 @@
-// A saved query comes from the node's configuration, and holds all that the console knows about parts.
-
-const STRING_COMMENT_OR_PARAMETER = /"(?:[^"\\]|\\.)*"|%.*|\$(\w+)/g;
-
-/** Replaces each `$name` with a constant, so nothing typed into a form can change the query's shape. */
-function instantiate(template, parameters, values, members) {
-  return template.replace(STRING_COMMENT_OR_PARAMETER, (matched, name) => {
-    if (name === "members") return members.map((each) => `is_member(${JSON.stringify(each)}).`).join(" ");
-    const parameter = parameters.find((candidate) => candidate.name === name);
-    if (!parameter) return matched;
-    return parameter.type === "int" ? String(BigInt(values[name])) : JSON.stringify(values[name]);
-  });
-}
+// A saved query comes from the node's configuration. The node fills it in and works out its rows;
+// the console knows only how to present them.
 
 /** What to ask for these values, and how to present the answer. */
-export async function inquiry(saved, values, client) {
-  const { parameters = [], picture, totals } = saved;
-  // They are read for each question, since one that left out a new member would miss its rows.
-  const members = saved.query.includes("$members") ? (await client.get("/members")).members : [];
+export function inquiry(saved, values, peer) {
+  const { picture } = saved;
   return {
     name: [saved.id, ...Object.values(values)].join("-"),
     title: [saved.title, Object.values(values).join(", ")].filter(Boolean).join(": "),
-    query: instantiate(saved.query, parameters, values, members),
-    isForm: true,
+    question: { form: saved.id, parameters: values },
     empty: saved.empty,
-    totals: totals && { item: values[totals.root], group: client.peer },
-    flag: saved.flag,
+    hasTotals: Boolean(saved.totals),
+    flag: saved.totals ? TOTALS_FLAG : saved.flag,
     phrases: saved.phrases,
     evidence: saved.evidence,
     picture: picture && {
@@ -32,9 +18,16 @@ export async function inquiry(saved, values, client) {
       group: picture.group,
       root: picture.root && {
         item: values[picture.root],
-        group: values[picture.rootGroup] ?? client.peer,
+        group: values[picture.rootGroup] ?? peer,
       },
-      edges: picture.edges && instantiate(picture.edges, parameters, values, members),
+      edges: picture.edges && `${saved.id}.edges`,
     },
   };
 }
+
+/** In place of a total there may be a text that says why there is none. */
+const TOTALS_FLAG = {
+  column: "Quantity",
+  matches: (quantity) => typeof quantity === "string",
+  label: "without a total",
+};

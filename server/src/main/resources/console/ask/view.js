@@ -42,7 +42,7 @@ export function askView(client, status) {
 
   function ask(asked) {
     current?.dispose();
-    const answer = new Answer(client, { query: asked.query, deadline_ms: Number(deadline.value) });
+    const answer = new Answer(client, { ...asked.question, deadline_ms: Number(deadline.value) });
     current = new AnswerView(client, answer, asked, () => ask(asked));
     fill(result, current.element);
     return answer.ended;
@@ -62,7 +62,8 @@ export function askView(client, status) {
       const query = editor.text;
       editor.clearError();
       setAddress({ peer: client.peer });
-      const { error } = await ask({ name: "query", title: "Your query", query, flag: usualFlag });
+      const question = { query };
+      const { error } = await ask({ name: "query", title: "Your query", question, flag: usualFlag });
       if (error && editor.text === query) editor.showError(error);
     }
     const element = form(
@@ -90,23 +91,21 @@ export function askView(client, status) {
     );
     const values = () =>
       Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()]));
-    function withInquiry(use) {
-      inquiry(saved, values(), client).then(use, (error) => {
-        current?.dispose();
-        fill(result, problem("Could not ask", error));
-      });
-    }
     function submit() {
       setAddress({ peer: client.peer, ask: saved.id, ...values() });
-      withInquiry(ask);
+      ask(inquiry(saved, values(), client.peer));
     }
-    function edit() {
+    async function edit() {
       if (!element.reportValidity()) return;
-      withInquiry(({ query }) => {
-        free.editor.text = query;
+      try {
+        const question = { form: `${saved.id}.query`, parameters: values() };
+        free.editor.text = (await client.send("POST", "/explain", question)).query;
         choose(free);
         free.choice.focus();
-      });
+      } catch (error) {
+        current?.dispose();
+        fill(result, problem("Could not ask", error));
+      }
     }
     const element = form(
       "form.question",

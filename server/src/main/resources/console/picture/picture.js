@@ -103,13 +103,13 @@ export class Picture {
   }
 
   /** Asks for the links at the answer's own versions, so that picture and rows agree. */
-  async #connect(client, answer, query) {
+  async #connect(client, answer, form) {
     const groups = count(this.#names.length, "manufacturer");
-    if (!query) return fill(this.#caption, groups);
+    if (!form) return fill(this.#caption, groups);
     if (answer.rows.length > MAX_ROWS_TO_LINK)
       return fill(this.#caption, `${groups}; too many rows to draw links`);
     fill(this.#caption, `${groups}; finding links…`);
-    this.#edges = new Answer(client, { ...answer.repetition, query });
+    this.#edges = new Answer(client, { ...answer.repetition, form });
     const { state, rows } = await this.#edges.ended;
     this.#graph.connect(rows);
     fill(

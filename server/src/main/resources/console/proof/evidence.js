@@ -14,7 +14,8 @@ const MAX_ROWS = 50;
  */
 export async function evidence(client, answer, row, query, signal) {
   const parameters = Object.fromEntries(answer.columns.map((name, i) => [name, row[i]]));
-  const asked = new Answer(client, { ...answer.repetition, query, parameters });
+  const { form, ...rest } = answer.repetition;
+  const asked = new Answer(client, { ...rest, query, parameters });
   signal.addEventListener("abort", () => asked.cancel());
 
   const { state, verdict, error, columns, rows } = await asked.ended;

@@ -13,7 +13,8 @@ export async function toRecord({ peer, question, askedAt, verdict, columns, rows
   const record = {
     format: FORMAT,
     peer,
-    query: question.query,
+    query: question.query ?? "",
+    ...(question.form && { form: question.form }),
     asked_at: askedAt.toISOString(),
     today,
     parameters: question.parameters ?? {},
@@ -55,7 +56,7 @@ export async function readRecord(text) {
 async function digest(record) {
   const { format, peer, query, asked_at, status, missing, versions, columns, rows } = record;
   const lines = [
-    line([format, peer, query, asked_at, status]),
+    line([format, peer, query, asked_at, status, ...(record.form ? [record.form] : [])]),
     ...(format === FORMAT ? [line([new Day(record.today), ...byName(record.parameters)])] : []),
     line(missing.flatMap((each) => [each.peer, each.reason])),
     line(byName(versions)),

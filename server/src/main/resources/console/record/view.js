@@ -80,13 +80,15 @@ function slot(label, changed, alternative) {
   return self;
 }
 
-async function answerNow(client, { query, parameters }) {
-  const answer = await new Answer(client, { query, parameters }).ended;
+async function answerNow(client, { query, form, parameters }) {
+  const answer = await new Answer(client, { ...(form ? { form } : { query }), parameters }).ended;
   if (!answer.verdict) throw answer.error;
   return toRecord(answer);
 }
 
-function describe({ query, peer, asked_at, today, status, missing, rows }, isLive) {
+function describe(record, isLive) {
+  const { form, parameters, peer, asked_at, today, status, missing, rows } = record;
+  const query = form ? `The form ${form}: ${Object.values(parameters).join(", ")}` : record.query;
   const facts = `${count(rows.length, "row")}, asked at ${visible(peer)} on ${moment(asked_at)}.${isLive ? "" : " It matches its digest."}`;
   return [
     status === "complete"
@@ -99,8 +101,8 @@ function describe({ query, peer, asked_at, today, status, missing, rows }, isLiv
   ];
 }
 
-function question({ peer, query, parameters }) {
-  return line([peer, query, ...byName(parameters)]);
+function question({ peer, query, form = "", parameters }) {
+  return line([peer, query, form, ...byName(parameters)]);
 }
 
 function comparison(earlier, later) {

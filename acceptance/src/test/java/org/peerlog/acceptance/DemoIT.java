@@ -33,7 +33,9 @@ class DemoIT {
               "no certificate",
               "not listed by its maker",
               "bought from non-member",
-              "FINDINGS: 9 rows",
+              "revoked on",
+              "no bill of materials",
+              "FINDINGS: 11 rows",
               "Complete",
               port + "/#peer=acme&token=",
               "--stop");

@@ -1,11 +1,13 @@
 package org.peerlog.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -15,6 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.Launcher;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.client.Changes;
+import org.peerlog.client.PeerClient;
+import org.peerlog.client.Proof;
+import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
 
 /** The standard rules and their forms on awkward data, through the command line. */
@@ -37,6 +42,13 @@ class StandardRulesIT {
             .add("bom", "tape", "good", "b", "0.25")
             .add("part", "tape")
             .add("certificate", "tape", "AS9100", "2099-01-01")
+            .add("part", "K")
+            .add("certificate", "K", "AS9100", "2099-01-01")
+            .add("bom", "L", "hollow", "b", 1)
+            .add("bom", "L", "revoked", "b", 1)
+            .add("bom", "L", "early", "b", 1)
+            .add("bom", "L", "own", "b", 1)
+            .add("bom", "L", "recalled", "b", 1)
             .add("bom", "TYPO", "good", "bee", 1);
     var maker =
         new Changes()
@@ -49,12 +61,27 @@ class StandardRulesIT {
             .add("certificate", "odd", "ISO9001", "2099-01-01")
             .add("certificate", "odd", "NADCAP", "2099-01-01")
             .add("certificate", "ghost", "AS9100", "2099-01-01");
-    for (String part : List.of("good", "renewed", "lapsed", "odd", "bare")) {
-      maker = maker.add("part", part);
+    maker =
+        maker
+            .add("part", "hollow")
+            .add("certificate", "hollow", "AS9100", "2099-01-01")
+            .add("bom", "HOLLOW", "bare", "b", 1)
+            .add("certificate", "revoked", "AS9100", "2099-01-01", "2026-01-01")
+            .add("revoked", "revoked", "AS9100", "2026-06-01")
+            .add("certificate", "early", "AS9100", "2099-01-01", "2027-01-05")
+            .add("certificate", "own", "SELF-DECLARED", "2099-01-01")
+            .add("certificate", "recalled", "AS9100", "2099-01-01");
+    for (String part :
+        List.of(
+            "good", "renewed", "lapsed", "odd", "bare", "revoked", "early", "own", "recalled")) {
+      maker = maker.add("part", part).add("raw", part);
     }
     cluster.owner("a").installRules(StandardRules.text());
     cluster.owner("a").write(buyer);
-    cluster.owner("b").installRules(StandardRules.text());
+    cluster
+        .owner("b")
+        .installRules(
+            StandardRules.text() + "accepted(\"SELF-DECLARED\"). status(recalled, unsafe).");
     cluster.owner("b").write(maker);
     Path board =
         Files.writeString(
@@ -83,15 +110,61 @@ class StandardRulesIT {
     Launcher.Result audit = form("a", "upstream", "K").expect(0);
     assertThat(rows(audit))
         .containsExactly(
-            "bare,b,no certificate",
-            "ghost,b,not listed by its maker",
-            "good,b,certified",
-            "good ,b,not listed by its maker",
-            "lapsed,b,expired on 2027-01-03",
-            "odd,b,standard not accepted: ISO9001",
-            "renewed,b,certified",
-            "tape,a,bought from non-member 3M");
+            "K,a,certified,AS9100,2099-01-01,bill",
+            "bare,b,no certificate,,,raw",
+            "ghost,b,not listed by its maker,AS9100,2099-01-01,",
+            "good,b,certified,AS9100,2027-01-04,raw",
+            "good ,b,not listed by its maker,,,",
+            "lapsed,b,expired on 2027-01-03,AS9100,2027-01-03,raw",
+            "odd,b,standard not accepted: ISO9001,NADCAP,2099-01-01,raw",
+            "renewed,b,certified,AS9100,2027-03-01,raw",
+            "tape,a,bought from non-member 3M,AS9100,2099-01-01,bill");
     assertThat(audit.err()).contains("Complete", "FINDINGS: 6 rows not certified");
+  }
+
+  @Test
+  void aMakersWordIsNotEnoughAndEveryFindingHasAProof() throws Exception {
+    assertThat(rows(form("a", "upstream", "L").expect(0)))
+        .containsExactly(
+            "L,a,not listed by its maker,,,bill",
+            "early,b,not valid before 2027-01-05,AS9100,2099-01-01,raw",
+            "hollow,b,\"no bill of materials, and not listed as raw\",AS9100,2099-01-01,",
+            "own,b,standard not accepted by a: SELF-DECLARED,SELF-DECLARED,2099-01-01,raw",
+            "recalled,b,its maker says: unsafe,AS9100,2099-01-01,raw",
+            "revoked,b,revoked on 2026-06-01,AS9100,2026-05-31,raw");
+
+    PeerClient auditor = cluster.auditor("a");
+    Query audit = Query.ofForm("upstream").with("part", "L").on(LocalDate.of(2027, 1, 4));
+    for (List<Object> row : auditor.ask(audit).rows()) {
+      assertThat(auditor.why(audit, row).from()).extracting(Proof::relation).contains("evidence");
+      var passed = new ArrayList<>(row);
+      passed.set(2, "certified");
+      assertThatThrownBy(() -> auditor.why(audit, passed))
+          .hasMessageContaining("not in the answer");
+    }
+  }
+
+  @Test
+  void aMakerThatGivesNoEvidenceIsNamedAndItsPartIsAFinding() throws Exception {
+    PeerClient auditor = cluster.auditor("a");
+    Query audit = Query.ofForm("upstream").with("part", "TYPO");
+    List<Object> row =
+        List.of("good", "bee", "no evidence from its maker (unknown_peer)", "", "", "");
+    assertThat(auditor.ask(audit).rows()).hasSize(2).contains(row);
+    assertThat(auditor.why(audit, row).from())
+        .extracting(Proof::relation)
+        .containsExactly("source");
+  }
+
+  @Test
+  void aFormMustExistAndBeGivenItsParameters() {
+    PeerClient auditor = cluster.auditor("a");
+    assertThatThrownBy(() -> auditor.ask(Query.ofForm("nothing")))
+        .hasMessageContaining("not among");
+    Query expiring = Query.ofForm("expiring").with("part", "K");
+    assertThatThrownBy(() -> auditor.ask(expiring)).hasMessageContaining("[part, days]");
+    assertThatThrownBy(() -> auditor.ask(expiring.with("days", "soon")))
+        .hasMessageContaining("whole number");
   }
 
   @Test
@@ -104,9 +177,11 @@ class StandardRulesIT {
   @Test
   void aRenewedCertificateExpiresOnItsLastDate() throws Exception {
     assertThat(rows(form("a", "expiring", "K", "55").expect(0)))
-        .containsExactly("lapsed,b,2027-01-03,-1", "good,b,2027-01-04,0");
+        .filteredOn(row -> row.contains(",2027-"))
+        .containsExactly(
+            "lapsed,b,2027-01-03,-1,expired on 2027-01-03", "good,b,2027-01-04,0,certified");
     assertThat(rows(form("a", "expiring", "K", "56").expect(0)))
-        .contains("renewed,b,2027-03-01,56");
+        .contains("renewed,b,2027-03-01,56,certified", "bare,b,,,no certificate");
   }
 
   @Test
@@ -117,15 +192,18 @@ class StandardRulesIT {
   @Test
   void whereUsedFindsBuyersThatTheMakerDoesNotKnow() throws Exception {
     assertThat(rows(form("b", "where-used", "good", "b").expect(0)))
-        .containsExactly("K,a", "board,c", "tape,a");
+        .map(row -> row.replaceFirst("(,[^,]*){3}$", ""))
+        .containsExactly(
+            "K,a,certified", "board,c,no certificate", "tape,a,bought from non-member 3M");
     assertThat(rows(form("b", "where-used", "tape", "3M").expect(0)))
+        .map(row -> row.replaceFirst("(,[^,]*){4}$", ""))
         .containsExactly("K,a", "board,c");
   }
 
   @Test
   void anImportedBillFromNonMembersCanBeAuditedAndAddedUp() throws Exception {
     assertThat(rows(form("c", "upstream", "board").expect(0)))
-        .contains("chip,c,bought from non-member Chips Inc.");
+        .contains("chip,c,bought from non-member Chips Inc.,,,");
     assertThat(rows(form("c", "quantities", "board").expect(0))).contains("chip,c,4", "tape,a,4");
   }
 
@@ -146,6 +224,6 @@ class StandardRulesIT {
   }
 
   private static List<String> rows(Launcher.Result result) {
-    return result.out().lines().skip(1).toList();
+    return result.out().replace("\"\"", "").lines().skip(1).toList();
   }
 }

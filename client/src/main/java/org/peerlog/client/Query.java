@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A question for a peer.
  *
+ * @param text empty for a form
+ * @param form the name of one of the node's forms, or null
  * @param parameters the value of each {@code $name} in the text; see {@link Values}
  * @param versions pins these peers to past versions; the others use their latest
  * @param today the value of {@code today} in all rules; null for the peer's date in UTC
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Query(
     String text,
+    @Nullable String form,
     Map<String, Object> parameters,
     Duration deadline,
     Map<String, Long> versions,
@@ -30,7 +33,12 @@ public record Query(
   }
 
   public static Query of(String text) {
-    return new Query(text, Map.of(), DEFAULT_DEADLINE, Map.of(), null, false);
+    return new Query(text, null, Map.of(), DEFAULT_DEADLINE, Map.of(), null, false);
+  }
+
+  /** One of the node's forms, such as {@code upstream}. Give its parameters {@link #with}. */
+  public static Query ofForm(String name) {
+    return new Query("", name, Map.of(), DEFAULT_DEADLINE, Map.of(), null, false);
   }
 
   /** Gives {@code $name} a value, which can never change the shape of the query. */
@@ -41,19 +49,19 @@ public record Query(
   public Query with(Map<String, ?> values) {
     var all = new HashMap<>(parameters);
     all.putAll(values);
-    return new Query(text, all, deadline, versions, today, profile);
+    return new Query(text, form, all, deadline, versions, today, profile);
   }
 
   public Query within(Duration deadline) {
-    return new Query(text, parameters, deadline, versions, today, profile);
+    return new Query(text, form, parameters, deadline, versions, today, profile);
   }
 
   public Query asOf(Map<String, Long> versions) {
-    return new Query(text, parameters, deadline, versions, today, profile);
+    return new Query(text, form, parameters, deadline, versions, today, profile);
   }
 
   public Query on(@Nullable LocalDate today) {
-    return new Query(text, parameters, deadline, versions, today, profile);
+    return new Query(text, form, parameters, deadline, versions, today, profile);
   }
 
   /** At the versions and on the date of an earlier answer, so that it gives that answer again. */
@@ -62,13 +70,13 @@ public record Query(
   }
 
   public Query profiled() {
-    return new Query(text, parameters, deadline, versions, today, true);
+    return new Query(text, form, parameters, deadline, versions, today, true);
   }
 
   /** The body of a request for it, which the caller may add to. */
   Map<String, Object> body() {
     var body = new LinkedHashMap<String, Object>();
-    body.put("query", text);
+    body.put(form == null ? "query" : "form", form == null ? text : form);
     body.put("deadline_ms", deadline.toMillis());
     if (!parameters.isEmpty()) {
       body.put("parameters", parameters);

@@ -11,7 +11,8 @@ import java.util.Set;
 /** The program that a member starts with; docs/standard-rules.md describes it. */
 public final class StandardRules {
   /** The stored relations that it declares. */
-  public static final Set<String> RELATIONS = Set.of("part", "bom", "certificate", "outside");
+  public static final Set<String> RELATIONS =
+      Set.of("part", "bom", "raw", "certificate", "revoked", "outside");
 
   private StandardRules() {}
 

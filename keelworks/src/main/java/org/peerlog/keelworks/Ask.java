@@ -53,6 +53,16 @@ public record Ask(Form form, int origin, long subject, long other) {
     return new Ask(Form.AUDIT, origin, subject, Parts.NONE);
   }
 
+  /** Under the standard rules, the main job is asked as auditors ask it: with this form. */
+  public boolean isUpstreamForm(Keelworks world) {
+    return form == Form.AUDIT && world.hasStandardRules();
+  }
+
+  /** The form audits only the asked peer's own parts. */
+  public int askedAt(Keelworks world) {
+    return isUpstreamForm(world) ? Parts.maker(subject) : origin;
+  }
+
   public String text(Keelworks world) {
     return form.needsOwner()
         ? form.template

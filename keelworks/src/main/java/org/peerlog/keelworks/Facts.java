@@ -37,7 +37,7 @@ public final class Facts {
   /** The stored relations that a peer declares. */
   public static List<Relation> relations(Keelworks world, int peer) {
     if (world.hasStandardRules()) {
-      return List.of(Relation.PART, Relation.BOM, Relation.CERTIFICATE);
+      return List.of(Relation.PART, Relation.BOM, Relation.CERTIFICATE, Relation.RAW);
     }
     return Arrays.stream(Relation.values())
         .filter(relation -> relation.declaredUnder(world.practice(peer)))
@@ -78,6 +78,7 @@ public final class Facts {
       case SUBSTITUTE -> graph.parts(peer, programme, substitutes());
       case SOLD -> graph.sales(peer, programme, (part, buyer) -> part(part).peer(buyer).end());
       case CERTIFICATE -> graph.parts(peer, programme, this::certificate);
+      case RAW -> graph.parts(peer, programme, this::raw);
       case WAIVER -> graph.parts(peer, programme, this::waiver);
       case APPROVAL -> {
         for (int client = 0; client < world.scale().peers(); client++) {
@@ -126,6 +127,13 @@ public final class Facts {
         }
       }
     };
+  }
+
+  private void raw(long part) {
+    graph.components(part, components);
+    if (components.isEmpty()) {
+      part(part).end();
+    }
   }
 
   private void certificate(long part) {

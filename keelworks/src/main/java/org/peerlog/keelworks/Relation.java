@@ -11,6 +11,7 @@ public enum Relation {
   SUBSTITUTE("part,other,supplier"),
   SOLD("part,buyer"),
   CERTIFICATE("part,standard,expires"),
+  RAW("part"),
   WAIVER("part,expires"),
   APPROVAL("part,expires");
 
@@ -36,6 +37,7 @@ public enum Relation {
       case ROUTING -> practice.routing();
       case SUBSTITUTE -> practice.substitutes();
       case CERTIFICATE -> practice.certifier() == null;
+      case RAW -> false;
       case WAIVER -> practice.waivers();
       case APPROVAL -> practice.certifies();
     };

@@ -34,6 +34,7 @@ import org.peerlog.http.owner.RulesRoutes;
 import org.peerlog.http.owner.StatusRoutes;
 import org.peerlog.http.owner.TokenRoutes;
 import org.peerlog.http.owner.WriteRoutes;
+import org.peerlog.http.query.QueryChecker;
 import org.peerlog.http.query.QueryRoutes;
 
 /** The whole API in one table. A test holds {@code openapi.json} to it. */
@@ -56,7 +57,8 @@ final class Routes {
     this.resources = resources;
     this.gate = new Gate(services);
     var bodies = new Bodies(limits.bodyBytes());
-    var queries = new QueryRoutes(services.queries(), bodies, limits, services.metrics());
+    var checker = new QueryChecker(bodies, services.savedQueries(), services.directory());
+    var queries = new QueryRoutes(services.queries(), checker, limits, services.metrics());
     var writes = new WriteRoutes(bodies, limits);
     var rules = new RulesRoutes(bodies);
     Keyrings keyrings = services.access().keyrings();
@@ -160,7 +162,7 @@ final class Routes {
   }
 
   private Future<?> savedQueries(Call call) {
-    return call.exchange().reply(JSON, Buffer.buffer(services.savedQueries()));
+    return call.exchange().reply(JSON, Buffer.buffer(services.savedQueries().toString()));
   }
 
   private Future<?> health(Exchange exchange) {

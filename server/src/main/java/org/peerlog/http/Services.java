@@ -1,5 +1,6 @@
 package org.peerlog.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.InstantSource;
 import java.util.Map;
@@ -19,7 +20,7 @@ import org.peerlog.memory.MemoryBudget;
  * What the API serves.
  *
  * @param copies this node's copy of a peer, by the peer's id
- * @param savedQueries a JSON document, served as it is
+ * @param savedQueries the definitions of the forms
  */
 public record Services(
     NodeAddress node,
@@ -28,7 +29,7 @@ public record Services(
     Queries queries,
     MemoryBudget memory,
     Access access,
-    String savedQueries,
+    JsonNode savedQueries,
     PrometheusMeterRegistry metrics) {
 
   /**

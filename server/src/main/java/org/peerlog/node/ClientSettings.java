@@ -30,23 +30,19 @@ final class ClientSettings {
 
   private ClientSettings() {}
 
-  /**
-   * The operator's saved queries, or else the forms that go with the standard rules. The node only
-   * passes them on: the console and the command line give them their meaning.
-   */
-  static String savedQueries(NodeFolder folder) {
+  /** The operator's saved queries, or else the forms that go with the standard rules. */
+  static JsonNode savedQueries(NodeFolder folder) {
     Path file = folder.root().resolve(SAVED_QUERIES);
-    if (Files.notExists(file)) {
-      return standardQueries();
-    }
-    String text = TextFiles.read(file);
     try {
-      JsonNode queries = new JsonMapper().readTree(text).path("queries");
+      JsonNode saved =
+          new JsonMapper()
+              .readTree(Files.notExists(file) ? standardQueries() : TextFiles.read(file));
+      JsonNode queries = saved.path("queries");
       if (!queries.isArray() || !queries.valueStream().allMatch(ClientSettings::isSavedQuery)) {
         throw new ConfigException(
             file + " must be {\"queries\": [...]}, each with an id, a title and a query.");
       }
-      return text;
+      return saved;
     } catch (JsonProcessingException e) {
       int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
       throw new ConfigException(

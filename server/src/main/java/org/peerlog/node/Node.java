@@ -1,5 +1,6 @@
 package org.peerlog.node;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -100,7 +101,7 @@ public final class Node implements AutoCloseable {
   }
 
   private synchronized void open(Path data) throws IOException {
-    String savedQueries = ClientSettings.savedQueries(folder);
+    JsonNode savedQueries = ClientSettings.savedQueries(folder);
     Map<String, IdentityProvider> providers = ClientSettings.identityProviders(folder);
     DataFolderLock claim = own(DataFolderLock.take(data, folder.root().resolve("pid")));
     InstantSource clock = InstantSource.system();

@@ -66,7 +66,17 @@ final class EdgeBenchmark {
         20_000,
         () ->
             IntStream.range(0, 20_000)
-                .forEach(_ -> Query.parse(QueryRequest.read(body).query(), program, false)));
+                .forEach(
+                    _ ->
+                        Query.parse(
+                            QueryRequest.read(
+                                    body,
+                                    (_, _) -> {
+                                      throw new AssertionError("no form is asked");
+                                    })
+                                .query(),
+                            program,
+                            false)));
   }
 
   private static void shipped(Value[] cells) {

@@ -108,7 +108,7 @@ final class TestApi implements AutoCloseable {
             memory,
             new Services.Access(
                 tokens.at(0), Map.of("acme", Issuer.trusting(keys)), disclosures, clock),
-            "{\"queries\": []}",
+            new JsonMapper().readTree("{\"queries\": []}"),
             metrics);
     server = new ApiServer(services, limits);
     port = listen();

@@ -21,7 +21,7 @@ import org.peerlog.keelworks.demo.Demo;
 class ConsoleAuditIT extends ConsoleFixture {
   @Test
   void theLinkSignsInAndRunsTheAudit() throws IOException {
-    List<List<Object>> rows = rowsOf(Demo.AUDIT);
+    List<List<Object>> rows = rowsOf(AUDIT);
     int uncertified = (int) rows.stream().filter(row -> !row.contains("certified")).count();
     assertThat(uncertified).isPositive();
 
@@ -39,7 +39,7 @@ class ConsoleAuditIT extends ConsoleFixture {
 
   @Test
   void thePictureGroupsByManufacturerAndNarrowsTheRows() throws IOException {
-    List<List<Object>> rows = rowsOf(Demo.AUDIT);
+    List<List<Object>> rows = rowsOf(AUDIT);
     console.open(asAuditor() + AUDIT_LINK);
 
     assertThat(console.find(".picture .foot"))
@@ -92,7 +92,8 @@ class ConsoleAuditIT extends ConsoleFixture {
     console.button("Upstream sources").click();
     console.page().getByLabel("Part number").fill("O-RING-0");
     console.button("Ask").click();
-    assertThat(console.verdict()).hasClass("verdict plain");
+    assertThat(console.verdict()).containsText("1 not certified");
+    assertThat(console.verdict()).hasClass("verdict alert");
     console.page().getByLabel("Part number").fill("CARGO-HOOK");
     console.button("Ask").click();
     assertThat(console.verdict()).hasClass("verdict good");
@@ -100,13 +101,14 @@ class ConsoleAuditIT extends ConsoleFixture {
   }
 
   @Test
-  void certificatesThatExpireSoonAreListedWithThoseThatHave() {
+  void certificatesThatExpireSoonAreListedWithTheFindings() throws IOException {
+    int findings = (int) rowsOf(AUDIT).stream().filter(row -> !row.contains("certified")).count();
     console.open(asAuditor() + "&ask=expiring&part=K-7731&days=90");
     console.awaitVerdict(FINDINGS);
-    assertThat(console.rows()).hasCount(5);
+    assertThat(console.rows()).hasCount(findings + 2);
     console.page().getByLabel("Within days").fill("30");
     console.button("Ask").click();
-    assertThat(console.rows()).hasCount(3);
+    assertThat(console.rows()).hasCount(findings);
   }
 
   @Test
@@ -143,8 +145,9 @@ class ConsoleAuditIT extends ConsoleFixture {
     console.page().getByLabel("Part number").fill("K-7731\", Part, Maker). %");
     console.button("Ask").click();
 
-    console.awaitVerdict("Complete");
-    assertThat(console.verdict()).containsText("nothing found");
+    console.awaitVerdict(FINDINGS);
+    assertThat(console.rows()).hasCount(1);
+    assertThat(console.rows()).containsText("K-7731\", Part, Maker). %");
   }
 
   @Test
@@ -172,13 +175,18 @@ class ConsoleAuditIT extends ConsoleFixture {
   @Test
   void exportsHoldTheAnswerAndARecordShowsWhatHasChanged() throws Exception {
     List<String> expected =
-        rowsOf(Demo.AUDIT).stream()
-            .map(row -> row.stream().map(String::valueOf).collect(joining(",")))
+        rowsOf(AUDIT).stream()
+            .map(
+                row ->
+                    row.stream()
+                        .map(String::valueOf)
+                        .map(cell -> cell.isEmpty() || cell.contains(",") ? '"' + cell + '"' : cell)
+                        .collect(joining(",")))
             .toList();
     console.open(asAuditor() + AUDIT_LINK);
     List<String> csv = Files.readAllLines(console.export("CSV", downloads));
     Path record = console.export("audit record", downloads);
-    assertThat(csv.getFirst()).isEqualTo("\uFEFFPart,Maker,Status");
+    assertThat(csv.getFirst()).isEqualTo("\uFEFFPart,Maker,Status,Standard,Expires,Basis");
     assertThat(csv.subList(1, csv.size())).containsExactlyInAnyOrderElementsOf(expected);
 
     Object[] renewal = {"HONEYCOMB", "AS9100", "2999-01-01"};
@@ -195,10 +203,16 @@ class ConsoleAuditIT extends ConsoleFixture {
                 "HONEYCOMB",
                 "carbonloom",
                 "expired on " + expiry,
+                "AS9100",
+                expiry,
+                "bill",
                 "+ added",
                 "HONEYCOMB",
                 "carbonloom",
-                "certified"
+                "certified",
+                "AS9100",
+                "2999-01-01",
+                "bill"
               });
     } finally {
       cluster.owner("carbonloom").write(new Changes().remove("certificate", renewal));
@@ -207,7 +221,7 @@ class ConsoleAuditIT extends ConsoleFixture {
     Path forged =
         Files.writeString(
             downloads.resolve("forged.json"),
-            Files.readString(record).replace("\"no certificate\"]", "\"certified\"]"));
+            Files.readString(record).replace("\"no certificate\"", "\"certified\""));
     console.page().getByLabel("Later record").setInputFiles(forged);
     assertThat(console.find("[role=alert]")).containsText("does not match its digest");
     assertThat(console.rows()).hasCount(0);

@@ -22,6 +22,7 @@ import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
 import org.peerlog.client.StandardRules;
 import org.peerlog.keelworks.demo.Demo;
 
@@ -32,6 +33,8 @@ import org.peerlog.keelworks.demo.Demo;
 @Tag("long")
 abstract class ConsoleFixture {
   static final String AUDIT_LINK = "&ask=upstream&part=K-7731";
+
+  static final Query AUDIT = Query.ofForm("upstream").with("part", "K-7731");
 
   static final String FINDINGS = "Complete, with findings";
 
@@ -108,6 +111,10 @@ abstract class ConsoleFixture {
 
   /** What the console should show, asked without it. */
   static List<List<Object>> rowsOf(String query) throws IOException {
+    return rowsOf(Query.of(query));
+  }
+
+  static List<List<Object>> rowsOf(Query query) throws IOException {
     Answer answer = cluster.owner(Demo.ORIGIN).ask(query);
     assertThat(answer.requireComplete().missing()).isEmpty();
     return answer.rows();

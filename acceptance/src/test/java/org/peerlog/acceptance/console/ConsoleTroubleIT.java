@@ -67,7 +67,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
     Path record;
     try {
       console.page().getByLabel("Deadline").selectOption("2 min");
-      console.button("Ask").click();
+      console.ask(Demo.AUDIT);
       assertThat(console.rows().first()).isVisible();
       console.awaitVerdict("Running");
       var hungUp = new ArrayList<Request>();
@@ -77,12 +77,17 @@ class ConsoleTroubleIT extends ConsoleFixture {
       console.page().waitForCondition(() -> !hungUp.isEmpty());
       assertThat(console.button("Export CSV")).hasCount(0);
 
+      console.button("Upstream sources").click();
       console.page().getByLabel("Deadline").selectOption("3 s");
       console.button("Ask").click();
       assertThat(console.page().getByLabel("Awaited peers"))
           .containsText("carbonloom cannot be reached");
       console.awaitVerdict("Incomplete");
       assertThat(console.find(".missing")).containsText("carbonloom could not be reached");
+      console.filter("FIN-BOX");
+      assertThat(console.rows()).containsText("no evidence from its maker (unreachable)");
+      console.rows().click();
+      assertThat(console.find(".proof")).containsText("K-7731 contains FIN-BOX from carbonloom");
       Path csv = console.export("CSV", downloads);
       record = console.export("audit record", downloads);
       assertThat(List.of(csv, record)).allMatch(file -> file.toString().contains("-INCOMPLETE."));
@@ -91,7 +96,7 @@ class ConsoleTroubleIT extends ConsoleFixture {
     } finally {
       cluster.up();
     }
-    assertThat(verify(record).expect(3).toString()).contains("the record's rows are true");
+    assertThat(verify(record).expect(3).toString()).contains("the record was not a full audit");
   }
 
   @Test

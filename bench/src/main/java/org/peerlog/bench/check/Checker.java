@@ -87,7 +87,8 @@ public final class Checker {
     Expected answer(Ask ask) {
       Reach reach =
           switch (ask.form()) {
-            case AUDIT, LEFT_RECURSIVE -> audit(ask.subject());
+            case AUDIT, LEFT_RECURSIVE ->
+                ask.isUpstreamForm(world) ? form(ask.subject()) : audit(ask.subject());
             case WHERE_USED -> whereUsed(ask.subject());
             case TAINTED -> products(true);
             case CLEAN -> products(false);
@@ -108,6 +109,20 @@ public final class Checker {
                 auditRow(part, consortium).endRow();
                 witnesses.set(Parts.maker(part));
               });
+      return reach;
+    }
+
+    private Reach form(long subject) {
+      Reach reach = upstream(LongSet.of(subject));
+      var parts = new LongOpenHashSet(reach.parts());
+      parts.add(subject);
+      parts.forEach(
+          part -> {
+            auditRow(part, consortium);
+            consortium.evidence(part).forEach(digest::text);
+            digest.endRow();
+            witnesses.set(Parts.maker(part));
+          });
       return reach;
     }
 

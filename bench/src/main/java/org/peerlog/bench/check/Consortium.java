@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Predicate;
 import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Paperwork;
@@ -111,6 +112,16 @@ final class Consortium {
     return world.practice(Parts.maker(part)).standards().contains(standard)
         ? "expired on " + Paperwork.iso(expires(part))
         : "standard not accepted: " + standard;
+  }
+
+  /** The columns that follow the status in the upstream form. */
+  List<String> evidence(long part) {
+    var components = new LongArrayList();
+    upstream().from(part, components);
+    String basis = components.isEmpty() ? "raw" : "bill";
+    return world.paperwork().standard(part) instanceof String standard
+        ? List.of(standard, Paperwork.iso(expires(part)), basis)
+        : List.of("", "", basis);
   }
 
   private int expires(long part) {

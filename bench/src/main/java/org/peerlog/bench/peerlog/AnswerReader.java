@@ -11,11 +11,13 @@ import org.peerlog.bench.check.Digest;
 import org.peerlog.bench.report.Json;
 
 /**
- * Digests an answer as it streams in. Batches of plain text values, which are nearly all of the
+ * Digests an answer as it streams in. Batches of plain texts and dates, which are nearly all of the
  * bytes, are hashed where they lie; any other line goes through a JSON parser.
  */
 final class AnswerReader implements Connections.Body {
   private static final byte[] BATCH = "{\"rows\":[".getBytes(US_ASCII);
+
+  private static final byte[] DATE = "{\"date\":".getBytes(US_ASCII);
 
   private final Digest.Builder digest = new Digest.Builder();
   private byte[] line = new byte[4096];
@@ -70,6 +72,8 @@ final class AnswerReader implements Connections.Body {
     for (JsonNode value : row) {
       if (value.isIntegralNumber()) {
         digest.integer(value.asLong());
+      } else if (value.has("date")) {
+        digest.text(value.get("date").asText());
       } else {
         digest.text(value.isTextual() ? value.asText() : "not a value: " + value);
       }
@@ -90,6 +94,9 @@ final class AnswerReader implements Connections.Body {
     int at = BATCH.length;
     while (line[at++] == '[') {
       do {
+        boolean isDate =
+            Arrays.equals(line, at, Math.min(end, at + DATE.length), DATE, 0, DATE.length);
+        at += isDate ? DATE.length : 0;
         if (line[at++] != '"') {
           return false;
         }
@@ -101,6 +108,9 @@ final class AnswerReader implements Connections.Body {
           return false;
         }
         batch.text(line, from, at++);
+        if (isDate && line[at++] != '}') {
+          return false;
+        }
       } while (line[at++] == ',');
       if (line[at - 1] != ']') {
         return false;

@@ -30,6 +30,7 @@ import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Paperwork;
 import org.peerlog.keelworks.Practice;
 import org.peerlog.keelworks.Writes;
+import org.peerlog.keelworks.graph.Parts;
 
 /**
  * A loaded cluster. A question goes to its origin's primary; if that gives no verdict, to the
@@ -72,7 +73,7 @@ public final class PeerlogTarget implements Target {
 
   @Override
   public Reply ask(Ask ask, Duration deadline) {
-    Cluster.Peer origin = peers.get(ask.origin());
+    Cluster.Peer origin = peers.get(ask.askedAt(world));
     long end = System.nanoTime() + deadline.toNanos();
     Reply reply = askAt(origin.primary(), ask, deadline);
     Duration left = Duration.ofNanos(end - System.nanoTime());
@@ -86,7 +87,8 @@ public final class PeerlogTarget implements Target {
   @Override
   public void connectFor(List<Ask> asks) throws IOException {
     var counts =
-        asks.stream().collect(groupingBy(ask -> peers.get(ask.origin()).primary(), counting()));
+        asks.stream()
+            .collect(groupingBy(ask -> peers.get(ask.askedAt(world)).primary(), counting()));
     Parallel.sum(
         List.copyOf(counts.entrySet()),
         16,
@@ -133,11 +135,16 @@ public final class PeerlogTarget implements Target {
   }
 
   private Reply askAt(Cluster.Node node, Ask ask, Duration deadline) {
-    Cluster.Peer origin = peers.get(ask.origin());
+    Cluster.Peer origin = peers.get(ask.askedAt(world));
     String token = ask.form().needsOwner() ? origin.ownerToken() : origin.auditorToken();
     var body =
         new HashMap<String, Object>(
             Map.of("query", ask.text(world), "deadline_ms", deadline.toMillis()));
+    if (ask.isUpstreamForm(world)) {
+      body.remove("query");
+      body.put("form", "upstream");
+      body.put("parameters", Map.of("part", Parts.name(ask.subject())));
+    }
     if (world.hasStandardRules()) {
       body.put("today", Paperwork.iso(Practice.TODAY));
     }

@@ -80,7 +80,8 @@ final class Sql {
           "INSERT INTO %s SELECT *, %s FROM %s".formatted(relation.id(), owner, source);
       case CERTIFICATE, WAIVER, APPROVAL ->
           "INSERT INTO %s SELECT * FROM %s".formatted(relation.id(), source);
-      case SOLD -> throw new IllegalArgumentException("the warehouse keeps no sales");
+      case SOLD, RAW ->
+          throw new IllegalArgumentException("the warehouse keeps no " + relation.id());
     };
   }
 

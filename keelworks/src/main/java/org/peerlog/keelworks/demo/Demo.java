@@ -30,6 +30,7 @@ public final class Demo {
   /** Every expired certificate ran out this long before the day of the demo. */
   public static final int EXPIRED_DAYS_AGO = 96;
 
+  private static final int REVOKED_DAYS_AGO = 12;
   private static final int SOON_DAYS = 45;
   private static final int VALID_DAYS = 900;
 
@@ -38,6 +39,8 @@ public final class Demo {
           "part", "id",
           "bom", "assembly,part,supplier,quantity",
           "certificate", "part,standard,expires",
+          "raw", "part",
+          "revoked", "part,standard,day",
           "outside", "supplier");
 
   /**
@@ -67,6 +70,9 @@ public final class Demo {
     for (Part part : parts.values()) {
       demo.add(part.maker, "part", part.name);
       demo.certify(part, today);
+      if (part.components.isEmpty() && part.mark != '^') {
+        demo.add(part.maker, "raw", part.name);
+      }
       for (Component component : part.components) {
         String supplier =
             component.supplier.isEmpty()
@@ -86,6 +92,9 @@ public final class Demo {
   private void certify(Part part, LocalDate today) {
     int days = part.mark == '!' ? -EXPIRED_DAYS_AGO : part.mark == '~' ? SOON_DAYS : VALID_DAYS;
     String standard = part.mark == '%' ? "ISO9001" : "AS9100";
+    if (part.mark == '#') {
+      add(part.maker, "revoked", part.name, standard, today.minusDays(REVOKED_DAYS_AGO).toString());
+    }
     if (part.mark != '?') {
       add(part.maker, "certificate", part.name, standard, today.plusDays(days).toString());
     }
@@ -115,7 +124,7 @@ public final class Demo {
       List<String> words = List.of(line.split(":? |:$", 0));
       String head = words.getFirst();
       List<Component> components = words.stream().skip(1).flatMap(Demo::components).toList();
-      for (String name : expand(head.replaceAll("[!?~%]$", ""))) {
+      for (String name : expand(head.replaceAll("[!?~%#^]$", ""))) {
         parts.put(name, new Part(name, maker, head.charAt(head.length() - 1), components));
       }
     }

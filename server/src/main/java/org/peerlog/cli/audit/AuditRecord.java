@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,13 @@ import org.peerlog.config.TextFiles;
  * <p>The digest names a record, so a report can cite it, and shows accidental change. It is no
  * signature: only asking again shows that the rows are true.
  *
+ * @param form null for a query. For a form, the query is empty.
  * @param today null in a record of the first format, which is older than dates and parameters
  */
 public record AuditRecord(
     String peer,
     String query,
+    @Nullable String form,
     Map<String, Object> parameters,
     String askedAt,
     @Nullable LocalDate today,
@@ -52,6 +55,7 @@ public record AuditRecord(
     return new AuditRecord(
         peer,
         query.text(),
+        query.form(),
         query.parameters(),
         askedAt.truncatedTo(ChronoUnit.MILLIS).toString(),
         verdict.today(),
@@ -77,7 +81,17 @@ public record AuditRecord(
 
   /** The query that gives this answer again. */
   Query repetition() {
-    return Query.of(query).with(parameters).asOf(versions).on(today);
+    return (form == null ? Query.of(query) : Query.ofForm(form))
+        .with(parameters)
+        .asOf(versions)
+        .on(today);
+  }
+
+  /** What was asked, for a person to read. */
+  String question() {
+    return form == null
+        ? query
+        : Screen.harmless("the form " + form + ", with " + new TreeMap<>(parameters));
   }
 
   /** An asker chooses {@code today} freely, and an earlier one makes expired certificates valid. */
@@ -98,7 +112,8 @@ public record AuditRecord(
    */
   String digest() {
     MessageDigest sha = sha256();
-    sha.update(line(Stream.of(format(), peer, query, askedAt, status)));
+    sha.update(
+        line(Stream.of(format(), peer, query, askedAt, status, form).filter(Objects::nonNull)));
     if (today != null) {
       sha.update(line(Stream.concat(Stream.of(today), byName(parameters))));
     }

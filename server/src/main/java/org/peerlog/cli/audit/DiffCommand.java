@@ -48,7 +48,7 @@ public final class DiffCommand implements Callable<Integer> {
     if (before.today() != null && after.today() != null && !before.today().equals(after.today())) {
       Screen.note("`today` was %s, and then %s.".formatted(before.today(), after.today()));
     }
-    if (!before.query().equals(after.query())
+    if (!before.question().equals(after.question())
         || !before.parameters().equals(after.parameters())
         || !before.peer().equals(after.peer())) {
       Screen.note("Note: the records are of different queries, or were asked at different peers.");

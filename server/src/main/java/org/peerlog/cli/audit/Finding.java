@@ -28,6 +28,14 @@ record Finding(int exitCode, String message, Difference difference) {
       return new Finding(Exit.DIFFERENT, "DIFFERENT: the record's columns are not its query's.");
     }
     Difference difference = Difference.between(record.rows(), again.rows());
+    if (!record.isComplete() && record.form() != null) {
+      // Evidence that did not come is a finding, so such rows need not be in the full answer.
+      return new Finding(
+          Exit.INCOMPLETE,
+          "INCOMPLETE: the record was not a full audit. Rows marked - are only in it, and + only in"
+              + " the full one.",
+          difference);
+    }
     return record.isComplete() ? ofComplete(record, difference, verdict) : ofIncomplete(difference);
   }
 

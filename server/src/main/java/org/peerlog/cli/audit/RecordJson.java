@@ -29,6 +29,9 @@ final class RecordJson {
     fields.put("format", record.format());
     fields.put("peer", record.peer());
     fields.put("query", record.query());
+    if (record.form() != null) {
+      fields.put("form", record.form());
+    }
     fields.put("asked_at", record.askedAt());
     if (record.today() != null) {
       fields.put("today", record.today().toString());
@@ -75,6 +78,7 @@ final class RecordJson {
         new AuditRecord(
             json.path("peer").asText(),
             json.path("query").asText(),
+            json.path("form").textValue(),
             parameters,
             json.path("asked_at").asText(),
             today,

@@ -45,7 +45,7 @@ public final class VerifyCommand implements Callable<Integer> {
     // Anyone may have written the query, and it can pass whatever it reads to another peer.
     PeerClient peer = target.connectTo(record.peer()).asAuditor();
     Screen.note("Asking at " + Screen.harmless(peer.peer()) + ", with an auditor's rights:");
-    Screen.note(record.query().indent(2));
+    Screen.note(record.question().indent(2));
     Query query = record.repetition().within(deadline);
     Answer answer =
         new Source("query", record.query()).send(_ -> peer.ask(query, Verdicts::reportWaiting));

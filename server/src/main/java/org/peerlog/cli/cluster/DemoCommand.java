@@ -16,6 +16,7 @@ import org.peerlog.cli.output.Table;
 import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
 import org.peerlog.client.Cluster;
+import org.peerlog.client.Query;
 import org.peerlog.client.Verdict;
 import org.peerlog.keelworks.demo.Demo;
 import picocli.CommandLine.Command;
@@ -91,17 +92,15 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private static int audit(Cluster cluster) throws IOException {
-    Screen.say(
-        "\nEvery upstream source of airframe K-7731, and whether it is certified:\n\n  "
-            + Demo.AUDIT
-            + "\n");
-    Answer answer = cluster.auditor(Demo.ORIGIN).ask(Demo.AUDIT);
+    Screen.say("\nAirframe K-7731 and every upstream source of it, and whether it is certified:\n");
+    Answer answer =
+        cluster.auditor(Demo.ORIGIN).ask(Query.ofForm("upstream").with("part", "K-7731"));
     Verdict verdict = Verdicts.require(answer.outcome());
     List<List<Object>> rows = Rows.sorted(answer.rows());
     List<List<Object>> findings =
-        rows.stream().filter(row -> !row.getLast().equals("certified")).toList();
+        rows.stream().filter(row -> !row.get(2).equals("certified")).toList();
     List<List<Object>> others =
-        rows.stream().filter(row -> row.getLast().equals("certified")).toList();
+        rows.stream().filter(row -> row.get(2).equals("certified")).toList();
     var shown = new ArrayList<>(findings);
     shown.addAll(others.subList(0, Math.min(others.size(), 5)));
     Table.print(Screen.OUT, answer.columns(), shown);

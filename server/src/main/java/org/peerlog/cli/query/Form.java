@@ -3,27 +3,19 @@ package org.peerlog.cli.query;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.Answer;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.Query;
 
-/**
- * One of a node's saved queries, with a value for each of its parameters. The console reads the
- * same definitions; docs/console.md describes their fields.
- */
+/** One of a node's forms, with a value for each of its parameters. The node works out its rows. */
 record Form(JsonNode saved, Map<String, String> values) {
-  private static final Pattern STRING_COMMENT_OR_PARAMETER =
-      Pattern.compile("\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|\\$(\\w+)");
-
   /**
    * @param words the form's id, and then the values in the order of its parameters
    */
@@ -48,34 +40,25 @@ record Form(JsonNode saved, Map<String, String> values) {
                 words.getFirst(), peer.peer(), all.stream().map(Form::usage).collect(joining())));
   }
 
-  /** Each value becomes a constant, so nothing that is typed can change the query's shape. */
-  String query(PeerClient peer) throws IOException {
-    String template = saved.path("query").asText();
-    Map<String, String> constants = new HashMap<>();
-    if (template.contains("$members")) {
-      constants.put(
-          "members",
-          peer.members().stream()
-              .map(name -> "is_member(" + TextNode.valueOf(name) + ").")
-              .collect(joining(" ")));
-    }
-    for (JsonNode parameter : saved.path("parameters")) {
-      constants.put(parameter.path("name").asText(), constant(parameter));
-    }
-    return STRING_COMMENT_OR_PARAMETER
-        .matcher(template)
-        .replaceAll(
-            found ->
-                Matcher.quoteReplacement(constants.getOrDefault(found.group(1), found.group())));
+  Query query() {
+    return Query.ofForm(saved.path("id").asText()).with(values);
   }
 
-  /** The part whose needs are to be added up, if this form's rows are lines of bills. */
-  @Nullable String totalsRoot() {
-    return values.get(saved.path("totals").path("root").asText());
+  /** Whether its rows end in totals. A text in place of one says why there is none. */
+  boolean hasTotals() {
+    return saved.has("totals");
   }
 
   /** A sentence on the rows that need attention, or on there being no rows; null if neither. */
   @Nullable String findings(Answer answer, boolean isComplete) {
+    if (hasTotals()) {
+      long lacking = answer.rows().stream().filter(row -> row.getLast() instanceof String).count();
+      if (lacking > 0 || !isComplete) {
+        return isComplete
+            ? "NO TOTAL for " + Screen.count(lacking, "part") + ". Their rows say why."
+            : "No totals are shown, since a missing line could change any of them.";
+      }
+    }
     JsonNode flag = saved.path("flag");
     int column = answer.columns().indexOf(flag.path("column").asText());
     long flagged =
@@ -97,18 +80,6 @@ record Form(JsonNode saved, Map<String, String> values) {
     return flag.has("equals")
         ? text.equals(flag.get("equals").asText())
         : !flag.has("except") || !text.equals(flag.get("except").asText());
-  }
-
-  private String constant(JsonNode parameter) {
-    String name = parameter.path("name").asText();
-    String value = values.getOrDefault(name, "");
-    if (!parameter.path("type").asText().equals("int")) {
-      return TextNode.valueOf(value).toString();
-    }
-    if (!value.matches("-?[0-9]+")) {
-      throw Failure.badInput("%s must be a whole number, not '%s'".formatted(name, value));
-    }
-    return value;
   }
 
   private static String usage(JsonNode saved) {

@@ -3,7 +3,6 @@ package org.peerlog.cli.query;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.audit.AuditRecord;
@@ -69,34 +68,11 @@ public final class QueryCommand implements Callable<Integer> {
       AuditRecord.of(peer.peer(), query, askedAt, answer).write(record);
     }
     Form form = options.form;
-    if (form != null && form.totalsRoot() instanceof String product) {
-      return printTotals(product, peer.peer(), answer, verdict);
-    }
     format.print(Screen.OUT, answer.columns(), Rows.inOrder(answer), verdict);
     int code = Verdicts.report(verdict);
     if (form != null && form.findings(answer, verdict.isComplete()) instanceof String findings) {
       Screen.note(Screen.harmless(findings));
-    }
-    return code;
-  }
-
-  /** The sum of some of the lines would be a wrong number, so an incomplete answer gives none. */
-  private int printTotals(String product, String maker, Answer lines, Verdict verdict)
-      throws IOException {
-    var totals =
-        new QuantityTotals(product, maker, verdict.isComplete() ? lines.rows() : List.of());
-    long lacking = totals.partsWithoutTotal();
-    format.print(Screen.OUT, QuantityTotals.COLUMNS, totals.rows(), verdict);
-    int code = Verdicts.report(verdict);
-    if (!verdict.isComplete()) {
-      Screen.note("No totals are shown, since a missing line could change any of them.");
-    } else if (lines.rows().isEmpty()) {
-      Screen.note("No rows: check what you typed.");
-    } else if (lacking > 0) {
-      Screen.note("NO TOTAL for " + Screen.count(lacking, "part") + ", on a loop or inside one.");
-      return Exit.INCOMPLETE;
-    } else {
-      Screen.note("Those rows are lines of bills, added up here for each part.");
+      return form.hasTotals() && !answer.rows().isEmpty() ? Exit.INCOMPLETE : code;
     }
     return code;
   }

@@ -91,14 +91,17 @@ final class QueryOptions {
     }
     if (formWords != null) {
       form = Form.fill(peer, formWords);
-      return new Source(formWords.getFirst(), form.query(peer));
+      return new Source(formWords.getFirst(), "");
     }
     return file != null ? Source.read(file) : new Source("query", requireNonNull(text));
   }
 
   Query query(String text) {
     Query query =
-        Query.of(text).within(deadline).asOf(versions).on(today == null ? null : date(today));
+        (form == null ? Query.of(text) : form.query())
+            .within(deadline)
+            .asOf(versions)
+            .on(today == null ? null : date(today));
     for (var parameter : parameters.entrySet()) {
       String[] nameAndKind = parameter.getKey().split(":", 2);
       String kind = nameAndKind.length > 1 ? nameAndKind[1] : "text";

@@ -54,6 +54,12 @@ public final class WhyCommand implements Callable<Integer> {
     PeerClient peer = target.connect();
     Source source = options.source(peer);
     Query query = options.query(source.text());
+    if (options.form instanceof Form form && form.hasTotals()) {
+      // A total has no proof, but each line that goes into it has.
+      Query lines = Query.ofForm(query.form() + ".query").with(query.parameters());
+      lines = lines.within(query.deadline()).asOf(query.versions()).on(query.today());
+      return prove(peer, lines, peer.ask(lines, Verdicts::reportWaiting), wanted);
+    }
     return prove(peer, query, source.send(_ -> peer.ask(query, Verdicts::reportWaiting)), wanted);
   }
 

@@ -7,13 +7,16 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.form.Form;
 import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
 /**
  * The body of a request that holds a query.
  *
+ * @param form null unless the body names one in place of a query. The query is then the form's.
  * @param parameters the value of each {@code $name} in the query
  * @param today the date that the body gives, or else the date in UTC on which it was read
  * @param profile whether the verdict should say what each peer did
@@ -21,6 +24,7 @@ import org.peerlog.value.Value;
  */
 public record QueryRequest(
     String query,
+    @Nullable Form form,
     Map<String, Value> parameters,
     Duration deadline,
     Map<String, Long> asOf,
@@ -32,12 +36,14 @@ public record QueryRequest(
   private static final String EXAMPLE =
       "{\"query\": \"?- part(P).\", \"deadline_ms\": 10000, \"as_of\": {\"acme\": 7}}";
 
-  public static QueryRequest read(byte[] body) {
-    return JsonInput.read(body, EXAMPLE, QueryRequest::read);
+  public static QueryRequest read(byte[] body, BiFunction<String, Map<String, Value>, Form> forms) {
+    return JsonInput.read(body, EXAMPLE, in -> read(in, forms));
   }
 
-  private static QueryRequest read(JsonInput in) throws IOException {
+  private static QueryRequest read(JsonInput in, BiFunction<String, Map<String, Value>, Form> forms)
+      throws IOException {
     String query = null;
+    String formName = null;
     Map<String, Value> parameters = Map.of();
     Duration deadline = DEFAULT_DEADLINE;
     Map<String, Long> asOf = Map.of();
@@ -47,6 +53,7 @@ public record QueryRequest(
     for (String field = in.nextField(); field != null; field = in.nextField()) {
       switch (field) {
         case "query" -> query = in.text();
+        case "form" -> formName = in.text();
         case "parameters" -> parameters = parameters(in);
         case "deadline_ms" -> deadline = Duration.ofMillis(in.number(1, MAX_DEADLINE.toMillis()));
         case "as_of" -> asOf = versions(in);
@@ -56,10 +63,15 @@ public record QueryRequest(
         default -> throw in.unknownField();
       }
     }
-    if (query == null) {
-      throw in.invalid("the body has no query");
+    if (formName != null && query == null) {
+      Form form = forms.apply(formName, parameters);
+      return new QueryRequest(form.query(), form, Map.of(), deadline, asOf, today, profile, row);
     }
-    return new QueryRequest(query, parameters, deadline, asOf, today, profile, row);
+    if (query == null || formName != null) {
+      throw in.invalid(
+          query == null ? "the body has no query" : "give a query or a form, not both");
+    }
+    return new QueryRequest(query, null, parameters, deadline, asOf, today, profile, row);
   }
 
   private static Map<String, Value> parameters(JsonInput in) throws IOException {

@@ -3,8 +3,11 @@ package org.peerlog.http.query;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
+import org.peerlog.form.Form;
+import org.peerlog.form.Summary;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.language.Program;
@@ -58,6 +61,13 @@ sealed interface CheckedQuery {
                 planner.prepare(question.query(), evidence, current, mayRead);
                 return planner;
               });
+    }
+
+    /** Null unless it is a form whose rows are worked out from its query's. */
+    @Nullable Summary summary(Call call) {
+      return request.form() instanceof Form form
+          ? form.summary(call.peer().name(), request.today(), call.exchange().memory())
+          : null;
     }
 
     List<String> columns() {

@@ -16,6 +16,8 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.form.Judgement;
+import org.peerlog.form.Summary;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.Refusal;
@@ -46,6 +48,9 @@ final class Prover {
   /** Fails with a {@link Refusal} if the row is not in the answer, or if that can't be told. */
   Future<Value> prove(Value[] row) {
     Question question = checked.askedIn(call);
+    if (checked.summary(call) instanceof Summary summary) {
+      return proveJudged(question, summary, row);
+    }
     Query query = question.query();
     if (row.length != query.columns().size()) {
       throw Refusal.invalid(
@@ -64,6 +69,34 @@ final class Prover {
     }
     // A row that is true may still be beyond the limit, and so not in the answer.
     return proveIfFound(question, row);
+  }
+
+  /** Works out the form again, and proves that the row's part is reached and has that evidence. */
+  private Future<Value> proveJudged(Question question, Summary summary, Value[] row) {
+    if (!(summary instanceof Judgement judgement)) {
+      throw Refusal.invalid(
+          "a total has no proof; add `.query` to the form's name to prove a line");
+    }
+    return findThen(
+        question,
+        found -> {
+          judgement.add(Row.of(found));
+          return true;
+        },
+        (pinned, _) ->
+            call.exchange()
+                .compute(checked.request().deadline(), () -> grounds(judgement, row))
+                .compose(
+                    grounds ->
+                        proveTrue(
+                            pinned.about(grounds, pinned.asOf(), false), Arrays.copyOf(row, 2))));
+  }
+
+  private Query grounds(Judgement judgement, Value[] row) {
+    if (judgement.grounds(row) instanceof String text) {
+      return Query.parse(text, checked.program(), call.isOwner());
+    }
+    throw notInAnswer();
   }
 
   /**
@@ -162,9 +195,9 @@ final class Prover {
 
                     @Override
                     public void rows(List<Row> rows) {
-                      for (int i = 0; first == null && i < rows.size(); i++) {
+                      for (int i = 0; !result.isDone() && i < rows.size(); i++) {
                         Value[] row = rows.get(i).values(width);
-                        first = isWanted.test(row) ? row : null;
+                        first = isWanted.test(row) && first == null ? row : first;
                       }
                       if (first != null
                           && question.wantsProof()
@@ -207,11 +240,15 @@ final class Prover {
             });
   }
 
+  private static Refusal notInAnswer() {
+    return Refusal.notFound(
+        "that row is not in the answer; to prove a row of an earlier answer, give its versions as"
+            + " as_of, and its today");
+  }
+
   private static Refusal refusal(Verdict verdict) {
     if (verdict.isComplete()) {
-      return Refusal.notFound(
-          "that row is not in the answer; to prove a row of an earlier answer, give its versions as"
-              + " as_of, and its today");
+      return notInAnswer();
     }
     Missing missing = verdict.missing().getFirst();
     String message =

@@ -1,23 +1,31 @@
 package org.peerlog.http.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Future;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.form.Form;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.DeadlineException;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.QueryRequest;
+import org.peerlog.language.Program;
 import org.peerlog.language.Query;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
+import org.peerlog.value.Value;
 
 /** Reads a request's query, waiting a moment if need be for the version that it names. */
-final class QueryChecker {
+public final class QueryChecker {
   /** A version from the other copy's verdict may be a moment from being readable at this one. */
   private static final Duration PIN_PATIENCE = Duration.ofMillis(500);
 
@@ -30,18 +38,47 @@ final class QueryChecker {
   private static final long COPIES_WHILE_PARSING = 8;
 
   private final Bodies bodies;
+  private final JsonNode savedQueries;
+  private final Supplier<Directory> directory;
 
   /**
    * @param checked null if the version can't be read yet
    */
   private record Attempt(QueryRequest request, @Nullable CheckedQuery checked) {}
 
-  QueryChecker(Bodies bodies) {
+  public QueryChecker(Bodies bodies, JsonNode savedQueries, Supplier<Directory> directory) {
     this.bodies = bodies;
+    this.savedQueries = savedQueries;
+    this.directory = directory;
   }
 
   Future<?> check(Call call, Function<CheckedQuery, Future<?>> use) {
-    return bodies.read(call.exchange(), QueryRequest::read, request -> persist(call, request, use));
+    return bodies.read(
+        call.exchange(),
+        body -> QueryRequest.read(body, this::form),
+        request -> persist(call, request, use));
+  }
+
+  private Form form(String name, Map<String, Value> values) {
+    try {
+      return new Form(savedQueries, name, values, directory.get());
+    } catch (IllegalArgumentException e) {
+      throw Refusal.invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A form's asker has not seen its text, so a place in that would tell them nothing. */
+  private static Query parse(Call call, QueryRequest request, Program program) {
+    try {
+      return Query.parse(request.query(), program, call.isOwner(), request.parameters());
+    } catch (InvalidException e) {
+      if (request.form() instanceof Form form) {
+        throw Refusal.invalid(
+            "the form `%s` does not fit the rules of %s (`peerlog rules standard` prints those that the standard forms need): %s"
+                .formatted(form.name(), call.peer().name(), e.diagnostic().problem()));
+      }
+      throw e;
+    }
   }
 
   /** For a route with no verdict in which to say that the version is gone. */
@@ -68,8 +105,7 @@ final class QueryChecker {
           case Reading.Ready(Snapshot snapshot) ->
               new CheckedQuery.Sound(
                   request,
-                  Query.parse(
-                      request.query(), snapshot.program(), call.isOwner(), request.parameters()),
+                  parse(call, request, snapshot.program()),
                   snapshot.program(),
                   snapshot.currentProgram());
           case Reading.VersionGone(String detail) ->

@@ -8,10 +8,12 @@ import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.http.exchange.Bodies;
+import org.peerlog.form.FormAnswer;
+import org.peerlog.form.Summary;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.DeadlineException;
 import org.peerlog.http.exchange.Exchange;
@@ -28,9 +30,10 @@ public final class QueryRoutes {
   private final QueryChecker checker;
   private final AnswerStream.Shared streams;
 
-  public QueryRoutes(Queries queries, Bodies bodies, HttpLimits limits, MeterRegistry metrics) {
+  public QueryRoutes(
+      Queries queries, QueryChecker checker, HttpLimits limits, MeterRegistry metrics) {
     this.queries = queries;
-    this.checker = new QueryChecker(bodies);
+    this.checker = checker;
     this.streams =
         new AnswerStream.Shared(
             limits.patience(),
@@ -70,18 +73,26 @@ public final class QueryRoutes {
     if (call.exchange().memory().shouldHoldBack()) {
       throw Refusal.outOfMemory();
     }
+    Summary summary = checked.summary(call);
+    List<String> columns = summary == null ? checked.columns() : summary.columns();
+    Duration lastRowBy = checked.request().deadline().plus(AnswerStream.GRACE.dividedBy(2));
+    BooleanSupplier isLate = () -> call.exchange().sinceArrival().compareTo(lastRowBy) > 0;
     return call.exchange()
         .await(queries.admit(checked.askedIn(call)))
+        .map(
+            admission ->
+                summary != null && admission instanceof Queries.Admitted admitted
+                    ? new FormAnswer(admitted, summary, call.peer().name(), isLate)
+                    : admission)
         .compose(
             admission ->
                 switch (admission) {
                   case Queries.Admitted admitted when CsvAnswer.isWanted(call) ->
-                      new CsvAnswer(call, checked.request(), checked.columns(), streams)
+                      new CsvAnswer(call, checked.request(), columns, streams)
                           .start(admitted)
                           .mapEmpty();
                   case Queries.Admitted admitted -> {
-                    new AnswerStream(call, checked.request(), checked.columns(), streams)
-                        .start(admitted);
+                    new AnswerStream(call, checked.request(), columns, streams).start(admitted);
                     yield Future.succeededFuture();
                   }
                   case Queries.Busy(Duration retryAfter) -> throw Refusal.busy(retryAfter);
@@ -116,6 +127,9 @@ public final class QueryRoutes {
         .compose(
             explanation -> {
               ObjectNode reply = Json.object().put("plan", explanation.plan());
+              if (checked.request().form() != null) {
+                reply.put("query", checked.request().query());
+              }
               explanation.warnings().forEach(reply.putArray("warnings")::add);
               return call.exchange().reply(reply);
             });

@@ -19,6 +19,7 @@ class AuditRecordTest {
       new AuditRecord(
           "a",
           "?- p(X, Y).",
+          null,
           Map.of(),
           "2027-01-04T00:00:00.000Z",
           null,
@@ -32,6 +33,7 @@ class AuditRecordTest {
       new AuditRecord(
           "a",
           "?- p(X, $n).",
+          null,
           Map.of("n", 3L),
           "2027-01-04T00:00:00.000Z",
           LocalDate.of(2026, 12, 1),

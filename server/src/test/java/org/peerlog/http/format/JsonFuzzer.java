@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.http.exchange.Refusal;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Write;
 import org.peerlog.value.Dates;
@@ -27,7 +28,15 @@ public final class JsonFuzzer {
   private JsonFuzzer() {}
 
   public static void fuzzerTestOneInput(byte[] body) throws IOException {
-    var _ = readOrRefuse(QueryRequest::read, body);
+    var _ =
+        readOrRefuse(
+            bytes ->
+                QueryRequest.read(
+                    bytes,
+                    (_, _) -> {
+                      throw Refusal.invalid("there are no forms");
+                    }),
+            body);
     var _ = readOrRefuse(TokenRequest::read, body);
     Write.Facts facts = readOrRefuse(FactsRequest::read, body);
     if (facts != null) {

@@ -1,11 +1,13 @@
-package org.peerlog.cli.query;
+package org.peerlog.form;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigDecimal;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.peerlog.value.Numeric;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
 
 class QuantityTotalsTest {
   @Test
@@ -38,14 +40,24 @@ class QuantityTotalsTest {
         .containsExactly("K no total: K contains itself", "bolt no total: K contains itself");
   }
 
+  @Test
+  void aTotalThatNoNumberCanHoldIsNotGiven() {
+    assertThat(totals("K wing 9000000000000", "wing rib 9000000000000", "rib glue 1"))
+        .containsExactly(
+            "glue no total: too large, or not a number",
+            "rib no total: too large, or not a number",
+            "wing 9000000000000");
+  }
+
   /** Each line is an assembly, a part and a quantity. */
   private static List<String> totals(String... lines) {
-    List<List<Object>> rows =
-        Stream.of(lines)
-            .map(line -> line.split(" ", 3))
-            .map(cell -> List.<Object>of(cell[0], "a", cell[1], "a", new BigDecimal(cell[2])))
-            .toList();
-    return new QuantityTotals("K", "a", rows)
-        .rows().stream().map(row -> row.get(0) + " " + row.get(2)).toList();
+    Value maker = Value.of("a");
+    var totals = new QuantityTotals(Value.of("K"), maker, JudgementTest.memory(1 << 20));
+    for (String line : lines) {
+      String[] cell = line.split(" ", 3);
+      Value quantity = requireNonNull(Numeric.parse(cell[2]));
+      totals.add(Row.of(Value.of(cell[0]), maker, Value.of(cell[1]), maker, quantity));
+    }
+    return totals.rows(List.of()).map(row -> row[0] + " " + row[2]).sorted().toList();
   }
 }

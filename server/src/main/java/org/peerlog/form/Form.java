@@ -1,0 +1,138 @@
+package org.peerlog.form;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Date;
+import org.peerlog.value.Int;
+import org.peerlog.value.Numeric;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/**
+ * One of a node's saved queries, with a value for each parameter. docs/console.md describes the
+ * fields of a saved query. Each value becomes a constant, so none can change the query's shape.
+ */
+public final class Form {
+  private static final Pattern STRING_COMMENT_OR_PARAMETER =
+      Pattern.compile("\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|\\$(\\w+)");
+
+  private final String name;
+  private final JsonNode saved;
+  private final Map<String, Value> values;
+  private final String query;
+  private final @Nullable EvidenceQuery evidence;
+
+  /**
+   * @param name a saved query's id. With {@code .query} after it, the form is that query as it is
+   *     written, and with {@code .edges} it is the query for the links of its picture.
+   * @throws IllegalArgumentException if there is no such form, or the values don't fit it
+   */
+  public Form(JsonNode savedQueries, String name, Map<String, Value> values, Directory members) {
+    this.name = name;
+    this.values = values;
+    String id = name.replaceFirst("\\.(query|edges)$", "");
+    saved =
+        savedQueries
+            .path("queries")
+            .valueStream()
+            .filter(each -> each.path("id").asText().equals(id))
+            .findFirst()
+            .orElseThrow(() -> invalid("is not among this node's saved queries"));
+    if (!values.keySet().containsAll(saved.path("parameters").findValuesAsText("name"))
+        || values.size() != saved.path("parameters").size()) {
+      throw invalid("takes the parameters " + saved.path("parameters").findValuesAsText("name"));
+    }
+    values.keySet().forEach(this::value); // Checks those that the query does not use.
+    String template = saved.at(name.equals(id + ".edges") ? "/picture/edges" : "/query").asText();
+    String filled =
+        STRING_COMMENT_OR_PARAMETER
+            .matcher(template)
+            .replaceAll(found -> Matcher.quoteReplacement(replacement(found.group(), members)));
+    evidence = has("judge") ? evidenceQuery(filled) : null;
+    query = evidence == null ? filled : evidence.text();
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** What the engine is asked. */
+  public String query() {
+    return query;
+  }
+
+  /** Null if the form's rows are those of its query. */
+  public @Nullable Summary summary(Text origin, Date today, MemoryAccount memory) {
+    if (evidence != null) {
+      Long days = saved.path("judge").has("days") ? whole(saved.at("/judge/days").asText()) : null;
+      return new Judgement(evidence, origin, today, days, memory);
+    }
+    return has("totals")
+        ? new QuantityTotals(value(saved.at("/totals/root").asText()), origin, memory)
+        : null;
+  }
+
+  private boolean has(String field) {
+    return saved.has(field) && saved.path("id").asText().equals(name);
+  }
+
+  private EvidenceQuery evidenceQuery(String filled) {
+    // The first `?-` that begins a line. A constant can't hold one, since it holds no line break.
+    List<String> halves = List.of(filled.strip().split("(?m)^\\?-|\\.\\z", 3));
+    if (halves.size() != 3) {
+      throw invalid("must have a query that ends with a line `?- body.`");
+    }
+    JsonNode judge = saved.path("judge");
+    return new EvidenceQuery(
+        halves.get(0),
+        halves.get(1),
+        judge.path("part").asText(),
+        judge.path("maker").asText(),
+        judge.has("root") ? value(judge.path("root").asText()) : null);
+  }
+
+  private String replacement(String token, Directory members) {
+    if (token.equals("$members")) {
+      return members.peers().stream()
+          .map(peer -> "is_member(" + constant(peer.name()) + ").")
+          .collect(joining(" "));
+    }
+    return token.startsWith("$") ? constant(value(token.substring(1))) : token;
+  }
+
+  private Value value(String parameter) {
+    for (JsonNode declared : saved.path("parameters")) {
+      if (declared.path("name").asText().equals(parameter)) {
+        return declared.path("type").asText().equals("int")
+            ? Value.of(whole(parameter))
+            : Value.of(String.valueOf(values.get(parameter)));
+      }
+    }
+    throw invalid("has no parameter " + parameter);
+  }
+
+  private long whole(String parameter) {
+    if (Numeric.parse(String.valueOf(values.get(parameter))) instanceof Int number) {
+      return number.value();
+    }
+    throw invalid("needs a whole number for " + parameter);
+  }
+
+  /** The value as it is written in a query. */
+  static String constant(Value value) {
+    return value instanceof Text ? TextNode.valueOf(value.toString()).toString() : value.toString();
+  }
+
+  private IllegalArgumentException invalid(String problem) {
+    return new IllegalArgumentException("the form `%.80s` %s".formatted(name, problem));
+  }
+}

@@ -1,0 +1,129 @@
+package org.peerlog.form;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Queries;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.api.Wait;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.value.Row;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
+
+/**
+ * Gives a query's rows to a {@link Summary}, and at the verdict gives the summary's to the client.
+ *
+ * <p>Invariant: if a row of either is dropped, then the verdict is incomplete. A summary that has
+ * lacked room for a row gives none, since that row might have overturned a pass.
+ */
+public final class FormAnswer implements Queries.Admitted, Queries.Client {
+  private static final int BATCH_BYTES = 64 << 10;
+
+  private final Queries.Admitted query;
+  private final Summary summary;
+  private final String origin;
+  private final BooleanSupplier isLate;
+  private volatile Queries.@Nullable Client client;
+  private volatile boolean isDropped;
+
+  /**
+   * @param isLate whether it is time to send the verdict, even if some rows have not been sent
+   */
+  public FormAnswer(Queries.Admitted query, Summary summary, Text origin, BooleanSupplier isLate) {
+    this.query = query;
+    this.summary = summary;
+    this.origin = origin.toString();
+    this.isLate = isLate;
+  }
+
+  @Override
+  public long queryId() {
+    return query.queryId();
+  }
+
+  @Override
+  public void start(Queries.Client listener) {
+    client = listener;
+    query.start(this);
+  }
+
+  @Override
+  public void cancel() {
+    isDropped = true;
+    query.cancel();
+  }
+
+  @Override
+  public void rows(List<Row> rows) {
+    try {
+      rows.forEach(summary::add);
+    } catch (MemoryLimitException e) {
+      isDropped = true;
+      throw e;
+    }
+  }
+
+  /** Summing up a million rows would hold up the query's worker. */
+  @Override
+  public void verdict(Verdict verdict) {
+    Thread.startVirtualThread(() -> deliver(verdict));
+  }
+
+  private void deliver(Verdict verdict) {
+    List<Missing> missing = new ArrayList<>(verdict.missing());
+    long delivered = 0;
+    try {
+      if (verdict.isComplete()) {
+        confirmed(); // So that the rows can leave while more are made.
+      }
+      Iterator<Value[]> rows = summary.rows(verdict.missing()).iterator();
+      while (!isDropped && rows.hasNext()) {
+        if (isLate.getAsBoolean()) {
+          missing.add(new Missing(origin, Missing.Reason.DEADLINE, "not every row was judged"));
+          break;
+        }
+        List<Row> batch = new ArrayList<>();
+        for (long bytes = 0; bytes < BATCH_BYTES && rows.hasNext(); ) {
+          batch.add(Row.of(rows.next()));
+          bytes += batch.getLast().length();
+        }
+        client().rows(batch);
+        delivered += batch.size();
+      }
+    } catch (MemoryLimitException _) {
+      isDropped = true;
+    }
+    if (isDropped) {
+      missing.add(new Missing(origin, Missing.Reason.LIMIT, "the form's rows filled its memory"));
+    }
+    Verdict.Stats stats = verdict.stats().withRows(delivered);
+    client()
+        .verdict(
+            new Verdict(missing, verdict.versions(), stats, verdict.work(), summary.isOrdered()));
+  }
+
+  @Override
+  public void refused(Queries.Busy busy) {
+    client().refused(busy);
+  }
+
+  @Override
+  public void confirmed() {
+    client().confirmed();
+  }
+
+  @Override
+  public void waiting(List<Wait> peers) {
+    client().waiting(peers);
+  }
+
+  private Queries.Client client() {
+    return requireNonNull(client);
+  }
+}
