@@ -251,6 +251,8 @@ class ConsoleAuditIT extends ConsoleFixture {
     assertThat(console.find("tr:has-text('part(id: text)') td").nth(1))
         .hasText(Integer.toString(parts));
     console.goTo("Disclosures");
+    // The page before has a Refresh button too, and a click on it would wait for ever.
+    assertThat(console.find("tr:has-text('part(id: text)')")).isHidden();
     // A query is logged some time after its verdict.
     console
         .page()
