@@ -11,12 +11,13 @@ const unlessGap = (cell) => (entry) => !isGap(entry) && cell(entry);
 const COLUMNS = [
   { title: "When", cell: ({ time }) => moment(time) },
   {
-    title: "Asked at",
+    title: "Called by",
     cell: (entry) =>
       isGap(entry)
         ? h("strong.flag", {}, `${entry.lost ? number(entry.lost) : "Some"} not logged`)
-        : visible(entry.origin),
+        : visible(entry.caller),
   },
+  { title: "Asked at", cell: unlessGap(({ origin }) => visible(origin)) },
   { title: "By", cell: unlessGap(({ asker }) => visible(asker)) },
   { title: "Relation", cell: unlessGap(({ relation }) => h("code", {}, visible(relation))) },
   { title: "Lookups", numeric: true, cell: unlessGap(({ bindings }) => number(bindings)) },

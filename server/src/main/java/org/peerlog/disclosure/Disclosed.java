@@ -5,10 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One line of a peer's disclosure log. */
 public sealed interface Disclosed {
-  /** What one query took from one relation. */
+  /** What one query took from one relation, through one peer's calls. */
   record Entry(
       long timeMillis,
       long query,
+      String caller,
       String origin,
       String asker,
       String relation,

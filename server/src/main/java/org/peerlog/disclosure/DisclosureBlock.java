@@ -19,7 +19,7 @@ import org.peerlog.value.ByteWriter;
 final class DisclosureBlock {
   static final int HEADER_BYTES = 1 + 4 + 4 + 8 + 4;
   private static final int CHECKSUM_AT = HEADER_BYTES - 4;
-  private static final byte FORMAT = 1;
+  private static final byte FORMAT = 2;
 
   private final long startMillis;
   private final ByteWriter body = new ByteWriter(256);
@@ -33,6 +33,7 @@ final class DisclosureBlock {
   void add(Disclosures.Disclosure disclosure, long nowMillis) {
     // The time is stored plus one, since zero marks a gap.
     body.putVarint(Math.max(0, nowMillis - startMillis) + 1).putLong(disclosure.query());
+    putName(disclosure.caller().name());
     putName(disclosure.origin().name());
     putName(disclosure.asker());
     putName(disclosure.relation());
@@ -79,6 +80,7 @@ final class DisclosureBlock {
                 : new Disclosed.Entry(
                     startMillis + time - 1,
                     in.getLong(),
+                    getName(in, names),
                     getName(in, names),
                     getName(in, names),
                     getName(in, names),

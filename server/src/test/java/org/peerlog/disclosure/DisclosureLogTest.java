@@ -113,12 +113,13 @@ class DisclosureLogTest {
 
   private static void record(DisclosureLog log, long first, int count) {
     for (long n = first; n < first + count; n++) {
-      log.record(new Disclosures.Disclosure(n, ACME, SMELT, "auditor" + n % 3, "source", n % 7, n));
+      log.record(
+          new Disclosures.Disclosure(n, ACME, ACME, SMELT, "auditor" + n % 3, "source", n % 7, n));
     }
   }
 
   private static Disclosed entry(long n) {
-    return new Disclosed.Entry(42, n, "smelt", "auditor" + n % 3, "source", n % 7, n);
+    return new Disclosed.Entry(42, n, "acme", "smelt", "auditor" + n % 3, "source", n % 7, n);
   }
 
   private static List<Disclosed> readAll(DisclosureLog log, int pageSize) throws IOException {

@@ -45,6 +45,22 @@ class DisclosuresTest {
   }
 
   @Test
+  void anEntryNamesThePeerWhoseRuleMadeTheCall() {
+    var chain =
+        new Peers(
+            "",
+            ".export fine. fine(1) :- price@d(_, P), P > 0.",
+            ".export via. via(P) :- price@d(bolt, P).",
+            ".export price. price(X, P) :- list(X, P). list(bolt, 3). list(nut, 4).");
+
+    assertThat(chain.asAuditor("?- fine@b(X), via@c(P).").rows()).containsExactly("1 3");
+
+    assertThat(chain.disclosedByCaller())
+        .containsExactlyInAnyOrder(
+            "a: b fine 1 1", "a: c via 1 0", "b: d price 1 2", "c: d price 1 1");
+  }
+
+  @Test
   void whatTheOwnerReadsThereIsNoDisclosure() {
     assertThat(peers.asOwner("?- stored(X). ").missing()).isEmpty();
     assertThat(peers.asOwner("?- mixed(X), chain(X, Y).").missing()).isEmpty();

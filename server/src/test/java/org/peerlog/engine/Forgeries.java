@@ -18,6 +18,7 @@ import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.Continuation;
+import org.peerlog.plan.Goal;
 import org.peerlog.value.Date;
 import org.peerlog.value.Row;
 
@@ -73,6 +74,10 @@ public final class Forgeries {
     var writer = new BatchWriter(new BufferPool(), memory);
     entries.accept(writer);
     return writer.finish();
+  }
+
+  public CallHeader header(CallHeader.Kind kind, Goal goal, ReturnAddress address) {
+    return headers.of(kind, goal, address);
   }
 
   /** That call's header, as another kind and with another continuation. */

@@ -2,6 +2,7 @@ package org.peerlog.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.store.Pin;
 import org.peerlog.value.Dates;
@@ -219,6 +221,21 @@ class LyingMemberTest {
     send(HONEST, batch -> batch.call(header, 1, 2, offer.tag(), row));
 
     assertIncompleteOr("1 b", "1 c");
+  }
+
+  @Test
+  void itCannotKeepWhatItTakesOutOfTheLogByNamingTheCalleeInTheReturnAddress() {
+    ask(BOTH);
+    Forgeries.Call call = callFor(HONEST);
+    var address = new ReturnAddress(LIAR + 1, 2, 0, LongList.of(), false, false, null);
+    CallHeader header = forge.header(CallHeader.Kind.FORWARD, call.header().goal(), address);
+    send(HONEST, batch -> batch.call(header, 1, 2, 0, call.row()));
+    peers.pass(5);
+    peers.origin().cancel(workFor(HONEST).query());
+    peers.release();
+    peers.pass(20);
+
+    assertThat(peers.disclosedByCaller()).contains("b: c p 1 1");
   }
 
   @Test

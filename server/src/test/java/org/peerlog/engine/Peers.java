@@ -69,7 +69,7 @@ final class Peers {
   private final Set<List<Integer>> probes = new HashSet<>();
   private BiPredicate<Integer, Integer> isHeld = (_, _) -> false;
   private final List<Delivery> held = new ArrayList<>();
-  private final List<String> disclosed = new ArrayList<>();
+  private final List<Disclosures.Disclosure> disclosed = new ArrayList<>();
   private IntPredicate isCongested = _ -> false;
   private IntPredicate lacksOrigin = _ -> false;
   private boolean othersServe = true;
@@ -161,7 +161,7 @@ final class Peers {
               () -> directoryAt(id),
               this::open,
               Planner::new,
-              this::log,
+              disclosed::add,
               limits,
               memories.getLast(),
               new ExpansionCache(1 << 16, node));
@@ -272,12 +272,16 @@ final class Peers {
 
   /** Each as "peer relation bindings tuples". */
   List<String> disclosed() {
-    return disclosed;
+    return disclosed.stream().map(Peers::describe).toList();
   }
 
-  private void log(Disclosures.Disclosure one) {
-    disclosed.add(
-        "%s %s %d %d".formatted(one.peer().name(), one.relation(), one.bindings(), one.tuples()));
+  /** The same, each after its caller's name. */
+  List<String> disclosedByCaller() {
+    return disclosed.stream().map(one -> one.caller().name() + ": " + describe(one)).toList();
+  }
+
+  private static String describe(Disclosures.Disclosure one) {
+    return "%s %s %d %d".formatted(one.peer().name(), one.relation(), one.bindings(), one.tuples());
   }
 
   boolean hasProbed(int from, int to) {

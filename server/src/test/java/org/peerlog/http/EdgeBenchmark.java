@@ -153,7 +153,14 @@ final class EdgeBenchmark {
               String relation = i % 2 == 0 ? "source" : "status";
               log.record(
                   new Disclosures.Disclosure(
-                      i / 100, peers.get(i % 64), origin, "auditor", relation, i % 50, i % 300));
+                      i / 100,
+                      peers.get(i % 64),
+                      origin,
+                      origin,
+                      "auditor",
+                      relation,
+                      i % 50,
+                      i % 300));
             }
             recorded.addAndGet(ROWS);
           });

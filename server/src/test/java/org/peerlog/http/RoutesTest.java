@@ -215,13 +215,15 @@ class RoutesTest {
         .containsExactly("primary", "replica");
     for (String asker : List.of("dana", "eli")) {
       api.disclosures.record(
-          new Disclosures.Disclosure(1, TwoCopies.ACME, TwoCopies.SMELT, asker, "e", 2, 3));
+          new Disclosures.Disclosure(
+              1, TwoCopies.ACME, TwoCopies.SMELT, TwoCopies.ACME, asker, "e", 2, 3));
     }
     JsonNode first = api.asOwner("GET /disclosures?limit=1", "").json();
     JsonNode second =
         api.asOwner("GET /disclosures?before=" + first.get("next").asText(), "").json();
     assertThat(first.findValuesAsText("asker")).containsExactly("eli");
     assertThat(second.findValuesAsText("asker")).containsExactly("dana");
+    assertThat(second.findValuesAsText("caller")).containsExactly("smelt");
     assertThat(second.has("next")).isFalse();
   }
 

@@ -43,7 +43,7 @@ public final class DisclosuresCommand implements Callable<Integer> {
             .reversed());
     Table.print(
         Screen.OUT,
-        List.of("Time", "Origin", "Asker", "Relation", "Bindings", "Tuples", "Query"),
+        List.of("Time", "Caller", "Origin", "Asker", "Relation", "Bindings", "Tuples", "Query"),
         lines.stream().limit(limit).map(DisclosuresCommand::row).toList());
     if (copies.size() == 1) {
       Screen.note(
@@ -56,7 +56,8 @@ public final class DisclosuresCommand implements Callable<Integer> {
   private static List<Object> row(JsonNode line) {
     return List.of(
         line.path("time").asText(),
-        line.path("origin").asText("(entries were lost here)"),
+        line.path("caller").asText("(entries were lost here)"),
+        line.path("origin").asText(),
         line.path("asker").asText(),
         line.path("relation").asText(),
         line.path("bindings").asLong(),

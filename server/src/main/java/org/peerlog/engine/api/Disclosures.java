@@ -8,12 +8,15 @@ import org.peerlog.directory.Peer;
  */
 public interface Disclosures {
   /**
+   * @param caller the peer whose rule or query made the calls. Unlike the origin, it is
+   *     authenticated.
    * @param bindings how many were asked about
    * @param tuples how many answers left the peer
    */
   record Disclosure(
       long query,
       Peer peer,
+      Peer caller,
       Peer origin,
       String asker,
       String relation,

@@ -194,6 +194,9 @@ final class CallRouter implements Router {
       return batch != null;
     }
     if (subqueries.ofOwnCall(header, caller, callee) instanceof Subquery subquery) {
+      if (caller.isQueryText()) {
+        tables.setCaller(from.id());
+      }
       if (caller.isQueryText() && subquery instanceof QueuedSubquery queued && queued.discloses()) {
         subquery.countRequest();
       }
@@ -255,6 +258,7 @@ final class CallRouter implements Router {
         throw new MalformedException("a peer's own call with another's return address");
       }
       lastCallee = callee;
+      tables.setCaller(callerId);
       if (subqueries.ofCall(limitEvidence(header, callerId), caller, callee)
           instanceof Subquery subquery) {
         subquery.countRequest();

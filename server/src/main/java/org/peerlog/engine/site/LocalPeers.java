@@ -1,5 +1,7 @@
 package org.peerlog.engine.site;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -105,28 +107,36 @@ final class LocalPeers {
     for (PeerTables each : peers.values()) {
       for (GoalTable table : each.tables()) {
         String relation = table.plan().goal().relation();
-        disclose(
-            queryId,
-            each.peer().peer(),
-            relation,
-            table.bindingsFromOthers(),
-            table.tuplesToOthers());
+        for (var entry : table.takenByCaller().int2ObjectEntrySet()) {
+          Peer caller = requireNonNull(directory.peer(entry.getIntKey()));
+          GoalTable.Taken taken = entry.getValue();
+          disclose(queryId, each.peer().peer(), caller, relation, taken.bindings(), taken.tuples());
+        }
       }
     }
     if (query.ownReads() instanceof OwnReads own) {
       for (OwnReads.Read read : own.totals()) {
-        disclose(queryId, query.origin(), read.relation(), read.bindings(), read.tuples());
+        Peer origin = query.origin();
+        disclose(queryId, origin, origin, read.relation(), read.bindings(), read.tuples());
       }
     }
   }
 
-  private void disclose(long queryId, Peer peer, String relation, long bindings, long tuples) {
+  private void disclose(
+      long queryId, Peer peer, Peer caller, String relation, long bindings, long tuples) {
     if (bindings > 0 || tuples > 0) {
       context
           .disclosures()
           .record(
               new Disclosures.Disclosure(
-                  queryId, peer, query.origin(), terms.token(), relation, bindings, tuples));
+                  queryId,
+                  peer,
+                  caller,
+                  query.origin(),
+                  terms.token(),
+                  relation,
+                  bindings,
+                  tuples));
     }
   }
 }

@@ -155,6 +155,7 @@ final class Subqueries {
   /** Whether what goes to that address is for another peer, or for an auditor. */
   private boolean discloses(PeerTables at, Plan plan, ReturnAddress address) {
     return address.peer() != at.peer().id()
+        || address.node() != tables.node()
         || (query.ownReads() instanceof OwnReads own && own.covers(plan, address.inbox()));
   }
 

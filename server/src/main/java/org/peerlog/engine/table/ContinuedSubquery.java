@@ -73,7 +73,7 @@ public final class ContinuedSubquery extends QueuedSubquery {
       return;
     }
     if (discloses) {
-      table.bindingsFromOthers++;
+      table.takenBy(address.peer()).bindings++;
     }
     if (isNegated && outcome == GoalTable.Outcome.EMPTY) {
       send(request, context.keptRow(request.kept));
@@ -88,7 +88,7 @@ public final class ContinuedSubquery extends QueuedSubquery {
   }
 
   private void send(Request request, Row row) {
-    countAnswer();
+    countAnswer(address.peer());
     long tag = request.tag ^ header.addressDigest();
     context.router.deliver(evaluator.peer(), address, address.continuationInbox(), tag, row);
   }

@@ -1,5 +1,7 @@
 package org.peerlog.engine.table;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
@@ -19,6 +21,7 @@ import org.peerlog.value.Row;
  */
 public class GoalTable implements Subgoal.Owner {
   private static final int TABLE_BYTES = 256;
+  private static final int CALLER_BYTES = 48;
 
   /** How much of a subgoal's answer was given by the time that {@link #evaluate} returned. */
   enum Outcome {
@@ -34,6 +37,20 @@ public class GoalTable implements Subgoal.Owner {
     }
   }
 
+  /** What one caller has taken from this table, for the disclosure log. */
+  public static final class Taken {
+    long bindings;
+    long tuples;
+
+    public long bindings() {
+      return bindings;
+    }
+
+    public long tuples() {
+      return tuples;
+    }
+  }
+
   final TableContext context;
   final Evaluator evaluator;
   final int level;
@@ -41,9 +58,8 @@ public class GoalTable implements Subgoal.Owner {
   /** Unique at this site, and above 0. */
   final int number;
 
-  // For the disclosure log.
-  long bindingsFromOthers;
-  long tuplesToOthers;
+  /** By caller. */
+  private final Int2ObjectMap<Taken> taken = new Int2ObjectOpenHashMap<>(0);
 
   private final LongList negated;
   private @Nullable CallTable @Nullable [] callTables;
@@ -69,12 +85,18 @@ public class GoalTable implements Subgoal.Owner {
     return level;
   }
 
-  public final long bindingsFromOthers() {
-    return bindingsFromOthers;
+  public final Int2ObjectMap<Taken> takenByCaller() {
+    return taken;
   }
 
-  public final long tuplesToOthers() {
-    return tuplesToOthers;
+  final Taken takenBy(int caller) {
+    Taken known = taken.get(caller);
+    if (known == null) {
+      context.memory.reserve(CALLER_BYTES);
+      known = new Taken();
+      taken.put(caller, known);
+    }
+    return known;
   }
 
   /** Evaluates a query's body, whose answers are the query's rows. */

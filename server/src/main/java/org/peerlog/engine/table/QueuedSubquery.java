@@ -55,7 +55,7 @@ public abstract class QueuedSubquery implements Subquery {
 
   @Override
   public void countRequest() {
-    table.bindingsFromOthers++;
+    table.takenBy(context.caller).bindings++;
   }
 
   public final boolean discloses() {
@@ -72,7 +72,7 @@ public abstract class QueuedSubquery implements Subquery {
 
   /** Sends one answer of a request on its way. */
   void reply(Request request, Row answer) {
-    countAnswer();
+    countAnswer(request.caller);
     context.router.answer(evaluator.peer(), header, request.tag, answer);
   }
 
@@ -93,9 +93,9 @@ public abstract class QueuedSubquery implements Subquery {
     return table.evaluate(bindingOf(context.keptRow(request.kept)), request.hash, request);
   }
 
-  final void countAnswer() {
+  final void countAnswer(int caller) {
     if (discloses) {
-      table.tuplesToOthers++;
+      table.takenBy(caller).tuples++;
     }
   }
 
@@ -114,6 +114,9 @@ public abstract class QueuedSubquery implements Subquery {
   final class Request extends Subgoal implements Task {
     final int kept;
     final long hash;
+
+    /** Is passed on to its tail calls within this peer, whose answers go to the same place. */
+    final int caller = context.caller;
 
     /** What its answers are tagged with. */
     long tag;
@@ -148,14 +151,16 @@ public abstract class QueuedSubquery implements Subquery {
     @Override
     public void forward(int callSite, Arguments arguments) {
       TailCall call = tailCall(callSite);
+      context.caller = caller;
       context.router.call(evaluator, call.callee, call.header, tag, arguments);
     }
 
     @Override
     public void answerAndForward(int callSite, Arguments arguments) {
       TailCall call = tailCall(callSite);
+      context.caller = caller;
       if (context.router.offerAndCall(evaluator, call.callee, call.header, tag, arguments)) {
-        countAnswer();
+        countAnswer(caller);
       } else {
         super.answerAndForward(callSite, arguments);
       }

@@ -28,6 +28,9 @@ public final class TableContext {
 
   int goalTables;
 
+  /** The peer that the next binding is to be logged against. */
+  int caller;
+
   private final Row view = new Row();
 
   public TableContext(
@@ -51,6 +54,11 @@ public final class TableContext {
     this.bindings = new RowSet(memory);
   }
 
+  /** Says whose rule or query gives the bindings that follow, for the disclosure log. */
+  public void setCaller(int peer) {
+    caller = peer;
+  }
+
   /** Gets ready for a batch of about so many bindings. */
   public void prefetch(int bindingCount) {
     bindings.prefetch(bindingCount);
@@ -63,6 +71,10 @@ public final class TableContext {
    */
   Row keptRow(int kept) {
     return bindings.row(RowSet.numberOf(kept), view);
+  }
+
+  public int node() {
+    return node;
   }
 
   public MemoryAccount memory() {

@@ -58,6 +58,7 @@ public final class DisclosureRoute {
                 .addObject()
                 .put("time", time(entry.timeMillis()))
                 .put("query", HexFormat.of().toHexDigits(entry.query()))
+                .put("caller", entry.caller())
                 .put("origin", entry.origin())
                 .put("asker", entry.asker())
                 .put("relation", entry.relation())
