@@ -173,11 +173,11 @@ class LyingMemberTest {
   /** Here b is given the tag, as it would be if c also forwarded the call to it. */
   @Test
   void itCannotSayThatAnotherPeerHasFinished() {
-    ask("at(b). at(c). ?- at(S), N = count { X : p@S(X) }.");
+    ask("at(b). at(c). ?- at(S), not p@S(1).");
     Forgeries.Call call = callFor(HONEST);
     answerOrigin(batch -> batch.complete(call.address().inbox(), call.tag()));
 
-    assertIncompleteOr("b 0", "c 1");
+    assertIncompleteOr("b");
   }
 
   @Test

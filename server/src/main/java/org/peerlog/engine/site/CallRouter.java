@@ -162,8 +162,8 @@ final class CallRouter implements Router {
   }
 
   @Override
-  public boolean hosts(int host, Row name) {
-    return directory.peer(name) instanceof Peer peer && peer.livesOn(host);
+  public boolean mayHost(int host, Row name) {
+    return !(directory.peer(name) instanceof Peer peer) || peer.livesOn(host);
   }
 
   @Override

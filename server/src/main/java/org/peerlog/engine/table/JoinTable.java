@@ -148,7 +148,7 @@ final class JoinTable extends CallTable {
 
     @Override
     public boolean accepts(int sender, Row answer) {
-      return context.router.hosts(sender, continuation.peerIn(answer, view));
+      return context.router.mayHost(sender, continuation.peerIn(answer, view));
     }
 
     @Override

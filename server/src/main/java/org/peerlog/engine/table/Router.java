@@ -34,8 +34,10 @@ public interface Router {
 
   void complete(PeerContext from, ReturnAddress address, long tag);
 
-  /** Whether that node has a copy of the peer with this name. */
-  boolean hosts(int node, Row peerName);
+  /**
+   * False if the directory puts that peer elsewhere. One that it lacks may have joined just now.
+   */
+  boolean mayHost(int node, Row peerName);
 
   /** A row of the query's own answer. */
   void row(Row row);
