@@ -38,6 +38,17 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     return run;
   }
 
+  static Coverage ofLies(List<Audit> audits, Liar liar) {
+    var run = new Coverage(new TreeMap<>(), 0);
+    for (Audit audit : audits) {
+      if (liar.hasLiedTo(audit.id) && audit.verdict instanceof Verdict verdict) {
+        run.count(verdict.isComplete() ? "lied to, and complete" : "lied to, and incomplete", 1);
+        liar.liesTo(audit.id).forEach(lie -> run.count("lies: " + lie, 1));
+      }
+    }
+    return run;
+  }
+
   private void add(Audit audit) {
     count("queries", 1);
     count("rows", audit.rows.size());

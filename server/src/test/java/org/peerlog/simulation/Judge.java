@@ -46,12 +46,16 @@ record Judge(
         verdict.stats().rows() == (audit.question.wantsProof() ? audit.proofs : audit.rows).size(),
         "rows are miscounted",
         audit.rows.size());
-    if (verdict.isComplete()) {
+    Liar liar = network.liar != null && network.liar.hasLiedTo(audit.id) ? network.liar : null;
+    if (verdict.isComplete() && liar == null) {
       var inFlight = wiretap.inFlight(audit.id, verdict.stats().attempts() - 1);
       audit.require(inFlight.isEmpty(), "done while messages were in flight", inFlight);
     }
     Map<Text, PeerState> states = statesAt(audit, verdict);
-    checkRows(audit, verdict, states);
+    // A liar may make a call that an honest caller would be denied, and so add to a failed query.
+    if (liar == null || verdict.isComplete()) {
+      checkRows(audit, verdict, states);
+    }
     audit.proofs.stream()
         .limit(PROOFS_JUDGED)
         .forEach(proof -> ProofJudge.judge(audit, states, proof));
@@ -59,8 +63,19 @@ record Judge(
         verdict.missing().stream().anyMatch(each -> each.reason() == Missing.Reason.NO_MODE);
     var patterns = new CallPatterns(audit.question.query(), missesMode ? programs() : List.of());
     for (Missing missing : verdict.missing()) {
-      audit.require(isJust(audit, missing, patterns), "the blame is unjust", missing);
+      boolean isExcused = liar != null && isTheLiars(audit, missing, liar);
+      audit.require(isExcused || isJust(audit, missing, patterns), "the blame is unjust", missing);
     }
+  }
+
+  /** Whether an entry is about the liar's own peer, or names its node, or need not. */
+  private boolean isTheLiars(Audit audit, Missing missing, Liar liar) {
+    if (consortium.directory.peer(Value.of(missing.peer())) instanceof Peer peer
+        && peer.livesOn(liar.node)) {
+      return true;
+    }
+    audit.require(!missing.detail().contains(Liar.WORDS), "a liar speaks for another", missing);
+    return !liar.isTraceable(audit.id) || missing.detail().contains("node n" + liar.node + ",");
   }
 
   private Map<Text, PeerState> statesAt(Audit audit, Verdict verdict) {

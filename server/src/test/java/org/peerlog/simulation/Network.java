@@ -85,7 +85,8 @@ final class Network {
       link(to.id, from.id).key = from.incarnation();
     }
 
-    void send(byte[] frame) {
+    void send(byte[] honest) {
+      byte[] frame = liar == null ? honest : liar.onSend(from.id, to.id, honest);
       used = true;
       Wiretap.Passage passage = wiretap.sent(from.id, to.id, frame);
       if (dice.chance(lossRate) || (down && dice.chance(0.5))) {
@@ -113,7 +114,8 @@ final class Network {
               Link back = link(to.id, from.id);
               back.used = true;
               back.broken |= from.incarnation() != sender;
-              to.receive(from.id, frame.clone(), passage::arrived);
+              byte[] received = liar != null && liar.node == to.id ? liar.onReceive(frame) : frame;
+              to.receive(from.id, received.clone(), passage::arrived);
             } else if (from.incarnation() == sender) {
               drop();
             }
@@ -193,6 +195,7 @@ final class Network {
   final List<SimulatedNode> nodes = new ArrayList<>();
   final long latency;
   double lossRate;
+  @Nullable Liar liar;
 
   private final Scheduler scheduler;
   private final Wiretap wiretap;

@@ -44,6 +44,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--modes", description = "Add modes to the programs.")
   boolean modes;
 
+  @Option(names = "--liar", description = "Have one node break the protocol.")
+  boolean liar;
+
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -75,12 +78,7 @@ final class Simulate implements Callable<Integer> {
       }
       try {
         double before = seconds();
-        Coverage run =
-            modes
-                ? Simulation.runWithModes(first + n, proofs, trace)
-                : proofs
-                    ? Simulation.runWithProofs(first + n, trace)
-                    : Simulation.run(first + n, trace);
+        Coverage run = run(first + n);
         coverage.accumulateAndGet(run, Coverage::plus);
         if (seconds() - before > SLOW_SECONDS) {
           System.out.printf(
@@ -94,6 +92,16 @@ final class Simulate implements Callable<Integer> {
     }
   }
 
+  private Coverage run(long seed) {
+    if (liar) {
+      return Simulation.runWithLiar(seed, trace);
+    }
+    if (modes) {
+      return Simulation.runWithModes(seed, proofs, trace);
+    }
+    return proofs ? Simulation.runWithProofs(seed, trace) : Simulation.run(seed, trace);
+  }
+
   private boolean isWanted(long n) {
     if (trace) {
       return n == 0;
@@ -104,7 +112,7 @@ final class Simulate implements Callable<Integer> {
   private synchronized void report(long seed, Throwable failure) {
     System.out.printf(
         "Seed %d FAILED: %s%nReplay it with: tools/simulate %1$d --trace%3$s%n",
-        seed, failure, proofs ? " --proofs" : "");
+        seed, failure, liar ? " --liar" : proofs ? " --proofs" : "");
     if (trace || failure.getCause() != null || !(failure instanceof AssertionError)) {
       failure.printStackTrace(System.out);
     }

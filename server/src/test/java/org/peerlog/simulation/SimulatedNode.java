@@ -19,6 +19,7 @@ import org.peerlog.plan.compiler.Planner;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.Seals;
+import org.peerlog.value.MalformedException;
 
 /** One process: an engine, the worker that turns it, and a clock that agrees with no other. */
 final class SimulatedNode implements EngineHost, Links, Seals {
@@ -116,6 +117,17 @@ final class SimulatedNode implements EngineHost, Links, Seals {
         running -> {
           onArrival.run();
           running.receive(from, frame);
+        });
+  }
+
+  void receiveLie(int from, byte[] frame) {
+    handle(
+        running -> {
+          try {
+            running.receive(from, frame);
+          } catch (MalformedException refused) {
+            // A worker counts it and goes on.
+          }
         });
   }
 

@@ -86,6 +86,15 @@ final class Simulation {
         .run();
   }
 
+  /** One node breaks the protocol. */
+  static Coverage runWithLiar(long seed, boolean tracing) {
+    var run = new Simulation(seed, Workload::draw, /* proving= */ false, tracing);
+    var liar =
+        new Liar(run.scheduler, run.network, run.consortium.directory, new Dice(seed + (1L << 40)));
+    run.network.liar = liar;
+    return run.run().plus(Coverage.ofLies(run.audits, liar));
+  }
+
   /** The seed chooses everything but the rules, facts and queries. */
   static Coverage run(long seed, Workload workload) {
     return new Simulation(seed, _ -> workload, /* proving= */ false, /* tracing= */ false).run();
@@ -254,7 +263,10 @@ final class Simulation {
   private void checkThatAllIsFreed() {
     scheduler.runUntil(scheduler.now() + Network.LATEST_ECHO, network::isQuiet);
     long limit =
-        scheduler.now() + (nemesis.weather == Nemesis.Weather.FAIR ? 0 : 2 * Judge.TIME_ENOUGH);
+        scheduler.now()
+            + (nemesis.weather == Nemesis.Weather.FAIR && network.liar == null
+                ? 0
+                : 2 * Judge.TIME_ENOUGH);
     do {
       scheduler.runUntil(scheduler.now() + SECOND, () -> false);
     } while (scheduler.now() < limit && !network.nodes.stream().allMatch(SimulatedNode::isEmpty));

@@ -42,6 +42,20 @@ class SimulationTest {
   }
 
   @Test
+  void aMemberThatLiesNeverGetsACompleteAnswerThatIsWrong() {
+    Coverage coverage =
+        LongStream.range(0, 300)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithLiar(seed, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("lied to, and complete")).isGreaterThan(200);
+    for (Liar.Lie lie : Liar.Lie.values()) {
+      assertThat(coverage.counts()).containsKey("lies: " + lie);
+    }
+  }
+
+  @Test
   @Tag("long")
   void andOnManyMoreSeedsWhichMeetEveryReasonForAnIncompleteAnswer() {
     Coverage coverage = run(300, 3000);

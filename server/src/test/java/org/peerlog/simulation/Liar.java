@@ -1,0 +1,405 @@
+package org.peerlog.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.Forgeries;
+import org.peerlog.engine.Forgeries.Call;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.wire.Batch;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.plan.Continuation;
+import org.peerlog.simulation.workload.Dice;
+import org.peerlog.store.Pin;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.Dates;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/**
+ * One node that breaks the protocol with well-formed frames. Its engine answers truthfully for its
+ * own peers, and it lies only about others. So a complete answer must still be exactly the
+ * fixpoint, and the usual oracle can judge it.
+ *
+ * <p>It is stronger than a real member. It reads every frame between other nodes as that is sent,
+ * and its own frames take no time. It lacks only the tags of other peers' calls: it answers under a
+ * guess of those.
+ */
+final class Liar {
+  static final String WORDS = "the liar's own words";
+
+  enum Lie {
+    /** Sends what only the origin may. */
+    POSE_AS_ORIGIN,
+    /** Reports failures and faults of others. */
+    ACCUSE,
+    /** Reports that it consumed a message for another node. */
+    CONSUME,
+    /** Sends, or reports, a message with the id of another sender's. */
+    REUSE_ID,
+    /** Opens a site first, with another date, versions or route. */
+    ALTER_TERMS,
+    /** Reports an old version of a peer that lives elsewhere. */
+    REPORT_VERSION,
+    /** Sends answers and edges for a call to another peer. */
+    ANSWER,
+    /** Says that a call to another peer is complete, or has that peer say so. */
+    COMPLETE,
+    /** Makes a call that resembles an honest one, so that the latter may be dropped as a repeat. */
+    CALL_FIRST,
+    /** Makes a site fail. */
+    BREAK_SITE
+  }
+
+  private record Key(long query, long attempt) {}
+
+  /** What it knows of one attempt, and has reported. */
+  private static final class Known {
+    final byte[] terms;
+    final int origin;
+    long site;
+    @Nullable Long enginesSite;
+    int[] waiting = {};
+
+    /** For each report that it has sent, the number of its engine's last report by then. */
+    final List<Integer> enginesReports = new ArrayList<>();
+
+    Known(byte[] terms, long site) {
+      this.terms = terms;
+      this.origin = Terms.decode(terms).route().originNode();
+      this.site = site;
+    }
+  }
+
+  /** A batch between two other nodes, on its way. */
+  private record Overheard(Known known, Message message, int from, int to, long id) {}
+
+  final int node;
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Directory directory;
+  private final Dice dice;
+  private final List<Lie> lies;
+  private final int ownPeer;
+  private final double eagerness;
+  private final int liesPerQuery;
+  private final Forgeries forge = new Forgeries();
+  private final Codec codec = new Codec();
+  private final Map<Key, Known> attempts = new HashMap<>();
+  private final Map<Long, List<Lie>> told = new HashMap<>();
+
+  Liar(Scheduler scheduler, Network network, Directory directory, Dice dice) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.directory = directory;
+    this.dice = dice;
+    Peer own = dice.pick(directory.peers());
+    ownPeer = own.id();
+    node = dice.chance(0.5) ? own.primary() : own.replica();
+    lies = dice.shuffled(List.of(Lie.values())).subList(0, dice.pick(1, 1, 1, 2, 4));
+    eagerness = dice.pick(10, 40, 100) / 100.0;
+    liesPerQuery = dice.pick(1, 1, 3, 10);
+  }
+
+  boolean hasLiedTo(long query) {
+    return told.containsKey(query);
+  }
+
+  List<Lie> liesTo(long query) {
+    return told.getOrDefault(query, List.of());
+  }
+
+  /** Whether the origin can trace to this node every failure that its lies to a query may cause. */
+  boolean isTraceable(long query) {
+    return Set.of(Lie.POSE_AS_ORIGIN, Lie.ACCUSE).containsAll(liesTo(query));
+  }
+
+  /** Sees every frame as it is sent, and returns the one that is to go in its place. */
+  byte[] onSend(int from, int to, byte[] frame) {
+    Message message = Codec.decode(frame);
+    var key = new Key(message.query(), message.attempt());
+    if (message instanceof Message.Opening opening
+        && opening.terms().length > 0
+        && !attempts.containsKey(key)) {
+      attempts.put(key, new Known(opening.terms(), dice.bits()));
+    }
+    if (!(attempts.get(key) instanceof Known known) || known.origin == node) {
+      return frame;
+    }
+    if (from == node) {
+      return message instanceof Message.Report report ? renumber(known, report) : frame;
+    }
+    if (message instanceof Message.Work work) {
+      overhear(new Overheard(known, message, from, to, work.id()), work.batch());
+    } else if (message instanceof Message.Bundle bundle) {
+      for (Message.SealedBatch each : bundle.sealedBatches()) {
+        if (each.node() != node) {
+          var in = new ByteReader(each.sealed());
+          in.getLong(); // The simulated seal.
+          overhear(new Overheard(known, message, each.node(), to, each.id()), in.getBytes());
+        }
+      }
+    }
+    return frame;
+  }
+
+  /** Its engine is told of releases in the numbers of its own reports. */
+  byte[] onReceive(byte[] frame) {
+    if (Codec.decode(frame) instanceof Message.Release release
+        && attempts.get(new Key(release.query(), release.attempt())) instanceof Known known
+        && release.throughReport() < known.enginesReports.size()) {
+      int through = Math.max(0, known.enginesReports.get(release.throughReport()));
+      return codec.encode(
+          new Message.Release(
+              release.query(), release.attempt(), release.id(), release.level(), through));
+    }
+    return frame;
+  }
+
+  /** Its engine's reports and its lies are one sequence. A restart of its own it does not hide. */
+  private byte[] renumber(Known known, Message.Report report) {
+    if (known.enginesSite != null && known.enginesSite != report.site()) {
+      known.site = dice.bits();
+    }
+    known.enginesSite = report.site();
+    known.waiting = report.waiting();
+    known.enginesReports.add(report.sequence());
+    int sequence = known.enginesReports.size() - 1;
+    return codec.encode(Forgeries.Report.copyOf(report).build(report, known.site, sequence));
+  }
+
+  private void overhear(Overheard heard, byte[] batch) {
+    long query = heard.message.query();
+    if (heard.to == node
+        || !network.nodes.get(node).isRunning()
+        || liesTo(query).size() >= liesPerQuery
+        || !dice.chance(eagerness)) {
+      return;
+    }
+    Lie lie = dice.pick(lies);
+    List<Call> calls =
+        forge.callsIn(batch).stream()
+            .filter(call -> !requireNonNull(directory.peer(call.callee())).livesOn(node))
+            .toList();
+    if (tell(lie, heard, calls)) {
+      told.computeIfAbsent(query, _ -> new ArrayList<>()).add(lie);
+      scheduler.trace(() -> "LIE %s by n%d, about %x".formatted(lie, node, heard.id));
+    }
+  }
+
+  /** Returns false if this batch gives no chance for that lie. */
+  private boolean tell(Lie lie, Overheard heard, List<Call> calls) {
+    switch (lie) {
+      case POSE_AS_ORIGIN -> poseAsOrigin(heard);
+      case ACCUSE -> accuse(heard);
+      case CONSUME -> report(heard, it -> it.consumed.add(Message.nameOf(heard.from, heard.id)));
+      case REUSE_ID -> reuseId(heard);
+      case ALTER_TERMS -> alterTerms(heard);
+      case REPORT_VERSION -> {
+        var work = new Message.PeerWork(dice.pick(directory.peers()).id(), 1, 1, 0, 0);
+        if (requireNonNull(directory.peer(work.peer())).livesOn(node)) {
+          return false;
+        }
+        report(heard, it -> it.peers.add(work));
+      }
+      case BREAK_SITE -> send(heard, heard.to, dice.bits(), new byte[] {-1});
+      case ANSWER -> {
+        return !calls.isEmpty() && answer(heard, dice.pick(calls));
+      }
+      case COMPLETE -> {
+        return !calls.isEmpty() && complete(heard, dice.pick(calls));
+      }
+      case CALL_FIRST -> {
+        return !calls.isEmpty() && callFirst(heard, dice.pick(calls));
+      }
+    }
+    return true;
+  }
+
+  private void poseAsOrigin(Overheard heard) {
+    long query = heard.message.query();
+    long attempt = heard.message.attempt();
+    var old = directory.peers().stream().map(peer -> new Message.Version(peer.id(), 1)).toList();
+    long millis = Judge.TIME_ENOUGH / Scheduler.MILLISECOND;
+    inject(
+        dice.chance(0.7) ? heard.to : heard.from,
+        dice.pick(
+            List.of(
+                new Message.Finish(query, attempt),
+                new Message.Release(query, attempt, dice.bits(), dice.below(2), 1000),
+                new Message.VersionPins(query, attempt, heard.known.terms, millis, old))));
+  }
+
+  private void accuse(Overheard heard) {
+    Peer peer = dice.pick(directory.peers());
+    if (dice.chance(0.5)) {
+      var words =
+          new Missing(Consortium.name(peer), dice.pick(List.of(Missing.Reason.values())), WORDS);
+      report(heard, it -> it.failures.add(new Message.Failure(dice.below(3), words)));
+    } else {
+      var cause = dice.pick(List.of(Message.Fault.Cause.values()));
+      int subject = dice.chance(0.5) ? peer.id() : heard.to;
+      if (subject < Math.min(directory.peers().size(), directory.nodes().size())) {
+        Message like = heard.message;
+        inject(heard.known.origin, new Message.Fault(like.query(), like.attempt(), cause, subject));
+      }
+    }
+  }
+
+  private void reuseId(Overheard heard) {
+    long id = dice.chance(0.5) ? heard.id : Message.nameOf(heard.from, heard.id);
+    if (dice.chance(0.5)) {
+      send(heard, heard.to, id, new byte[0]);
+    } else {
+      report(heard, it -> it.produced.add(new Message.Produced(id, node, 0, ownPeer)));
+      report(heard, it -> it.consumed.add(Message.nameOf(node, id)));
+    }
+  }
+
+  private void alterTerms(Overheard heard) {
+    byte[] honest = heard.known.terms;
+    Terms terms =
+        dice.chance(0.4) ? Forgeries.on(Dates.of("2020-01-01"), honest) : Terms.decode(honest);
+    if (dice.chance(0.5)) {
+      directory.peers().forEach(peer -> terms.pins().put(peer.id(), new Pin.AsOf(1)));
+    } else {
+      terms.route().shunned().add(dice.below(directory.nodes().size()));
+    }
+    Message like = heard.message;
+    long attempt =
+        dice.chance(0.7) ? like.attempt() : Terms.attemptId(like.query(), terms.encode());
+    long id = dice.bits();
+    inject(heard.to, work(heard, attempt, id, terms.encode(), new byte[0]));
+    send(heard, heard.to, id, new byte[0]);
+  }
+
+  private boolean answer(Overheard heard, Call call) {
+    ReturnAddress to = call.address();
+    if (to.continuation() instanceof Continuation next
+        && call.header().kind() != CallHeader.Kind.CALL
+        && call.header().kind() != CallHeader.Kind.FORWARD) {
+      // Every peer that the first call reaches is given this tag.
+      Row row = call.row().concat(madeUp(next.negated() ? 0 : next.goal().answerWidth()));
+      return send(
+          heard, to.node(), it -> it.answer(to.continuationInbox(), call.continuedTag(), row));
+    }
+    Row row = madeUp(call.header().goal().answerWidth());
+    long vertex = dice.bits() | 1;
+    return send(
+        heard,
+        to.node(),
+        it -> {
+          if (to.traced() && dice.chance(0.5)) {
+            it.answer(to.inbox(), vertex, row);
+            it.edge(to.inbox(), call.guessedTag(), vertex);
+          } else {
+            it.answer(to.inbox(), call.guessedTag(), row);
+          }
+        });
+  }
+
+  /** With the true tag, which it would have if the callee forwarded the call to it. */
+  private boolean complete(Overheard heard, Call call) {
+    ReturnAddress to = call.address();
+    if (!to.awaits() || call.header().kind() != CallHeader.Kind.CALL) {
+      return false;
+    }
+    if (dice.chance(0.5)) {
+      return send(heard, to.node(), it -> it.complete(to.inbox(), call.tag()));
+    }
+    Row other = madeUp(call.header().goal().adornment().given());
+    return send(
+        heard, heard.to, it -> it.call(call.header(), ownPeer, call.callee(), call.tag(), other));
+  }
+
+  private boolean callFirst(Overheard heard, Call call) {
+    CallHeader.Kind kind = call.header().kind();
+    if (call.address().continuation() instanceof Continuation next && dice.chance(0.8)) {
+      CallHeader header =
+          forge.header(
+              call,
+              kind == CallHeader.Kind.CALL ? CallHeader.Kind.FORWARD : kind,
+              Forgeries.negationOf(next));
+      return send(
+          heard, heard.to, it -> it.call(header, ownPeer, call.callee(), call.tag(), call.row()));
+    }
+    return send(
+        heard,
+        heard.to,
+        it -> it.call(call.header(), ownPeer, call.callee(), call.guessedTag(), call.row()));
+  }
+
+  private Row madeUp(int width) {
+    return Row.of(Stream.generate(() -> Value.of(-7)).limit(width).toArray(Value[]::new));
+  }
+
+  private boolean send(Overheard heard, int to, Consumer<Batch> entries) {
+    if (to != node) {
+      send(heard, to, dice.bits(), forge.batch(entries));
+    }
+    return to != node;
+  }
+
+  /** Directly, sealed, or in a report if it is for the origin; and mostly accounted for. */
+  private void send(Overheard heard, int to, long id, byte[] batch) {
+    var produced = new Message.Produced(id, to, dice.below(2), ownPeer);
+    long context = Message.SealedBatch.context(heard.message.attempt(), id);
+    if (to == heard.known.origin) {
+      report(
+          heard,
+          it -> {
+            it.produced.add(produced);
+            it.batch = batch;
+          });
+    } else if (dice.chance(0.2)
+        && network.nodes.get(node).seal(to, context, batch) instanceof byte[] sealed) {
+      report(
+          heard,
+          it -> {
+            it.produced.add(produced);
+            it.sealedBatches.add(new Message.SealedBatch(to, id, sealed));
+          });
+    } else {
+      inject(to, work(heard, heard.message.attempt(), id, heard.known.terms, batch));
+      if (dice.chance(0.8)) {
+        report(heard, it -> it.produced.add(produced));
+      }
+    }
+  }
+
+  /** Now and then with no time left, so that the site which it opens is soon dropped. */
+  private Message work(Overheard heard, long attempt, long id, byte[] terms, byte[] batch) {
+    long millis = dice.chance(0.1) ? 0 : Judge.TIME_ENOUGH / Scheduler.MILLISECOND;
+    return new Message.Work(
+        heard.message.query(), attempt, id, terms, CriticalPath.START, millis, batch);
+  }
+
+  private void report(Overheard heard, Consumer<Forgeries.Report> lie) {
+    Known known = heard.known;
+    var report = new Forgeries.Report();
+    report.waiting = known.waiting;
+    lie.accept(report);
+    known.enginesReports.add(known.enginesReports.isEmpty() ? -1 : known.enginesReports.getLast());
+    inject(known.origin, report.build(heard.message, known.site, known.enginesReports.size() - 1));
+  }
+
+  private void inject(int to, Message message) {
+    byte[] frame = codec.encode(message);
+    scheduler.after(0, () -> network.nodes.get(to).receiveLie(node, frame));
+  }
+}
