@@ -16,13 +16,13 @@ import picocli.CommandLine.Parameters;
     description = {
       "Sends large and costly requests to three nodes on this machine, and times a well-behaved"
           + " client.",
-      "Exits with 1 if a node dies or another client is failed, and with 3 if that client's p99 is"
-          + " over three times its own when alone."
+      "Exits with 1 if a node dies or another client is failed or refused, and with 3 if that"
+          + " client's p99 is more than 300 ms over its own when alone."
     },
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class AbuseCommand implements Callable<Integer> {
-  private static final double MOST_SLOWDOWN = 3;
+  private static final double MOST_ADDED_MILLIS = 300;
 
   @Option(names = "--seed")
   private long seed = 1;
@@ -44,6 +44,13 @@ public final class AbuseCommand implements Callable<Integer> {
   @Option(names = "--java-options", description = "For the nodes.")
   private String javaOptions = "-Xmx512m -XX:ActiveProcessorCount=2";
 
+  @Option(
+      names = "--node-cores",
+      split = ",",
+      description =
+          "Cores for each of the three nodes, as in 0-1,2-3,4-5. Run this tool on others.")
+  private List<String> nodeCores = List.of();
+
   @Parameters(paramLabel = "SCRATCH", description = "A new folder for the cluster.")
   private Path scratch = Path.of("");
 
@@ -57,6 +64,10 @@ public final class AbuseCommand implements Callable<Integer> {
       System.err.println("abuse: the kinds are " + String.join(", ", Attacker.allKinds()));
       return 2;
     }
+    if (!nodeCores.isEmpty() && nodeCores.size() != Target.NODES) {
+      System.err.println("abuse: give --node-cores a range for each node, as in 0-1,2-3,4-5");
+      return 2;
+    }
     AbuseRun.Result result =
         new AbuseRun(
                 seed,
@@ -64,9 +75,12 @@ public final class AbuseCommand implements Callable<Integer> {
                 Duration.ofSeconds(seconds),
                 attackers,
                 kinds,
-                javaOptions)
+                javaOptions,
+                nodeCores)
             .run(Files.createDirectory(scratch));
     System.out.print(result);
-    return !result.findings().faults().isEmpty() ? 1 : result.slowdown() > MOST_SLOWDOWN ? 3 : 0;
+    return !result.findings().faults().isEmpty()
+        ? 1
+        : result.addedMillis() > MOST_ADDED_MILLIS ? 3 : 0;
   }
 }

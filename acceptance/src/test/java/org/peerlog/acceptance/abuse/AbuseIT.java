@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +21,8 @@ class AbuseIT {
             Duration.ofSeconds(45),
             2,
             Attacker.allKinds(),
-            "-Xmx512m -XX:ActiveProcessorCount=2");
+            "-Xmx512m -XX:ActiveProcessorCount=2",
+            List.of());
     AbuseRun.Result result = run.run(scratch);
     assertThat(result.findings().faults()).as("%s", result).isEmpty();
   }

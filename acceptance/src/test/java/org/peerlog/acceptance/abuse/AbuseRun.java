@@ -25,6 +25,7 @@ import org.peerlog.client.Cluster;
  * @param alone how long the client is timed by itself, after as long again to warm the nodes up
  * @param attackers how many volleys are under way at once
  * @param kinds see {@link Attacker#allKinds}
+ * @param nodeCores for each node, the cores that it may use; empty if they all share the machine
  */
 record AbuseRun(
     long seed,
@@ -32,7 +33,8 @@ record AbuseRun(
     Duration attack,
     int attackers,
     List<String> kinds,
-    String javaOptions) {
+    String javaOptions,
+    List<String> nodeCores) {
   private static final Duration SETTLING = Duration.ofMinutes(1);
 
   record Result(Bystander.Times alone, Bystander.Times attacked, Findings findings) {
@@ -40,16 +42,20 @@ record AbuseRun(
       return attacked.millisAt(0.99) / alone.millisAt(0.99);
     }
 
+    double addedMillis() {
+      return attacked.millisAt(0.99) - alone.millisAt(0.99);
+    }
+
     @Override
     public String toString() {
-      return "%salone:    %s%nattacked: %s%np99 is %.1f times its own when alone%n"
-          .formatted(findings, alone, attacked, slowdown());
+      return "%salone:    %s%nattacked: %s%np99 is %.0f ms over its own when alone, or %.1f times that%n"
+          .formatted(findings, alone, attacked, addedMillis(), slowdown());
     }
   }
 
   Result run(Path scratch) throws IOException, InterruptedException, ExecutionException {
     var findings = new Findings();
-    try (LocalCluster cluster = Target.start(scratch, javaOptions);
+    try (LocalCluster cluster = Target.start(scratch, javaOptions, nodeCores);
         var threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
       Cluster description = cluster.description();
       var bystander = new Bystander(description);

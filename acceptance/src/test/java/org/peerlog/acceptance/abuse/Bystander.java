@@ -17,13 +17,12 @@ import org.peerlog.client.PeerClient;
 /**
  * The well-behaved client. It audits one product at a steady rate, whether or not earlier audits
  * have ended, in turn at each node; one of its tokens is of the attackers' own member. It also
- * writes a fact now and then. Every audit must be complete and every write saved. An audit that
- * gets 429 is counted and asked again, and the wait is part of its time.
+ * writes a fact now and then. Every audit must be complete and every write saved. Nothing is asked
+ * again, so any 429 is a fault.
  */
 final class Bystander {
   private static final Duration GAP = Duration.ofMillis(100);
   private static final int AUDITS_PER_WRITE = 5;
-  private static final int MOST_REFUSALS = 10;
 
   private final List<PeerClient> auditors = new ArrayList<>();
   private final PeerClient writer;
@@ -74,13 +73,6 @@ final class Bystander {
   private static void audit(PeerClient auditor, Findings findings) {
     try {
       Answer answer = auditor.ask(Target.AUDIT);
-      for (int refusals = 0;
-          refusals < MOST_REFUSALS && answer.outcome() instanceof Outcome.Busy busy;
-          refusals++) {
-        findings.count("(well-behaved client)", "429");
-        Thread.sleep(busy.retryAfter());
-        answer = auditor.ask(Target.AUDIT);
-      }
       if (!(answer.outcome() instanceof Outcome.Complete)
           || answer.rows().size() != Target.PARTS - 1) {
         findings.fault(
@@ -90,8 +82,6 @@ final class Bystander {
     } catch (IOException e) {
       findings.fault(
           "%s: an audit at %s failed: %s".formatted(Instant.now(), auditor.peer(), e.getMessage()));
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
   }
 

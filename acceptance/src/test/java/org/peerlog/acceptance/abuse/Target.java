@@ -22,6 +22,8 @@ final class Target {
   static final List<String> PEERS = List.of("mallory", "acme", "trudy", "smelt");
   static final List<String> HOSTILE = List.of("mallory", "trudy");
 
+  static final int NODES = 3;
+
   /** The product is a tree in which each assembly has four parts. */
   static final int PARTS = 5461;
 
@@ -63,11 +65,14 @@ final class Target {
 
   private Target() {}
 
-  static LocalCluster start(Path scratch, String javaOptions)
+  static LocalCluster start(Path scratch, String javaOptions, List<String> cores)
       throws IOException, InterruptedException {
-    LocalCluster cluster = LocalCluster.init(scratch, PEERS, 3);
+    LocalCluster cluster = LocalCluster.init(scratch, PEERS, NODES);
     try {
       cluster.nodes().forEach(node -> node.useJavaOptions(javaOptions));
+      for (int i = 0; i < cores.size(); i++) {
+        cluster.node(i).useCores(cores.get(i));
+      }
       cluster.up();
       for (String peer : PEERS) {
         fill(cluster.owner(peer));

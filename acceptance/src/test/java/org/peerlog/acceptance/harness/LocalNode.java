@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ public final class LocalNode {
   private volatile @Nullable Process process;
   private final Map<String, String> environment = new HashMap<>();
   private String javaOptions = Launcher.QUICK_START;
+  private List<String> prefix = List.of();
 
   public LocalNode(Path folder) {
     this.folder = folder;
@@ -37,6 +39,11 @@ public final class LocalNode {
   /** For each start from now on, in place of {@link Launcher#QUICK_START}. */
   public void useJavaOptions(String options) {
     javaOptions = options;
+  }
+
+  /** For each start from now on. The cores are listed as for {@code taskset}, such as 2-3. */
+  public void useCores(String cores) {
+    prefix = List.of("taskset", "-c", cores);
   }
 
   /** For each start from now on. */
@@ -67,6 +74,7 @@ public final class LocalNode {
   public void start() throws IOException {
     assertThat(isRunning()).as("%s is already running", folder).isFalse();
     ProcessBuilder command = Launcher.command("node", folder, "--until-input-ends");
+    command.command().addAll(0, prefix);
     command.environment().put("PEERLOG_JAVA_OPTS", javaOptions);
     command.environment().putAll(environment);
     process =
