@@ -198,8 +198,8 @@ public final class Engine {
     try {
       event.accept(own.coordinator);
       sites.countWork(attempt, host.nowMillis() - began);
-    } catch (MemoryLimitException _) {
-      own.coordinator.shed();
+    } catch (MemoryLimitException e) {
+      own.coordinator.shed(e);
     } catch (RuntimeException e) {
       host.crashed(query, e);
       own.coordinator.crash();
@@ -221,11 +221,13 @@ public final class Engine {
     drainLoopback();
   }
 
-  private MemoryAccount openAccount(Asker asker, Runnable whenRevoked) {
+  private MemoryAccount openAccount(
+      long query, Asker asker, Consumer<MemoryLimitException> whenRevoked) {
     MemoryAccount account = context.memory().open(asker);
+    account.partOf(query);
     account.onRevoked(
         () -> {
-          revocations.add(whenRevoked);
+          revocations.add(() -> whenRevoked.accept(account.loss()));
           host.wake();
         });
     return account;
@@ -282,7 +284,7 @@ public final class Engine {
     @Override
     public MemoryAccount openAccount(long query, Question question) {
       return Engine.this.openAccount(
-          question.asker(), () -> advance(query, QueryCoordinator::shed));
+          query, question.asker(), loss -> advance(query, coordinator -> coordinator.shed(loss)));
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
@@ -85,7 +86,7 @@ final class Sites {
 
   /** Opens memory accounts. If one is revoked, its action runs later, on the engine's thread. */
   interface Accounts {
-    MemoryAccount open(Asker asker, Runnable whenRevoked);
+    MemoryAccount open(long query, Asker asker, Consumer<MemoryLimitException> whenRevoked);
   }
 
   Sites(
@@ -239,8 +240,8 @@ final class Sites {
           () -> site.work(sink, slot.criticalPath, Math.max(0, slot.deadline - now)));
     } catch (FaultException e) {
       giveUp(slot, e.kind(), e.subject());
-    } catch (MemoryLimitException _) {
-      giveUpAsTooBig(slot);
+    } catch (MemoryLimitException e) {
+      outOfMemory(slot, e);
     } catch (RuntimeException e) {
       host.crashed(slot.query, e);
       giveUp(slot, Cause.INTERNAL_ERROR, site.busiestPeer());
@@ -304,7 +305,7 @@ final class Sites {
     var asker = new Asker(origin.id(), terms.token());
     var slot = new SiteSlot(first.query(), first.attempt(), route.originNode(), asker, deadline);
     slot.askedAt = deadline - terms.allowedMillis();
-    slot.memory = accounts.open(asker, () -> giveUpAsTooBig(slot));
+    slot.memory = accounts.open(slot.query, asker, loss -> outOfMemory(slot, loss));
     slot.expiry = timers.newTimer(() -> remove(slot));
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
     slots.put(first.attempt(), slot);
@@ -312,8 +313,8 @@ final class Sites {
       slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
       slot.site =
           new Site(context, workspace, buffers, tags, first, terms, slot.memory, host.randomLong());
-    } catch (MemoryLimitException _) {
-      giveUp(slot, Cause.TOO_BIG, origin.id());
+    } catch (MemoryLimitException e) {
+      giveUp(slot, causeOf(e), origin.id());
     }
     return slot;
   }
@@ -328,8 +329,8 @@ final class Sites {
         }
         schedule(slot, true);
       }
-    } catch (MemoryLimitException _) {
-      giveUpAsTooBig(slot);
+    } catch (MemoryLimitException e) {
+      outOfMemory(slot, e);
     }
   }
 
@@ -368,10 +369,14 @@ final class Sites {
     }
   }
 
-  private void giveUpAsTooBig(SiteSlot slot) {
+  private void outOfMemory(SiteSlot slot, MemoryLimitException loss) {
     if (slot.site != null) {
-      giveUp(slot, Cause.TOO_BIG, slot.site.busiestPeer());
+      giveUp(slot, causeOf(loss), slot.site.busiestPeer());
     }
+  }
+
+  private static Cause causeOf(MemoryLimitException loss) {
+    return loss.isTooLargeAlone() ? Cause.TOO_BIG : Cause.NODE_FULL;
   }
 
   private void giveUp(SiteSlot slot, Cause cause, int subject) {

@@ -36,6 +36,12 @@ public final class MemoryAccount implements AutoCloseable {
 
   volatile State state = State.OPEN;
 
+  /** The id of the query that it is part of, or 0. */
+  volatile long query;
+
+  /** Set once its query has been found too big in itself. */
+  volatile boolean isTooLarge;
+
   private final MemoryBudget budget;
   private volatile @Nullable Runnable whenRevoked;
 
@@ -50,6 +56,11 @@ public final class MemoryAccount implements AutoCloseable {
   MemoryAccount(MemoryBudget budget, Asker asker) {
     this.budget = budget;
     this.asker = asker;
+  }
+
+  /** One query may have several accounts on a node, and its size is that of them all. */
+  public void partOf(long queryId) {
+    query = queryId;
   }
 
   /**
@@ -103,7 +114,7 @@ public final class MemoryAccount implements AutoCloseable {
 
   /** Whether it holds so much that what can spill to disk should begin to. */
   public boolean shouldSpill() {
-    return taken > budget.limitBytes() / SPILL_DIVISOR;
+    return taken > budget.limitBytes() / SPILL_DIVISOR / (isMemoryShort() ? SPILL_DIVISOR : 1);
   }
 
   /**
@@ -123,6 +134,11 @@ public final class MemoryAccount implements AutoCloseable {
 
   public boolean isRevoked() {
     return state == State.REVOKED;
+  }
+
+  /** Why the account was revoked or refused: for its own size, or for others' sake. */
+  public MemoryLimitException loss() {
+    return isTooLarge ? MemoryLimitException.tooLarge() : MemoryLimitException.nodeIsFull();
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.peerlog.fairness.Asker;
@@ -100,20 +101,22 @@ public final class MemoryBudget {
   /** Gives an account what it has reserved beyond what it had taken, and a step more. */
   synchronized void coverDeficit(MemoryAccount account) {
     if (account.state != MemoryAccount.State.OPEN) {
-      throw MemoryLimitException.nodeIsFull();
+      throw account.loss();
     }
     long deficit = -account.spare.get();
     if (deficit <= 0) {
       return; // Another thread has covered it.
     }
     if (deficit > limitBytes - account.taken) {
-      throw MemoryLimitException.tooLarge();
+      account.isTooLarge = true;
+      throw account.loss();
     }
     long bytes = deficit + Math.clamp(limitBytes - heldBytes - deficit, 0, stepBytes(account));
     add(account, bytes);
     if (heldBytes > limitBytes && !makeRoomFor(account)) {
+      judgeSize(account);
       add(account, -bytes);
-      throw MemoryLimitException.nodeIsFull();
+      throw account.loss();
     }
     account.spare.addAndGet(bytes);
   }
@@ -147,12 +150,27 @@ public final class MemoryBudget {
       if (largest.equals(account)) {
         return false;
       }
+      judgeSize(largest);
       addToOwners(largest, -largest.taken, false);
       revokedBytes += largest.taken;
       revocations++;
       largest.revoke();
     }
     return heldBytes <= ceiling;
+  }
+
+  /**
+   * A query that loses its memory is too big in itself if it has seven eighths of all that it could
+   * have on an idle node. The last eighth allows for the small requests that a node always has.
+   */
+  private void judgeSize(MemoryAccount loser) {
+    List<MemoryAccount> parts =
+        accounts.getOrDefault(loser.asker, Set.of()).stream()
+            .filter(each -> each.equals(loser) || (each.query != 0 && each.query == loser.query))
+            .toList();
+    if (parts.stream().mapToLong(each -> each.taken).sum() > limitBytes / 8 * 7) {
+      parts.forEach(each -> each.isTooLarge = true);
+    }
   }
 
   /** Those who have filled the node get less of the headroom, so some is always left for others. */

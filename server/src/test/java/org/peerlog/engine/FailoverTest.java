@@ -154,7 +154,7 @@ class FailoverTest {
     peers.pass(20);
     peers.hold((_, _) -> false);
     peers.crowd(4);
-    assertThat(peers.finish(answer).missing()).containsExactly("c limit");
+    assertThat(peers.finish(answer).missing()).containsExactly("c busy");
     assertThat(peers.node(4).footprint().sites()).isZero();
   }
 

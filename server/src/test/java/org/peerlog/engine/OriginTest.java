@@ -39,7 +39,21 @@ class OriginTest {
     assertThat(peers.origin().footprint().coordinators()).isEqualTo(2);
     peers.crowd(0);
     assertThat(peers.finish(modest).missing()).isEmpty();
-    assertThat(runaway.missing()).containsExactly("a limit");
+    assertThat(runaway.missing()).containsExactly("a busy");
+  }
+
+  @Test
+  void anAnswerThatHasBegunStartsAgainWhenOthersTakeItsMemoryAtAnotherNode() {
+    var peers = new Peers("", ".export up. up(0). up(Y) :- up(X), X < 20000, Y = X + 1.");
+    var answer = peers.start("?- up@b(X).", false, false);
+    answer.hasBegun = true;
+    while (answer.cells.isEmpty()) {
+      peers.step();
+    }
+    peers.crowd(2);
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.cells).hasSize(20_001);
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -78,12 +78,18 @@ final class Peers {
   private record Delivery(int to, Runnable action) {}
 
   static final class Answer implements AnswerListener {
+    boolean hasBegun;
     final List<List<Value>> cells = new ArrayList<>();
 
     /** Each notice as "peer reason", joined by commas. */
     final List<String> notices = new ArrayList<>();
 
     private @Nullable Verdict verdict;
+
+    @Override
+    public boolean mayBeRefused() {
+      return !hasBegun;
+    }
 
     @Override
     public void rows(List<Row> found) {

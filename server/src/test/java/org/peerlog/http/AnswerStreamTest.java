@@ -33,6 +33,13 @@ import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 class AnswerStreamTest {
+  private static final Verdict CROWDED_OUT =
+      new Verdict(
+          List.of(new Missing("smelt", Missing.Reason.BUSY, "")),
+          Map.of(),
+          COMPLETE.stats(),
+          Map.of());
+
   private static final Value PADDING = Value.of("x".repeat(100));
 
   private Path folder;
@@ -126,6 +133,32 @@ class AnswerStreamTest {
       Iterator<JsonNode> lines = answer.get();
       assertThat(lines.next().toString()).contains("\"busy\"", "retry_after_ms");
       assertThat(lines.hasNext()).isFalse();
+    }
+  }
+
+  @Test
+  void aQueryThatLosesItsMemoryForOthersSakeGets429() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      api.isOnProvisionalAdmission = true;
+      var answer = api.query(QUERY);
+      api.asked().listener().verdict(CROWDED_OUT);
+      assertThat(answer.get().next().at("/error/code").asText()).isEqualTo("busy");
+
+      var csv = api.queryForCsv(QUERY);
+      api.asked().listener().verdict(CROWDED_OUT);
+      assertThat(csv.get().status()).isEqualTo(429);
+    }
+  }
+
+  @Test
+  void ifItsAnswerHasBegunItGetsNoVerdictSinceLoadIsNeverAReason() throws Exception {
+    try (var api = new TestApi(folder, ROOMY);
+        Socket client = api.connectAndQuery()) {
+      TestApi.Asked asked = api.asked();
+      assertThat(new String(client.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+      asked.listener().verdict(CROWDED_OUT);
+      assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
+          .doesNotContain("status");
     }
   }
 

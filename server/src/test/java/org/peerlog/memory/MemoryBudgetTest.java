@@ -52,6 +52,27 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aQueryWhoseAccountsTogetherFillTheNodeIsTooLargeInItself() {
+    MemoryAccount tables = holding(1, "ann", 160);
+    MemoryAccount rows = holding(1, "ann", 130);
+    tables.partOf(7);
+    rows.partOf(7);
+    holding(2, "bob", 20);
+    assertThat(tables.isRevoked()).isTrue();
+    assertThat(tables.loss().isTooLargeAlone()).isTrue();
+    assertThat(rows.loss().isTooLargeAlone()).isTrue();
+  }
+
+  @Test
+  void aQueryThatGivesWayToItsTokensOtherQueriesIsNot() {
+    MemoryAccount one = holding(1, "ann", 160);
+    one.partOf(7);
+    holding(1, "ann", 150);
+    assertThat(one.isRevoked()).isTrue();
+    assertThat(one.loss().isTooLargeAlone()).isFalse();
+  }
+
+  @Test
   void manyRequestsOfOneTokenPayBeforeALargerRequestOfAnother() {
     List<MemoryAccount> many = IntStream.range(0, 100).mapToObj(_ -> holding(1, "ann", 2)).toList();
     MemoryAccount one = holding(1, "bob", 80);

@@ -151,7 +151,7 @@ record Judge(
               .anyMatch(call -> latest.mayDeny(call.relation()));
       case NOT_STRATIFIED -> !dependencies(audit).isStratified();
       case EVALUATION_ERROR -> consortium.flaws.hazards();
-      case LIMIT -> tuning.isShortOfMemory();
+      case LIMIT, BUSY -> tuning.isShortOfMemory();
       case VERSION_GONE ->
           audit.question.asOf().getOrDefault(missing.peer(), 0L)
               > audit.acknowledged.getOrDefault(missing.peer(), 0L);

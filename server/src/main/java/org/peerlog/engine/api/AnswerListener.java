@@ -10,12 +10,16 @@ import org.peerlog.value.Row;
 public interface AnswerListener {
   /**
    * Rows that were not given before, which the listener may keep. A listener that has no memory for
-   * them throws {@link org.peerlog.memory.MemoryLimitException}, and the query then ends with the
-   * reason {@code limit}.
+   * them throws {@link org.peerlog.memory.MemoryLimitException}, and the query then ends.
    */
   void rows(List<Row> rows);
 
   void verdict(Verdict verdict);
+
+  /** False once the client may have been sent a part of the answer. */
+  default boolean mayBeRefused() {
+    return true;
+  }
 
   /** A site has reported, at the end of a chain of messages that has met this load. */
   default void progress(Load load) {}

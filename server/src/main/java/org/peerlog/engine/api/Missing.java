@@ -44,7 +44,9 @@ public record Missing(String peer, Reason reason, String detail) {
     LIMIT,
     VERSION_GONE,
     /** A call fits none of its relation's modes. To clients this is {@code denied}. */
-    NO_MODE;
+    NO_MODE,
+    /** The query lost its memory for others' sake. Clients get 429, and never see this reason. */
+    BUSY;
 
     /** The name in the HTTP API. */
     public String code() {

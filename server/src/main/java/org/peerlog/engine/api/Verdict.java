@@ -25,6 +25,11 @@ public record Verdict(
     return missing.isEmpty();
   }
 
+  /** Whether load ended the query. Such a verdict must reach the client as a refusal. */
+  public boolean isBusy() {
+    return missing.stream().anyMatch(each -> each.reason() == Missing.Reason.BUSY);
+  }
+
   /**
    * @param hops the longest chain of messages between nodes
    * @param attempts more than one if a fault made the query start again

@@ -122,11 +122,13 @@ final class Blame {
         "it went back to an older history while the query ran; ask again");
   }
 
-  Missing tooBig(int peer) {
-    return new Missing(
-        nameOf(peer),
-        Missing.Reason.LIMIT,
-        "the query needs more memory than one query may have there; bind more of its arguments");
+  Missing outOfMemory(int peer, boolean isTooLargeAlone) {
+    return isTooLargeAlone
+        ? new Missing(
+            nameOf(peer),
+            Missing.Reason.LIMIT,
+            "the query needs more memory than one query may have there; bind more of its arguments")
+        : new Missing(nameOf(peer), Missing.Reason.BUSY, "other requests need its node's memory");
   }
 
   Missing internalError(int peer) {

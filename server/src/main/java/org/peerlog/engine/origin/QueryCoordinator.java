@@ -4,6 +4,7 @@ import static org.peerlog.value.Invariants.check;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
@@ -17,6 +18,7 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.Value;
 
 /**
@@ -35,6 +37,7 @@ public final class QueryCoordinator {
   private static final int MOST_DOUBLINGS = 5;
   private static final long MAX_BACKOFF_MILLIS = 1000;
   private static final long POLL_MILLIS = 200;
+  private static final long FIRST_MEMORY_PAUSE_MILLIS = 500;
 
   /** How often an attempt that involves a suspected node considers starting over without it. */
   private static final long HEDGE_REVIEW_MILLIS = 25;
@@ -73,6 +76,11 @@ public final class QueryCoordinator {
    * node that has restarted, and an attempt would find only one of them.
    */
   private boolean mayRelay = true;
+
+  /** Set once a site has lost its memory for others' sake. Then load is why the query is late. */
+  private @Nullable Missing lastCrowdedOut;
+
+  private long memoryPauseMillis = FIRST_MEMORY_PAUSE_MILLIS;
 
   public QueryCoordinator(
       CoordinatorContext context, long query, Question question, AnswerListener listener) {
@@ -184,8 +192,9 @@ public final class QueryCoordinator {
         }
       }
       case ORIGIN_UNKNOWN -> retry(routePlanner.lacksOrigin(subject, node));
-      case TOO_BIG -> giveUp(blame.attribute(blame.tooBig(subject), node));
+      case TOO_BIG -> giveUp(blame.attribute(blame.outOfMemory(subject, true), node));
       case INTERNAL_ERROR -> giveUp(blame.attribute(blame.internalError(subject), node));
+      case NODE_FULL -> awaitMemory(subject, now);
     }
   }
 
@@ -220,6 +229,10 @@ public final class QueryCoordinator {
   /** Does whatever is due, which may be nothing. */
   public void wake() {
     long now = context.nowMillis();
+    if (now > deadline && lastCrowdedOut != null) {
+      end(List.of(lastCrowdedOut));
+      return;
+    }
     if (now > deadline) {
       end(blame.atDeadline(state instanceof Running(Attempt attempt) ? attempt : null));
       return;
@@ -238,9 +251,9 @@ public final class QueryCoordinator {
   /**
    * Ends because its reports, or the rows that are kept so that none is sent twice, are too many.
    */
-  public void shed() {
+  public void shed(MemoryLimitException loss) {
     if (!isDone()) {
-      giveUp(blame.tooBig(question.origin().id()));
+      giveUp(blame.outOfMemory(question.origin().id(), loss.isTooLargeAlone()));
     }
   }
 
@@ -358,6 +371,21 @@ public final class QueryCoordinator {
         && routePlanner.hasWayAround(reporter, silent)) {
       routePlanner.linkLost(reporter, silent, now);
       hedge();
+    }
+  }
+
+  /**
+   * The query is refused if it still can be. Once its answer has begun, it is too late for 429, so
+   * it starts again after a pause. The pause doubles, so that two such queries stop displacing each
+   * other.
+   */
+  private void awaitMemory(int peer, long now) {
+    lastCrowdedOut = blame.outOfMemory(peer, false);
+    if (!listener.mayBeRefused() && now + memoryPauseMillis < deadline) {
+      become(new Retrying(now + memoryPauseMillis));
+      memoryPauseMillis *= 2;
+    } else {
+      end(List.of(lastCrowdedOut));
     }
   }
 

@@ -139,6 +139,8 @@ public sealed interface Message {
       COPY_UNAVAILABLE,
       /** The query outgrew its memory, at the subject, a peer. */
       TOO_BIG,
+      /** The query lost its memory for others' sake, at the subject, a peer. */
+      NODE_FULL,
       /** A bug, met while working for the subject, a peer. */
       INTERNAL_ERROR,
       /** The subject, a node, is slow to answer. The site carries on, and the origin decides. */

@@ -271,7 +271,7 @@ public final class Exchange {
             if (isReplyWritten && !isReplyGone) {
               client.drop();
             } else {
-              interrupt(Refusal.outOfMemory());
+              interrupt(Refusal.of(memory.loss()));
             }
           });
     } catch (RejectedExecutionException _) {

@@ -77,6 +77,10 @@ public final class Refusal extends RuntimeException {
         Duration.ofSeconds(1));
   }
 
+  public static Refusal crowdedOut() {
+    return busy("other requests need the memory that this query held", Duration.ofSeconds(1));
+  }
+
   public static Refusal busy(Duration retryAfter) {
     return busy("too much is being asked", retryAfter);
   }

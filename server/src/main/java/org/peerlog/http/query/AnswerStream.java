@@ -127,10 +127,15 @@ final class AnswerStream implements Queries.Client {
   }
 
   @Override
+  public synchronized boolean mayBeRefused() {
+    return !isConfirmed;
+  }
+
+  @Override
   public synchronized void refused(Queries.Busy busy) {
     if (!isOver && !isConfirmed) {
       isOver = true;
-      onLoop(() -> refuse(busy));
+      onLoop(() -> refuse(Refusal.busy(busy.retryAfter())));
     }
   }
 
@@ -169,7 +174,9 @@ final class AnswerStream implements Queries.Client {
     if (!isOver) {
       isOver = true;
       if (hasLostItsCopy(call, reached)) {
-        onLoop(this::sendToOtherCopy);
+        onLoop(() -> refuse(askOtherCopy()));
+      } else if (reached.isBusy()) {
+        onLoop(() -> refuse(Refusal.crowdedOut()));
       } else {
         isConfirmed = true;
         verdict = reached;
@@ -185,31 +192,29 @@ final class AnswerStream implements Queries.Client {
         .anyMatch(each -> each.reason() == Missing.Reason.UNREACHABLE && each.peer().equals(asked));
   }
 
+  /** A verdict would be final, though the other copy may be serving. */
   static Refusal askOtherCopy() {
     return Refusal.unavailable("this copy has stopped serving; ask the other");
-  }
-
-  /** 503, or no verdict. A verdict would be final, though the other copy may be serving. */
-  private void sendToOtherCopy() {
-    if (!isEnded) {
-      finish();
-      call.exchange().refuse(askOtherCopy());
-      logEnd("the copy stopped serving");
-    }
   }
 
   /** Only before the verdict, so that none of the engine's can follow the rows that are dropped. */
   private synchronized void outOfMemory(MemoryLimitException cause) {
     isOver = true;
-    isConfirmed |= cause.isTooLargeAlone(); // Asking again would not help, so it gets a verdict.
     spool.discard();
-    onLoop(this::fellBehind);
+    onLoop(() -> fellBehind(cause));
   }
 
-  private void fellBehind() {
-    abandon(
-        Missing.Reason.LIMIT,
-        "the answer came faster than the client read it, and filled its memory");
+  private void fellBehind(MemoryLimitException cause) {
+    if (cause.isTooLargeAlone()) {
+      synchronized (this) {
+        isConfirmed = true; // Asking again would not help, so it gets a verdict.
+      }
+      abandon(
+          Missing.Reason.LIMIT,
+          "the answer came faster than the client read it, and filled its memory");
+    } else {
+      refuse(Refusal.crowdedOut());
+    }
   }
 
   private void interrupted(Refusal why) {
@@ -220,13 +225,10 @@ final class AnswerStream implements Queries.Client {
       cancel();
       finish();
       logEnd("the client hung up");
-    } else if (!response.headWritten()) {
-      cancel();
-      finish();
-      call.exchange().refuse(why);
-      logEnd("refused after it had begun, since " + why.getMessage());
     } else if (call.exchange().memory().isRevoked()) {
-      fellBehind();
+      fellBehind(call.exchange().memory().loss());
+    } else if (!response.headWritten()) {
+      refuse(why);
     } else {
       abandon(Missing.Reason.DENIED, String.valueOf(why.getMessage()));
     }
@@ -353,7 +355,7 @@ final class AnswerStream implements Queries.Client {
       isInHugeLine = spool.unsentBytes() > MOST_LEFT_BYTES;
     }
     if (isHeld) {
-      refuse(Queries.Busy.FOR_A_SECOND);
+      refuse(Refusal.busy(Queries.Busy.FOR_A_SECOND.retryAfter()));
     } else if (isInHugeLine) {
       finish();
       call.exchange().client().drop();
@@ -363,11 +365,13 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  private void refuse(Queries.Busy busy) {
+  /** If the answer has begun, the connection is closed with no verdict. */
+  private void refuse(Refusal why) {
     if (!isEnded) {
+      cancel();
       finish();
-      call.exchange().refuse(Refusal.busy(busy.retryAfter()));
-      logEnd("refused after it had begun, since load made it late");
+      call.exchange().refuse(why);
+      logEnd("refused after it had begun, since " + why.getMessage());
     }
   }
 

@@ -108,6 +108,9 @@ final class CsvAnswer implements Queries.Client {
     if (AnswerStream.hasLostItsCopy(call, verdict)) {
       throw AnswerStream.askOtherCopy();
     }
+    if (verdict.isBusy()) {
+      throw Refusal.crowdedOut();
+    }
     shared.noteEnd(call, queryId, verdict);
     if (!verdict.isComplete()) {
       throw refusal(verdict);

@@ -254,7 +254,8 @@ final class Prover {
     String message =
         "no proof was found, and the answer is incomplete: %s is %s (%s)"
             .formatted(missing.peer(), missing.reason().code(), missing.detail());
-    return switch (missing.reason()) {
+    return switch (verdict.isBusy() ? Missing.Reason.BUSY : missing.reason()) {
+      case BUSY -> Refusal.crowdedOut();
       case DENIED, NO_MODE -> Refusal.forbidden(message);
       case UNREACHABLE, DEADLINE, LIMIT -> Refusal.unavailable(message);
       case UNKNOWN_PEER, UNKNOWN_RELATION, NOT_STRATIFIED, EVALUATION_ERROR, VERSION_GONE ->

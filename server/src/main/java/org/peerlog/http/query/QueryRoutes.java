@@ -84,6 +84,12 @@ public final class QueryRoutes {
                 summary != null && admission instanceof Queries.Admitted admitted
                     ? new FormAnswer(admitted, summary, call.peer().name(), isLate)
                     : admission)
+        .onSuccess(
+            admission -> {
+              if (admission instanceof Queries.Admitted query) {
+                call.exchange().memory().partOf(query.queryId());
+              }
+            })
         .compose(
             admission ->
                 switch (admission) {

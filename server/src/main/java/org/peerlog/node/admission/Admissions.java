@@ -213,6 +213,11 @@ public final class Admissions implements Queries {
     }
 
     @Override
+    public boolean mayBeRefused() {
+      return requireNonNull(client).mayBeRefused();
+    }
+
+    @Override
     public void waiting(List<Wait> peers) {
       requireNonNull(client).waiting(peers);
     }

@@ -64,6 +64,7 @@ final class OrderedAnswer implements Queries.Admitted, Queries.Client {
     this.rows = new TreeSet<>(ordering);
     this.executor = executor;
     this.memory = budget.open(question.asker());
+    memory.partOf(query.queryId());
   }
 
   @Override
@@ -138,7 +139,9 @@ final class OrderedAnswer implements Queries.Admitted, Queries.Client {
   private void deliver(Verdict verdict) {
     long delivered = 0;
     try (memory) {
-      if (verdict.isComplete()) {
+      if (verdict.isBusy()) {
+        dropRows();
+      } else if (verdict.isComplete()) {
         client().confirmed(); // So that the rows can leave while more are handed over.
       }
       for (List<Value[]> batch = nextBatch(); !batch.isEmpty(); batch = nextBatch()) {
@@ -174,11 +177,12 @@ final class OrderedAnswer implements Queries.Admitted, Queries.Client {
   private synchronized List<Missing> missing(Verdict verdict) {
     List<Missing> missing = new ArrayList<>(verdict.missing());
     if (hasDroppedRows) {
+      boolean isBusy = !memory.loss().isTooLargeAlone();
       missing.removeIf(each -> each.reason() == Missing.Reason.LIMIT && each.peer().equals(origin));
       missing.add(
           new Missing(
               origin,
-              Missing.Reason.LIMIT,
+              isBusy ? Missing.Reason.BUSY : Missing.Reason.LIMIT,
               "there is not enough memory to sort the answer; give a smaller `limit`, or leave out"
                   + " `order by`"));
     }
@@ -199,6 +203,11 @@ final class OrderedAnswer implements Queries.Admitted, Queries.Client {
   @Override
   public void confirmed() {
     client().confirmed();
+  }
+
+  @Override
+  public boolean mayBeRefused() {
+    return client().mayBeRefused();
   }
 
   @Override

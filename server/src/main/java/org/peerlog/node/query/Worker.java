@@ -179,6 +179,7 @@ final class Worker implements EngineHost, Jobs.Job {
           case COPY_UNAVAILABLE -> "this node has no serving copy of peer";
           case ORIGIN_UNKNOWN -> "its origin is not in the directory of node";
           case TOO_BIG -> "it ran out of memory at peer";
+          case NODE_FULL -> "other requests needed its memory at peer";
           case INTERNAL_ERROR -> "it met a bug at peer";
         },
         fault.subject());

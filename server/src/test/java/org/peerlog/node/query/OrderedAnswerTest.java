@@ -86,7 +86,7 @@ class OrderedAnswerTest {
     try (MemoryAccount other = memory.open(new Asker(7, "other"))) {
       other.reserve(200 << 10);
     }
-    assertThat(finish(answer).missing()).map(Missing::reason).containsExactly(Missing.Reason.LIMIT);
+    assertThat(finish(answer).missing()).map(Missing::reason).containsExactly(Missing.Reason.BUSY);
   }
 
   @Test
