@@ -36,6 +36,9 @@ public final class MemoryBudget {
   /** The bytes of the accounts that are not revoked. */
   private final Shares shares = new Shares();
 
+  /** The bytes of all accounts, revoked or not. */
+  private final Shares held = new Shares();
+
   /** Those that hold anything. Ties go to the earliest, so that a simulation can be replayed. */
   private final Map<Asker, Set<MemoryAccount>> accounts = new HashMap<>();
 
@@ -135,6 +138,7 @@ public final class MemoryBudget {
     if (account.state == MemoryAccount.State.REVOKED) {
       revokedBytes -= account.taken;
       heldBytes -= account.taken;
+      held.add(account.asker, -account.taken);
       account.taken = 0;
     } else if (account.taken > 0) {
       add(account, -account.taken);
@@ -176,10 +180,10 @@ public final class MemoryBudget {
   /** Those who have filled the node get less of the headroom, so some is always left for others. */
   private long ceilingFor(MemoryAccount account) {
     long headroom = capacityBytes - limitBytes;
-    if (shares.ofMember(account.asker.member()) <= headroom / 2) {
+    if (held.ofMember(account.asker.member()) <= headroom / 2) {
       return capacityBytes;
     }
-    return limitBytes + (shares.of(account.asker) <= headroom / 4 ? headroom / 2 : headroom / 4);
+    return limitBytes + (held.of(account.asker) <= headroom ? headroom / 16 * 9 : headroom / 16);
   }
 
   private MemoryAccount largestOf(Asker asker) {
@@ -190,6 +194,7 @@ public final class MemoryBudget {
   private synchronized void add(MemoryAccount account, long bytes) {
     account.taken += bytes;
     heldBytes += bytes;
+    held.add(account.asker, bytes);
     addToOwners(account, bytes, account.taken > 0);
   }
 

@@ -67,7 +67,7 @@ class MemoryBudgetTest {
   void aQueryThatGivesWayToItsTokensOtherQueriesIsNot() {
     MemoryAccount one = holding(1, "ann", 160);
     one.partOf(7);
-    holding(1, "ann", 150);
+    holding(1, "ann", 145);
     assertThat(one.isRevoked()).isTrue();
     assertThat(one.loss().isTooLargeAlone()).isFalse();
   }
@@ -101,6 +101,18 @@ class MemoryBudgetTest {
       }
     }
     assertThat(holding(2, "bob", 40).isRevoked()).isFalse();
+  }
+
+  @Test
+  void aModestTokenIsServedWhileItsNeighboursRevokedWorkIsStillEnding() {
+    for (int i = 0; i < 100; i++) {
+      try {
+        holding(1, "ann", 25);
+      } catch (MemoryLimitException _) {
+        // It keeps trying.
+      }
+    }
+    assertThat(holding(1, "amy", 50).isRevoked()).isFalse();
   }
 
   @Test
