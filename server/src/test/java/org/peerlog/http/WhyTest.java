@@ -39,6 +39,15 @@ class WhyTest {
     }
   }
 
+  @Test
+  void aReplyComesEvenIfTheEngineGivesNoVerdict(@TempDir Path folder) throws Exception {
+    try (var api = new TestApi(folder, TestApi.ROOMY)) {
+      String body = "{\"query\": \"?- e(N, T).\", \"row\": [1, \"x\"], \"deadline_ms\": 1}";
+      assertThat(api.asOwner("POST /why", body).status()).isEqualTo(429);
+      assertThat(api.asked().cancelled()).isTrue();
+    }
+  }
+
   private static Text restingOn(Text premise) {
     return Proof.of(
         new Proof.Claim(Proof.By.QUERY, Value.of("acme"), "", List.of()), List.of(premise));

@@ -5,6 +5,7 @@ import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Function;
 import org.peerlog.memory.MemoryLimitException;
@@ -38,18 +39,29 @@ public final class Bodies {
    */
   public <T> Future<?> read(
       Exchange exchange, Function<byte[], T> parse, Function<T, Future<?>> use) {
+    return read(exchange, Exchange.NO_LIMIT, parse, use);
+  }
+
+  /**
+   * @param patience how long the parsing may wait for its turns before the request gets 429
+   */
+  public <T> Future<?> read(
+      Exchange exchange, Duration patience, Function<byte[], T> parse, Function<T, Future<?>> use) {
     return new Body(exchange)
         .receive()
-        .compose(bytes -> parse(exchange, bytes, parse))
+        .compose(bytes -> parse(exchange, patience, bytes, parse))
         .compose(parsed -> use.apply(parsed).mapEmpty());
   }
 
-  private static <T> Future<T> parse(Exchange exchange, byte[] body, Function<byte[], T> parse) {
+  private static <T> Future<T> parse(
+      Exchange exchange, Duration patience, byte[] body, Function<byte[], T> parse) {
     if (body.length <= SMALL_BYTES) {
       exchange.memory().reserve(SMALL_EXPANSION * body.length);
       return Future.succeededFuture(parse.apply(body));
     }
     return exchange.compute(
+        Exchange.NO_LIMIT,
+        patience,
         () -> {
           exchange.memory().reserve(COPIES_WHILE_PARSING * body.length);
           T parsed = parse.apply(body);

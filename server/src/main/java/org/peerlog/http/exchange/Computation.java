@@ -18,17 +18,25 @@ final class Computation implements Fuel.Payer {
   private final FairSemaphore.Permit permit;
   private final Duration deadline;
   private long bytesLeft;
+  private long patienceNanos;
   private long steps;
   private long sliceStartNanos;
   private long workedNanos;
 
   /**
    * @param deadline counted from the request's arrival
+   * @param patience how long it may wait for its turns, in all, before it is refused
    */
-  Computation(Exchange exchange, FairSemaphore.Permit permit, Duration deadline, long mostBytes) {
+  Computation(
+      Exchange exchange,
+      FairSemaphore.Permit permit,
+      Duration deadline,
+      Duration patience,
+      long mostBytes) {
     this.exchange = exchange;
     this.permit = permit;
     this.deadline = deadline;
+    this.patienceNanos = patience.toNanos();
     this.bytesLeft = mostBytes;
   }
 
@@ -60,22 +68,31 @@ final class Computation implements Fuel.Payer {
   @SuppressWarnings("ThreadPriorityCheck") // A virtual thread runs until it blocks or yields.
   private void endSlice() {
     if (exchange.sinceArrival().compareTo(deadline) > 0) {
-      // If it mostly waited, then load made it late, and not its own size.
-      throw workedNanos < deadline.toNanos() / 2
-          ? Refusal.busy(Duration.ofSeconds(1))
-          : new DeadlineException();
+      throw late();
     }
-    permit.release();
+    permit.close();
     Thread.yield();
     awaitTurn();
   }
 
+  /** If it mostly waited, then load made it late, and not its own size. */
+  private RuntimeException late() {
+    return workedNanos < deadline.toNanos() / 2
+        ? Refusal.busy(Duration.ofSeconds(1))
+        : new DeadlineException();
+  }
+
   private void awaitTurn() {
+    long began = System.nanoTime();
     try {
-      permit.acquire();
+      if (!permit.acquire(
+          Math.min(patienceNanos, deadline.minus(exchange.sinceArrival()).toNanos()))) {
+        throw late();
+      }
     } catch (InterruptedException _) {
       throw exchange.whyInterrupted();
     }
     sliceStartNanos = System.nanoTime();
+    patienceNanos -= sliceStartNanos - began;
   }
 }

@@ -40,6 +40,8 @@ public final class Exchange {
   /** What any request holds, apart from its body and its reply. */
   private static final int REQUEST_BYTES = 8 << 10;
 
+  static final Duration NO_LIMIT = Duration.ofDays(1);
+
   private final RoutingContext routing;
   private final Connections.Client client;
   private final Resources resources;
@@ -96,7 +98,7 @@ public final class Exchange {
     return memory;
   }
 
-  Asker asker() {
+  public Asker asker() {
     return asker;
   }
 
@@ -192,17 +194,22 @@ public final class Exchange {
 
   /** Runs work that spends {@link Fuel}, in turns with other such work. See {@link Computation}. */
   public <T> Future<T> compute(Supplier<T> work) {
-    return compute(Duration.ofDays(1), work);
+    return compute(NO_LIMIT, work);
   }
 
   /**
    * @param deadline counted from the request's arrival
    */
   public <T> Future<T> compute(Duration deadline, Supplier<T> work) {
+    return compute(deadline, NO_LIMIT, work);
+  }
+
+  <T> Future<T> compute(Duration deadline, Duration patience, Supplier<T> work) {
     // The other half is for what is then done with the result.
     long mostBytes = resources.memory().limitBytes() / 2;
     var computation =
-        new Computation(this, resources.processors().permitFor(this), deadline, mostBytes);
+        new Computation(
+            this, resources.processors().permitFor(asker), deadline, patience, mostBytes);
     return interruptibly(() -> computation.run(work));
   }
 

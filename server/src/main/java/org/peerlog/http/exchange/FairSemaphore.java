@@ -1,66 +1,86 @@
 package org.peerlog.http.exchange;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
-import java.util.List;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import org.peerlog.fairness.Asker;
+import org.peerlog.fairness.FairQueue;
+import org.peerlog.fairness.Shares;
+import org.peerlog.fairness.Usage;
 
 /**
- * A few permits that members, and the tokens of each member, get in turn. A request first queues
- * with its token's other requests, then with its member's, and only then with everyone's. So a
- * thousand waiting requests of one token stand in the last queue as one. No member holds more than
- * half of the permits, unless there is only one.
+ * A few permits, which go by {@link FairQueue} to whoever has lately held them for the least time.
+ * No member holds more than half of them, unless there is only one. Safe for many threads.
  */
 public final class FairSemaphore {
-  private final Semaphore all;
+  private static final long HALF_LIFE_MILLIS = 1000;
 
-  /** By token and by member, for as long as some {@link Permit} refers to them. */
-  private final LoadingCache<Object, Semaphore> shares;
+  private final int mostForOneMember;
+
+  // Guarded by this.
+  private final Usage heldNanos = new Usage(HALF_LIFE_MILLIS);
+  private final FairQueue<Permit> waiting = new FairQueue<>(heldNanos);
+  private final Shares held = new Shares();
+  private int free;
 
   public FairSemaphore(int permits) {
-    all = new Semaphore(permits, true);
-    shares =
-        Caffeine.newBuilder()
-            .weakValues()
-            .executor(Runnable::run)
-            .build(_ -> new Semaphore(Math.max(1, permits / 2), true));
+    free = permits;
+    mostForOneMember = Math.max(1, permits / 2);
   }
 
   /** It is not held yet. */
-  public Permit permitFor(Exchange exchange) {
-    return permitFor(exchange.asker());
+  public Permit permitFor(Asker asker) {
+    return new Permit(asker);
   }
 
-  Permit permitFor(Asker asker) {
-    return new Permit(List.of(shares.get(asker), shares.get(asker.member()), all));
+  private synchronized void grant() {
+    long now = System.nanoTime();
+    Predicate<Asker> hasRoom = asker -> held.ofMember(asker.member()) < mostForOneMember;
+    while (free > 0 && waiting.poll(hasRoom, NANOSECONDS.toMillis(now)) instanceof Permit next) {
+      free--;
+      held.add(next.asker, 1);
+      next.isHeld = true;
+      next.grantedAt = now;
+      next.granted.release();
+    }
   }
 
   /** One request's claim, which one thread may acquire and release many times. */
-  public static final class Permit implements AutoCloseable {
-    private final List<Semaphore> queues;
-    private int acquired;
+  public final class Permit implements AutoCloseable {
+    private final Asker asker;
+    private final Semaphore granted = new Semaphore(0);
+    private boolean isHeld;
+    private long grantedAt;
 
-    private Permit(List<Semaphore> queues) {
-      this.queues = queues;
+    private Permit(Asker asker) {
+      this.asker = asker;
     }
 
-    public void acquire() throws InterruptedException {
-      for (; acquired < queues.size(); acquired++) {
-        queues.get(acquired).acquire();
+    /** Returns false if its turn did not come in time. Close it however this ends. */
+    public boolean acquire(long patienceNanos) throws InterruptedException {
+      synchronized (FairSemaphore.this) {
+        waiting.add(asker, this);
+        grant();
       }
+      return granted.tryAcquire(patienceNanos, NANOSECONDS);
     }
 
-    /** Does nothing if the permit is not held. */
-    public void release() {
-      while (acquired > 0) {
-        queues.get(--acquired).release();
-      }
-    }
-
+    /** Gives up the permit, or its place in the queue, or does nothing. */
     @Override
     public void close() {
-      release();
+      synchronized (FairSemaphore.this) {
+        if (!isHeld) {
+          waiting.remove(asker, this);
+          return;
+        }
+        long now = System.nanoTime();
+        heldNanos.add(asker, now - grantedAt, NANOSECONDS.toMillis(now));
+        isHeld = false;
+        held.add(asker, -1);
+        free++;
+        grant();
+      }
     }
   }
 }

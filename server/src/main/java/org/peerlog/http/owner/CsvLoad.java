@@ -69,7 +69,7 @@ final class CsvLoad {
   /** Blocks until the end of the upload. */
   ObjectNode run() throws InterruptedException {
     try (permit) {
-      permit.acquire();
+      var _ = permit.acquire(Long.MAX_VALUE);
       saveAll();
       return Json.object().put("version", version).put("rows", savedRows);
     } catch (UncheckedIOException _) {
@@ -117,7 +117,7 @@ final class CsvLoad {
   private void waited(long nanos) {
     waitedNanos += nanos;
     if (waitedNanos > MOST_WAIT_NANOS) {
-      permit.release();
+      permit.close();
     }
   }
 

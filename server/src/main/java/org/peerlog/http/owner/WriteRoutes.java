@@ -55,7 +55,7 @@ public final class WriteRoutes {
               name + " is not a stored relation; declare it in the rules, with .decl")
           .with("rows", 0);
     }
-    var load = new CsvLoad(call, name, declaration, uploads.permitFor(exchange));
+    var load = new CsvLoad(call, name, declaration, uploads.permitFor(exchange.asker()));
     return exchange.interruptibly(load::run).compose(exchange::reply);
   }
 

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -231,12 +233,24 @@ final class Prover {
                       }
                     }
                   });
-              exchange.onInterrupt(
-                  why -> {
-                    query.cancel();
-                    result.completeExceptionally(why);
-                  });
-              return exchange.await(result);
+              exchange.onInterrupt(result::completeExceptionally);
+              // An engine that is too busy to end the query must not keep the client waiting.
+              Duration left =
+                  checked
+                      .request()
+                      .deadline()
+                      .plus(AnswerStream.GRACE)
+                      .minus(exchange.sinceArrival());
+              return exchange
+                  .await(result.orTimeout(left.toMillis(), TimeUnit.MILLISECONDS))
+                  .recover(
+                      failure -> {
+                        query.cancel();
+                        return Future.failedFuture(
+                            failure instanceof TimeoutException
+                                ? Refusal.busy(Duration.ofSeconds(1))
+                                : failure);
+                      });
             });
   }
 

@@ -29,6 +29,9 @@ public final class QueryChecker {
   /** A version from the other copy's verdict may be a moment from being readable at this one. */
   private static final Duration PIN_PATIENCE = Duration.ofMillis(500);
 
+  /** The deadline is in the body, so until that is parsed it may be the shortest there is. */
+  private static final Duration PARSE_PATIENCE = Duration.ofMillis(700);
+
   private static final long PIN_RETRY_MILLIS = 5;
 
   /** A short query is parsed without fuel, and is then at most this many times larger. */
@@ -55,6 +58,7 @@ public final class QueryChecker {
   Future<?> check(Call call, Function<CheckedQuery, Future<?>> use) {
     return bodies.read(
         call.exchange(),
+        PARSE_PATIENCE,
         body -> QueryRequest.read(body, this::form),
         request -> persist(call, request, use));
   }

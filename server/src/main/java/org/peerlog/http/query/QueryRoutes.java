@@ -26,6 +26,9 @@ import org.peerlog.value.Value;
 
 /** Streams a query's answer, proves a row of it, or explains it. */
 public final class QueryRoutes {
+  /** How long after the deadline a proof that was found in time may still be turned into JSON. */
+  private static final Duration WRITING_GRACE = Duration.ofMillis(500);
+
   private final Queries queries;
   private final QueryChecker checker;
   private final AnswerStream.Shared streams;
@@ -115,7 +118,11 @@ public final class QueryRoutes {
     var prover = new Prover(queries, call, checked);
     return prover
         .prove(row)
-        .compose(proof -> exchange.compute(() -> Buffer.buffer(Prover.toJson(proof))))
+        .compose(
+            proof ->
+                exchange.compute(
+                    checked.request().deadline().plus(WRITING_GRACE),
+                    () -> Buffer.buffer(Prover.toJson(proof))))
         .compose(json -> exchange.reply("application/json", json));
   }
 

@@ -22,20 +22,20 @@ class TakingTurnsTest {
     List<String> order = new CopyOnWriteArrayList<>();
     List<Thread> threads = new ArrayList<>();
     try (var first = semaphore.permitFor(new Asker(0, "first"))) {
-      first.acquire();
+      assertThat(first.acquire(0)).isTrue();
       for (int i = 0; i <= 20; i++) {
         Asker asker = i < 20 ? new Asker(1, "flood " + i % 3) : new Asker(2, "modest");
         Thread thread =
             Thread.startVirtualThread(
                 () -> {
                   try (var permit = semaphore.permitFor(asker)) {
-                    permit.acquire();
+                    var _ = permit.acquire(Long.MAX_VALUE);
                     order.add(asker.token());
                   } catch (InterruptedException e) {
                     throw new AssertionError(e);
                   }
                 });
-        eventually(() -> thread.getState() == Thread.State.WAITING);
+        eventually(() -> thread.getState() == Thread.State.TIMED_WAITING);
         threads.add(thread);
       }
     }
@@ -43,6 +43,17 @@ class TakingTurnsTest {
       thread.join();
     }
     assertThat(order).hasSize(21).element(1).isEqualTo("modest");
+  }
+
+  @Test
+  void aRequestWhoseTurnDoesNotComeInTimeLeavesTheQueue() throws Exception {
+    var semaphore = new FairSemaphore(1);
+    try (var first = semaphore.permitFor(new Asker(0, "first"));
+        var late = semaphore.permitFor(new Asker(1, "late"))) {
+      assertThat(first.acquire(0)).isTrue();
+      assertThat(late.acquire(1000)).isFalse();
+    }
+    assertThat(semaphore.permitFor(new Asker(2, "next")).acquire(0)).isTrue();
   }
 
   @Test
