@@ -1,40 +1,54 @@
 package org.peerlog.fairness;
 
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** How much of something each member and each token has. One that has nothing takes no room. */
 public final class Shares {
+  private static final Comparator<Share> SMALLEST_FIRST =
+      Comparator.comparingLong(Share::amount).thenComparing(share -> share.asker.token());
+
   private final Map<Integer, Member> members = new LinkedHashMap<>();
 
   private static final class Member {
-    final Map<Asker, Long> tokens = new LinkedHashMap<>(2);
-    long amount;
+    final Map<Asker, Share> tokens = new HashMap<>(2);
 
-    Map.Entry<Asker, Long> largest() {
-      return Collections.max(tokens.entrySet(), Map.Entry.comparingByValue());
-    }
+    /** A member can make up any number of names, so finding the largest must not visit them all. */
+    final TreeSet<Share> bySize = new TreeSet<>(SMALLEST_FIRST);
+
+    long amount;
   }
+
+  private record Share(Asker asker, long amount) {}
 
   /** A negative amount gives back what was added before. */
   public void add(Asker asker, long amount) {
     Member member = members.computeIfAbsent(asker.member(), _ -> new Member());
     member.amount += amount;
-    if (member.tokens.merge(asker, amount, Long::sum) == 0) {
-      member.tokens.remove(asker);
+    long total = amount;
+    if (member.tokens.remove(asker) instanceof Share old) {
+      member.bySize.remove(old);
+      total += old.amount;
     }
-    if (member.tokens.isEmpty()) {
+    if (total != 0) {
+      var share = new Share(asker, total);
+      member.tokens.put(asker, share);
+      member.bySize.add(share);
+    } else if (member.tokens.isEmpty()) {
       members.remove(asker.member());
     }
   }
 
   public long of(Asker asker) {
     return members.get(asker.member()) instanceof Member member
-        ? member.tokens.getOrDefault(asker, 0L)
+            && member.tokens.get(asker) instanceof Share share
+        ? share.amount
         : 0;
   }
 
@@ -48,12 +62,12 @@ public final class Shares {
         .filter(each -> among.test(each.getKey()))
         .map(Map.Entry::getValue)
         .max(Comparator.comparingLong(each -> each.amount))
-        .map(each -> each.largest().getKey())
+        .map(each -> each.bySize.last().asker)
         .orElse(null);
   }
 
   long ofLargestToken(int id) {
-    return members.get(id) instanceof Member member ? member.largest().getValue() : 0;
+    return members.get(id) instanceof Member member ? member.bySize.last().amount : 0;
   }
 
   int tokensOf(int id) {
@@ -65,11 +79,7 @@ public final class Shares {
   }
 
   void halve() {
-    for (Member member : members.values()) {
-      member.tokens.replaceAll((_, amount) -> amount / 2);
-      member.tokens.values().removeIf(amount -> amount == 0);
-      member.amount = member.tokens.values().stream().mapToLong(Long::longValue).sum();
-    }
-    members.values().removeIf(member -> member.tokens.isEmpty());
+    List<Share> all = members.values().stream().flatMap(each -> each.bySize.stream()).toList();
+    all.forEach(share -> add(share.asker, share.amount / 2 - share.amount));
   }
 }

@@ -9,6 +9,6 @@
  * {@link org.peerlog.fairness.FairQueue} gives the next turn to whoever has had the least.
  *
  * <p>Depends on nothing, and has no thread, lock or clock, so the engine may use it. Ties are
- * broken by order of arrival, so a simulation can be replayed.
+ * always broken in the same way, so a simulation can be replayed.
  */
 package org.peerlog.fairness;

@@ -36,6 +36,9 @@ public final class MemoryAccount implements AutoCloseable {
 
   volatile State state = State.OPEN;
 
+  /** Tells apart accounts of one size. The budget sets it when bytes are first taken. */
+  long serial;
+
   /** The id of the query that it is part of, or 0. */
   volatile long query;
 

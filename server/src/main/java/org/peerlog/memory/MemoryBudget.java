@@ -2,13 +2,12 @@ package org.peerlog.memory;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.peerlog.fairness.Asker;
 import org.peerlog.fairness.Shares;
 
@@ -24,8 +23,16 @@ import org.peerlog.fairness.Shares;
  * headroom: it serves everyone else in the moment that the revoked work needs to end.
  */
 public final class MemoryBudget {
+  /** The accounts that make a query too big are among so many of its token's largest. */
+  private static final int MOST_PARTS = 8;
+
   private static final long SMALLEST_STEP_BYTES = 16 << 10;
   private static final long LARGEST_STEP_BYTES = 1 << 20;
+
+  /** Ties go to the earliest, so that a simulation can be replayed. */
+  private static final Comparator<MemoryAccount> LARGEST_FIRST =
+      Comparator.<MemoryAccount>comparingLong(each -> -each.taken)
+          .thenComparingLong(each -> each.serial);
 
   final SpillSpace spillSpace;
 
@@ -39,9 +46,10 @@ public final class MemoryBudget {
   /** The bytes of all accounts, revoked or not. */
   private final Shares held = new Shares();
 
-  /** Those that hold anything. Ties go to the earliest, so that a simulation can be replayed. */
-  private final Map<Asker, Set<MemoryAccount>> accounts = new HashMap<>();
+  /** Those that hold anything and are not revoked. A member may open very many. */
+  private final Map<Asker, TreeSet<MemoryAccount>> accounts = new HashMap<>();
 
+  private long serials;
   private volatile long heldBytes;
   private volatile long revocations;
 
@@ -155,7 +163,7 @@ public final class MemoryBudget {
         return false;
       }
       judgeSize(largest);
-      addToOwners(largest, -largest.taken, false);
+      unlist(largest);
       revokedBytes += largest.taken;
       revocations++;
       largest.revoke();
@@ -169,7 +177,8 @@ public final class MemoryBudget {
    */
   private void judgeSize(MemoryAccount loser) {
     List<MemoryAccount> parts =
-        accounts.getOrDefault(loser.asker, Set.of()).stream()
+        requireNonNull(accounts.get(loser.asker)).stream()
+            .limit(MOST_PARTS)
             .filter(each -> each.equals(loser) || (each.query != 0 && each.query == loser.query))
             .toList();
     if (parts.stream().mapToLong(each -> each.taken).sum() > limitBytes / 8 * 7) {
@@ -187,24 +196,28 @@ public final class MemoryBudget {
   }
 
   private MemoryAccount largestOf(Asker asker) {
-    return Collections.max(
-        requireNonNull(accounts.get(asker)), Comparator.comparingLong(each -> each.taken));
+    return requireNonNull(accounts.get(asker)).first();
   }
 
   private synchronized void add(MemoryAccount account, long bytes) {
+    if (account.taken > 0) {
+      unlist(account);
+    } else {
+      account.serial = serials++;
+    }
     account.taken += bytes;
     heldBytes += bytes;
     held.add(account.asker, bytes);
-    addToOwners(account, bytes, account.taken > 0);
+    if (account.taken > 0) {
+      shares.add(account.asker, account.taken);
+      accounts.computeIfAbsent(account.asker, _ -> new TreeSet<>(LARGEST_FIRST)).add(account);
+    }
   }
 
-  private void addToOwners(MemoryAccount account, long bytes, boolean staysListed) {
-    shares.add(account.asker, bytes);
-    Set<MemoryAccount> listed =
-        accounts.computeIfAbsent(account.asker, _ -> new LinkedHashSet<>(2));
-    if (staysListed) {
-      listed.add(account);
-    } else if (listed.remove(account) && listed.isEmpty()) {
+  private void unlist(MemoryAccount account) {
+    shares.add(account.asker, -account.taken);
+    Set<MemoryAccount> listed = requireNonNull(accounts.get(account.asker));
+    if (listed.remove(account) && listed.isEmpty()) {
       accounts.remove(account.asker);
     }
   }

@@ -115,6 +115,20 @@ class MemoryBudgetTest {
     assertThat(holding(1, "amy", 50).isRevoked()).isFalse();
   }
 
+  /** If each revocation looked at every account or every name, this would take many minutes. */
+  @Test
+  void aFloodOfSmallAccountsIsCheapToRevoke() {
+    for (int i = 0; i < 400_000; i++) {
+      MemoryAccount account = budget.open(new Asker(1, i % 2 == 0 ? "ann" : "name " + i));
+      try {
+        account.reserve(1);
+      } catch (MemoryLimitException _) {
+        account.close();
+      }
+    }
+    assertThat(holding(2, "bob", 40).isRevoked()).isFalse();
+  }
+
   @Test
   void neverMoreThanTheCapacityIsReservedAndAllOfItComesBack() {
     var random = new Random(1);
