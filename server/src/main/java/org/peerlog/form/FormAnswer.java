@@ -31,6 +31,7 @@ public final class FormAnswer implements Queries.Admitted, Queries.Client {
   private final BooleanSupplier isLate;
   private volatile Queries.@Nullable Client client;
   private volatile boolean isDropped;
+  private volatile boolean isTooLargeAlone;
 
   /**
    * @param isLate whether it is time to send the verdict, even if some rows have not been sent
@@ -64,6 +65,7 @@ public final class FormAnswer implements Queries.Admitted, Queries.Client {
     try {
       rows.forEach(summary::add);
     } catch (MemoryLimitException e) {
+      isTooLargeAlone = e.isTooLargeAlone();
       isDropped = true;
       throw e;
     }
@@ -83,7 +85,7 @@ public final class FormAnswer implements Queries.Admitted, Queries.Client {
         confirmed(); // So that the rows can leave while more are made.
       }
       Iterator<Value[]> rows = summary.rows(verdict.missing()).iterator();
-      while (!isDropped && rows.hasNext()) {
+      while (!isDropped && !verdict.isBusy() && rows.hasNext()) {
         if (isLate.getAsBoolean()) {
           missing.add(new Missing(origin, Missing.Reason.DEADLINE, "not every row was judged"));
           break;
@@ -96,11 +98,13 @@ public final class FormAnswer implements Queries.Admitted, Queries.Client {
         client().rows(batch);
         delivered += batch.size();
       }
-    } catch (MemoryLimitException _) {
+    } catch (MemoryLimitException e) {
+      isTooLargeAlone = e.isTooLargeAlone();
       isDropped = true;
     }
     if (isDropped) {
-      missing.add(new Missing(origin, Missing.Reason.LIMIT, "the form's rows filled its memory"));
+      var reason = isTooLargeAlone ? Missing.Reason.LIMIT : Missing.Reason.BUSY;
+      missing.add(new Missing(origin, reason, "the form's rows filled its memory"));
     }
     Verdict.Stats stats = verdict.stats().withRows(delivered);
     client()
@@ -116,6 +120,11 @@ public final class FormAnswer implements Queries.Admitted, Queries.Client {
   @Override
   public void confirmed() {
     client().confirmed();
+  }
+
+  @Override
+  public boolean mayBeRefused() {
+    return client().mayBeRefused();
   }
 
   @Override
