@@ -38,7 +38,7 @@ public final class StatementParser extends DatalogParser {
 
   /** Hands over each statement in turn, and returns the place where the text ends. */
   public static Span read(String text, Consumer<StatementContext> reader) {
-    var parser = new StatementParser(new DatalogLexer(CharStreams.fromString(text)));
+    var parser = new StatementParser(new DateCheckingLexer(CharStreams.fromString(text)));
     for (int count = 0; parser.getCurrentToken().getType() != Token.EOF; count++) {
       if (count == LanguageLimits.STATEMENTS) {
         throw LanguageLimits.exceeded(

@@ -65,14 +65,17 @@ public final class Tokens {
   static Date date(Token token) {
     Date date = Date.parse(token.getText());
     if (date == null) {
-      throw new InvalidException(
-          "bad_date",
-          span(token),
-          quoted(token.getText()) + " is not a date",
-          "write %s; for a subtraction, put spaces around the signs"
-              .formatted(Type.DATE.description()));
+      throw badDate(token.getText(), span(token));
     }
     return date;
+  }
+
+  static InvalidException badDate(String written, Span span) {
+    return new InvalidException(
+        "bad_date",
+        span,
+        quoted(written) + " is not a date",
+        "write %s; for arithmetic, put spaces around the signs".formatted(Type.DATE.description()));
   }
 
   /**
