@@ -49,6 +49,9 @@ class StandardRulesIT {
             .add("bom", "L", "early", "b", 1)
             .add("bom", "L", "own", "b", 1)
             .add("bom", "L", "recalled", "b", 1)
+            .add("bom", "GLUED", "glue", "3M", 2)
+            .add("bom", "GLUED", "glue", "Tesa", 2)
+            .add("bom", "glue", "odd", "b", "0.25")
             .add("bom", "TYPO", "good", "bee", 1);
     var maker =
         new Changes()
@@ -186,7 +189,8 @@ class StandardRulesIT {
 
   @Test
   void equalQuantitiesFromTwoSuppliersBothCount() throws Exception {
-    assertThat(rows(form("a", "quantities", "K").expect(0))).contains("tape,a,4", "good,b,2");
+    assertThat(rows(form("a", "quantities", "GLUED").expect(0)))
+        .containsOnly("glue,a,4", "odd,b,1");
   }
 
   @Test
@@ -204,7 +208,8 @@ class StandardRulesIT {
   void anImportedBillFromNonMembersCanBeAuditedAndAddedUp() throws Exception {
     assertThat(rows(form("c", "upstream", "board").expect(0)))
         .contains("chip,c,bought from non-member Chips Inc.,,,");
-    assertThat(rows(form("c", "quantities", "board").expect(0))).contains("chip,c,4", "tape,a,4");
+    assertThat(rows(form("c", "quantities", "board").expect(0)))
+        .contains("chip,c,4", "tape,non-member 3M,2", "tape,non-member Tesa,2");
   }
 
   private static Launcher.Result form(String peer, String... words)
