@@ -1,9 +1,13 @@
 package org.peerlog.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toCollection;
 
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +21,7 @@ import java.util.stream.Stream;
 import org.cyclonedx.exception.ParseException;
 import org.cyclonedx.model.Bom;
 import org.cyclonedx.model.Component;
+import org.cyclonedx.model.Composition;
 import org.cyclonedx.model.Dependency;
 import org.cyclonedx.model.OrganizationalEntity;
 import org.cyclonedx.parsers.JsonParser;
@@ -41,13 +46,18 @@ final class BillOfMaterials {
   private final Set<String> ownNames = new LinkedHashSet<>();
   private final Map<String, Item> itemsByReference = new HashMap<>();
   private final Set<List<String>> parts = new LinkedHashSet<>();
-  private final Map<List<String>, BigDecimal> quantities = new LinkedHashMap<>();
+  private final Set<String> raw = new LinkedHashSet<>();
   private final Set<List<String>> outside = new LinkedHashSet<>();
   private final Predicate<String> isMember;
   private final Set<List<Item>> foreignLinks = new LinkedHashSet<>();
 
-  /** The links of the document that is being read, each with what it adds to a quantity. */
-  private final Set<List<Item>> documentLinks = new LinkedHashSet<>();
+  /** By assembly, the quantity of each {@code (part, supplier)}. */
+  private final Map<String, Map<List<String>, BigDecimal>> ownBills = new LinkedHashMap<>();
+
+  private final Map<String, Map<List<String>, BigDecimal>> outsideBills = new LinkedHashMap<>();
+
+  /** What goes directly into each component of the document that is being read. */
+  private final Map<Item, Set<Item>> contents = new LinkedHashMap<>();
 
   private int components;
 
@@ -74,6 +84,7 @@ final class BillOfMaterials {
           name + " does not say which product it describes; add metadata.component");
     }
     itemsByReference.clear();
+    contents.clear();
     companyOf(product).ifPresent(ownNames::add);
     Item root = add(product, owner);
     parts.add(List.of(root.id));
@@ -85,7 +96,41 @@ final class BillOfMaterials {
     }
     // Whatever is listed is in the product, even where the graph does not say how.
     listed.stream().filter(item -> !placed.contains(item)).forEach(item -> link(root, item));
-    addUpLinks();
+    Set<Item> reached = inside(root);
+    listed.stream()
+        .filter(item -> !reached.contains(item) && inside(item).contains(item))
+        .forEach(onLoop -> link(root, onLoop));
+    addUpLinks(name, root, statedEmpty(bom));
+  }
+
+  /** All that goes into a component, at any depth. */
+  private Set<Item> inside(Item assembly) {
+    Set<Item> found = new HashSet<>();
+    var next = new ArrayDeque<>(List.of(assembly));
+    while (next.poll() instanceof Item item) {
+      contents.getOrDefault(item, Set.of()).stream().filter(found::add).forEach(next::add);
+    }
+    return found;
+  }
+
+  /**
+   * The components that contain nothing, if no link says otherwise. In CycloneDX silence means
+   * "unknown". "None" takes an entry in {@code dependencies} or a complete composition, and no
+   * composition that casts doubt on it.
+   */
+  private Set<Item> statedEmpty(Bom bom) {
+    Set<String> stated = new LinkedHashSet<>();
+    Set<String> doubted = new HashSet<>();
+    orEmpty(bom.getDependencies()).forEach(entry -> stated.add(entry.getRef()));
+    for (Composition each : orEmpty(bom.getCompositions())) {
+      Set<String> verdict =
+          each.getAggregate() == Composition.Aggregate.COMPLETE ? stated : doubted;
+      orEmpty(each.getAssemblies()).forEach(assembly -> verdict.add(assembly.getRef()));
+      orEmpty(each.getDependencies()).forEach(user -> verdict.add(user.getRef()));
+    }
+    stated.removeAll(doubted);
+    stated.retainAll(itemsByReference.keySet());
+    return stated.stream().map(itemsByReference::get).collect(toCollection(LinkedHashSet::new));
   }
 
   /** Rows of {@code (id)}. */
@@ -93,19 +138,39 @@ final class BillOfMaterials {
     return parts;
   }
 
-  /** Rows of {@code (assembly, part, supplier)}. */
-  Set<List<String>> links() {
-    return quantities.keySet();
+  /**
+   * By assembly, the rows of {@code (assembly, part, supplier, quantity)}. It has each assembly
+   * whose contents the documents give, also if they give none. A peer keeps one bill for a number,
+   * so a non-member's is left out if the peer makes a part of that number too.
+   */
+  Map<String, List<List<String>>> bills(Predicate<String> isMadeAlready) {
+    Map<String, List<List<String>>> all = new LinkedHashMap<>();
+    outsideBills.forEach(
+        (id, bill) -> {
+          if (!parts.contains(List.of(id)) && !isMadeAlready.test(id)) {
+            all.put(id, rows(id, bill));
+          }
+        });
+    ownBills.forEach((id, bill) -> all.put(id, rows(id, bill)));
+    return all;
   }
 
-  /** Rows of {@code (assembly, part, supplier, quantity)}. */
-  List<List<String>> linksWithQuantities() {
-    return quantities.entrySet().stream()
-        .map(
-            line ->
-                Stream.concat(line.getKey().stream(), Stream.of(line.getValue().toPlainString()))
-                    .toList())
-        .toList();
+  private static List<List<String>> rows(String assembly, Map<List<String>, BigDecimal> bill) {
+    List<List<String>> rows = new ArrayList<>();
+    bill.forEach(
+        (part, quantity) ->
+            rows.add(List.of(assembly, part.getFirst(), part.getLast(), quantity.toPlainString())));
+    return rows;
+  }
+
+  /** The numbers of non-members' parts whose contents the documents give. */
+  Set<String> outsideAssemblies() {
+    return outsideBills.keySet();
+  }
+
+  /** The peer's own parts of which a document states that nothing goes into them. */
+  Set<String> raw() {
+    return raw;
   }
 
   /** Rows of {@code (supplier)}, for those that are not members. */
@@ -158,9 +223,13 @@ final class BillOfMaterials {
     return item;
   }
 
+  private boolean isKept(Item assembly) {
+    return assembly.maker.equals(owner) || !isMember.test(assembly.maker);
+  }
+
   private void link(Item assembly, Item part) {
-    if (assembly.maker.equals(owner) || !isMember.test(assembly.maker)) {
-      documentLinks.add(List.of(assembly, part));
+    contents.computeIfAbsent(assembly, _ -> new LinkedHashSet<>()).add(part);
+    if (isKept(assembly)) {
       if (part.maker.equals(owner)) {
         parts.add(List.of(part.id));
       } else if (!isMember.test(part.maker)) {
@@ -175,17 +244,42 @@ final class BillOfMaterials {
    * Components of one assembly that name the same part add up. An assembly that is described twice,
    * in one document or in two, does not count twice.
    */
-  private void addUpLinks() {
-    Map<Item, Map<List<String>, BigDecimal>> bills = new LinkedHashMap<>();
-    for (List<Item> link : documentLinks) {
-      Item assembly = link.getFirst();
-      Item part = link.getLast();
-      bills
-          .computeIfAbsent(assembly, _ -> new LinkedHashMap<>())
-          .merge(List.of(assembly.id, part.id, part.maker), part.quantity, BigDecimal::add);
+  private void addUpLinks(String name, Item root, Set<Item> statedEmpty) {
+    Map<String, Map<List<String>, BigDecimal>> own = new LinkedHashMap<>();
+    Map<String, Map<List<String>, BigDecimal>> others = new LinkedHashMap<>();
+    own.put(root.id, new LinkedHashMap<>());
+    contents.forEach(
+        (assembly, components) -> {
+          if (isKept(assembly)) {
+            Map<List<String>, BigDecimal> bill = new LinkedHashMap<>();
+            for (Item part : components) {
+              bill.merge(List.of(part.id, part.maker), part.quantity, BigDecimal::add);
+            }
+            bill.replaceAll((_, quantity) -> quantity.stripTrailingZeros());
+            (assembly.maker.equals(owner) ? own : others)
+                .computeIfAbsent(assembly.id, _ -> new LinkedHashMap<>())
+                .putAll(bill);
+          }
+        });
+    for (Item item : statedEmpty) {
+      if (item.maker.equals(owner)
+          && parts.contains(List.of(item.id))
+          && own.computeIfAbsent(item.id, _ -> Map.of()).isEmpty()) {
+        raw.add(item.id);
+      } else if (!item.maker.equals(owner) && isKept(item)) {
+        others.putIfAbsent(item.id, Map.of());
+      }
     }
-    bills.values().forEach(quantities::putAll);
-    documentLinks.clear();
+    own.forEach((id, bill) -> keepBill(name, id, bill, ownBills));
+    others.forEach((id, bill) -> keepBill(name, id, bill, outsideBills));
+  }
+
+  private static <B> void keepBill(String name, String id, B bill, Map<String, B> bills) {
+    if (!bills.computeIfAbsent(id, _ -> bill).equals(bill)) {
+      throw Failure.badInput(
+          "%s and an earlier file give different bills for '%s'; leave one out, or use --with-versions"
+              .formatted(name, id));
+    }
   }
 
   private static BigDecimal quantityOf(Component component) {

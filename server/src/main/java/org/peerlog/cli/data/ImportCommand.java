@@ -1,21 +1,28 @@
 package org.peerlog.cli.data;
 
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Table;
 import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.RefusedException;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Relation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,7 +31,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description = {
-      "Add CycloneDX bills of materials to a peer's facts.",
+      "Save CycloneDX bills of materials, in place of the peer's earlier ones for those products.",
       "The peer's own components become part(id), and what goes into them bom(assembly, part,"
           + " supplier, quantity). Under the standard rules, suppliers that are not members are"
           + " added to outside(supplier). All files are saved together, or none."
@@ -34,6 +41,8 @@ import picocli.CommandLine.Parameters;
 public final class ImportCommand implements Callable<Integer> {
   private static final List<String> LINK_COLUMNS =
       List.of("assembly", "part", "supplier", "quantity");
+  private static final int MOST_ATTEMPTS = 20;
+  private static final int MOST_NAMES = 50;
 
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "CycloneDX, as JSON or XML.")
   List<Path> files = List.of();
@@ -73,10 +82,8 @@ public final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PeerClient peer = target.connect();
-    Map<String, Integer> arities = arities(peer);
-    boolean isStandard =
-        arities.getOrDefault(linkRelation, 0) == LINK_COLUMNS.size()
-            && arities.getOrDefault("outside", 0) == 1;
+    Program rules = NewPeer.rules(peer);
+    boolean isStandard = arity(rules, linkRelation) >= 4 && arity(rules, "outside") == 1;
     // Other rules have no way to speak of a non-member, so every supplier is taken for a peer.
     Predicate<String> isMember = isStandard ? Set.copyOf(peer.members())::contains : _ -> true;
     var bill = new BillOfMaterials(peer.peer(), peersBySupplier, withVersions, isMember);
@@ -84,28 +91,26 @@ public final class ImportCommand implements Callable<Integer> {
       Source document = Source.read(file);
       bill.read(document.name(), document.text());
     }
-    List<List<String>> links = isStandard ? bill.linksWithQuantities() : List.copyOf(bill.links());
-    if (dryRun) {
-      Table.print(Screen.OUT, LINK_COLUMNS.subList(0, isStandard ? 4 : 3), links);
-    } else {
+    if (!dryRun) {
       NewPeer.prepare(peer, List.of(partRelation, linkRelation));
-      var changes = new Changes().addAll(partRelation, bill.parts()).addAll(linkRelation, links);
-      long version = peer.write(isStandard ? changes.addAll("outside", bill.outside()) : changes);
-      Screen.say(
-          "Imported %s and %s at %s, now at version %d."
-              .formatted(
-                  Screen.count(bill.parts().size(), "part"),
-                  Screen.count(bill.links().size(), "link"),
-                  peer.peer(),
-                  version));
     }
-    if (!bill.outside().isEmpty()) {
-      Screen.note(
-          Screen.harmless(
-              "These suppliers are not members, so their parts will never be certified: %s. If one is a member under another name, say so with --supplier."
-                  .formatted(
-                      String.join(", ", bill.outside().stream().map(List::getFirst).toList()))));
+    for (int attempt = 1; ; attempt++) {
+      try {
+        replace(peer, rules, bill, isStandard);
+        break;
+      } catch (RefusedException e) {
+        if (e.status() != HTTP_CONFLICT) {
+          throw e;
+        }
+        if (attempt == MOST_ATTEMPTS) {
+          throw new Failure(Exit.FAILED, "other writes kept coming in between; import it again");
+        }
+      }
     }
+    note(
+        "These suppliers are not members, so their parts will never be certified: %s. If one is a"
+            + " member under another name, say so with --supplier.",
+        bill.outside().stream().map(List::getFirst));
     if (bill.foreignLinks() > 0) {
       Screen.note(
           "Left out %s inside suppliers' parts: their own peers answer for those."
@@ -114,16 +119,85 @@ public final class ImportCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
-  /** Of the peer's relations. A new peer is about to get the standard ones. */
-  private static Map<String, Integer> arities(PeerClient peer) throws IOException {
-    if (NewPeer.isNew(peer)) {
-      return Map.of("bom", LINK_COLUMNS.size(), "outside", 1);
+  /** Puts the documents' bills in place of the peer's, unless another write comes in between. */
+  private void replace(PeerClient peer, Program rules, BillOfMaterials bill, boolean isStandard)
+      throws IOException {
+    var stored = new StoredFacts(peer, rules);
+    var made = stored.startingWith(partRelation, bill.outsideAssemblies());
+    Map<String, List<List<String>>> bills = bill.bills(made::containsKey);
+    int width = isStandard ? 4 : 3;
+    List<List<String>> links =
+        bills.values().stream().flatMap(List::stream).map(row -> row.subList(0, width)).toList();
+    List<String> parts = bill.parts().stream().map(List::getFirst).toList();
+    List<String> silent = parts.stream().filter(id -> !bills.containsKey(id)).toList();
+    var earlier = stored.startingWith(linkRelation, bills.keySet());
+    Set<List<String>> kept = Set.copyOf(links);
+    List<List<Object>> removed =
+        earlier.values().stream()
+            .flatMap(List::stream)
+            .filter(row -> !kept.contains(row.stream().map(String::valueOf).toList()))
+            .toList();
+    var changes = new Changes().removeAll(linkRelation, removed);
+    changes.addAll(partRelation, bill.parts()).addAll(linkRelation, links);
+    if (isStandard) {
+      changes.addAll("outside", bill.outside());
     }
-    return peer.get("/relations")
-        .path("relations")
-        .valueStream()
-        .collect(
-            Collectors.toMap(
-                each -> each.path("name").asText(), each -> each.path("arity").asInt()));
+    Set<String> unexplained = new LinkedHashSet<>();
+    boolean hasRaw = isStandard && arity(rules, "raw") == 1;
+    if (hasRaw) {
+      stored
+          .startingWith("raw", bills.keySet())
+          .values()
+          .forEach(rows -> changes.removeAll("raw", rows));
+      bill.raw().forEach(id -> changes.add("raw", id));
+      parts.stream()
+          .filter(id -> bills.getOrDefault(id, List.of()).isEmpty())
+          .forEach(unexplained::add);
+      unexplained.removeAll(bill.raw());
+      unexplained.removeAll(stored.startingWith("raw", silent).keySet());
+      unexplained.removeAll(stored.startingWith(linkRelation, silent).keySet());
+    }
+    if (dryRun) {
+      Table.print(Screen.OUT, LINK_COLUMNS.subList(0, width), links);
+    } else {
+      Screen.say(
+          "Imported %s and %s at %s, now at version %d."
+              .formatted(
+                  Screen.count(parts.size(), "part"),
+                  Screen.count(links.size(), "link"),
+                  peer.peer(),
+                  peer.write(changes.ifVersion(stored.version()))));
+    }
+    note(
+        "This replaces the earlier bills of: %s. They lose "
+            + Screen.count(removed.size(), "line")
+            + ".",
+        removed.stream().map(row -> row.getFirst().toString()).distinct());
+    note(
+        "These go into raw, since the document states that they contain nothing: %s.",
+        bill.raw().stream().filter(_ -> hasRaw));
+    note(
+        "The document does not say what is in these parts of yours, so an audit will report them:"
+            + " %s. Import or load a bill for each, or list it in raw if it has none.",
+        unexplained.stream());
+    note(
+        "You make parts with these numbers too, so what is in the non-members' ones is left out:"
+            + " %s.",
+        bill.outsideAssemblies().stream()
+            .filter(id -> made.containsKey(id) || bill.parts().contains(List.of(id))));
+  }
+
+  private static void note(String template, Stream<String> names) {
+    List<String> all = names.toList();
+    if (!all.isEmpty()) {
+      String more =
+          all.size() > MOST_NAMES ? " and %d more".formatted(all.size() - MOST_NAMES) : "";
+      String first = String.join(", ", all.subList(0, Math.min(MOST_NAMES, all.size())));
+      Screen.note(Screen.harmless(template.formatted(first + more)));
+    }
+  }
+
+  private static int arity(Program rules, String name) {
+    return rules.relation(name) instanceof Relation relation ? relation.arity() : 0;
   }
 }

@@ -2,10 +2,13 @@ package org.peerlog.cli.data;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -20,6 +23,10 @@ import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.RefusedException;
+import org.peerlog.client.StandardRules;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Declaration;
+import org.peerlog.store.entry.FactRows;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +36,8 @@ import picocli.CommandLine.Parameters;
     name = "load",
     description = {
       "Add the rows of CSV files to a peer's facts.",
-      "A file's header lists its relation's columns. Loading a file twice is harmless."
+      "A file's header lists its relation's columns. Loading a file twice is harmless.",
+      "Files of the standard relations are checked first, and a mistake in one stops them all."
     },
     abbreviateSynopsis = true,
     sortOptions = false,
@@ -52,16 +60,23 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Load into this relation instead.")
   @Nullable String relation;
 
+  @Option(
+      names = "--force",
+      order = 2,
+      description = "Load padded or blank identifiers, and equal lines of a bill, as they are.")
+  boolean force;
+
   @Mixin Target target = new Target();
 
   @Override
   public Integer call() throws IOException {
     files.forEach(this::checkUsable);
     PeerClient peer = target.connect();
+    Map<Path, Path> copies = check(peer);
     NewPeer.prepare(peer, files.stream().map(this::relationOf).toList());
     for (Path file : files) {
       try {
-        PeerClient.Loaded loaded = load(peer, file);
+        PeerClient.Loaded loaded = load(peer, relationOf(file), copies.getOrDefault(file, file));
         Screen.say(
             "Loaded %s into %s at %s, now at version %d."
                 .formatted(
@@ -76,6 +91,30 @@ public final class LoadCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
+  /** A pipe can be read only once, so this returns a temporary copy of each that it has checked. */
+  private Map<Path, Path> check(PeerClient peer) throws IOException {
+    Program rules = NewPeer.rules(peer);
+    var checks = new FileChecks();
+    Map<Path, Path> copies = new HashMap<>();
+    for (Path file : files) {
+      Declaration declaration = FactRows.declaration(rules, relationOf(file));
+      if (declaration != null && StandardRules.RELATIONS.contains(relationOf(file))) {
+        if (isStandardInput(file) || !Files.isRegularFile(file)) {
+          Path copy = Files.createTempFile("peerlog-load", null);
+          copy.toFile().deleteOnExit();
+          try (InputStream in = opener(file).get();
+              OutputStream out = Files.newOutputStream(copy)) {
+            in.transferTo(out);
+          }
+          copies.put(file, copy);
+        }
+        checks.check(file.toString(), copies.getOrDefault(file, file), declaration.columns());
+      }
+    }
+    checks.conclude(force);
+    return copies;
+  }
+
   private void checkUsable(Path file) {
     if (isStandardInput(file) && relation == null) {
       throw Failure.badInput("say which relation standard input is for, with --into RELATION");
@@ -85,11 +124,12 @@ public final class LoadCommand implements Callable<Integer> {
     }
   }
 
-  private PeerClient.Loaded load(PeerClient peer, Path file) throws IOException {
+  private static PeerClient.Loaded load(PeerClient peer, String relation, Path file)
+      throws IOException {
     if (!Screen.errIsTerminal()
         || !Files.isRegularFile(file)
         || Files.size(file) < WORTH_A_BAR_BYTES) {
-      return peer.load(relationOf(file), opener(file));
+      return peer.load(relation, opener(file));
     }
     try (ProgressBar bar =
         new ProgressBarBuilder()
@@ -103,7 +143,7 @@ public final class LoadCommand implements Callable<Integer> {
             .build()) {
       Supplier<InputStream> opener = opener(file);
       return peer.load(
-          relationOf(file), () -> new ProgressBarWrappedInputStream(opener.get(), bar.stepTo(0)));
+          relation, () -> new ProgressBarWrappedInputStream(opener.get(), bar.stepTo(0)));
     }
   }
 

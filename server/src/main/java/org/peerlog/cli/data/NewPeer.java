@@ -5,6 +5,7 @@ import java.util.Collection;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.StandardRules;
+import org.peerlog.language.Program;
 
 /** Gives a new member the standard rules along with its first facts, so it need write no rules. */
 final class NewPeer {
@@ -21,6 +22,11 @@ final class NewPeer {
           "Installed the standard rules at %s, which had none, now at version %d."
               .formatted(peer.peer(), version));
     }
+  }
+
+  /** The peer's rules, or those that {@link #prepare} would install. */
+  static Program rules(PeerClient peer) throws IOException {
+    return Program.parse(isNew(peer) ? StandardRules.text() : peer.rules());
   }
 
   /** A copy that is not serving may have lost its disk, and then its version means nothing. */

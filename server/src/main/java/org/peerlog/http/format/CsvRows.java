@@ -43,6 +43,9 @@ public final class CsvRows {
   private long defaultBytes;
   private boolean isPastHeader;
 
+  /** A blank line is a row only where one can look like that: no columns, or a lone text. */
+  private boolean blankIsRow;
+
   /** Reads nothing yet, and never closes the stream. */
   public CsvRows(InputStream in, List<Declaration.Column> columns) {
     this(in, columns, 1);
@@ -64,25 +67,36 @@ public final class CsvRows {
    * @throws InvalidException with the line on which the bad row starts
    */
   public List<Value[]> nextChunk() throws IOException {
-    if (!isPastHeader) {
-      readHeader();
-      isPastHeader = true;
-    }
-    // A blank line is a row only where one can look like that: no columns, or a lone text.
-    List<Declaration.Column> given = given();
-    boolean blankIsRow =
-        given.isEmpty() || (given.size() == 1 && given.getFirst().type() == Type.TEXT);
     var chunk = new ArrayList<Value[]>();
     long bytes = 0;
     while (chunk.size() < CHUNK_ROWS / chunkDivisor
         && bytes < CHUNK_BYTES / chunkDivisor
-        && scanner.nextRow()) {
-      if (blankIsRow || !scanner.skipBlankLine()) {
-        chunk.add(readRow());
-        bytes += scanner.rowBytes() + defaultBytes + 8L * columns.size();
-      }
+        && nextRow() instanceof Value[] row) {
+      chunk.add(row);
+      bytes += scanner.rowBytes() + defaultBytes + 8L * columns.size();
     }
     return chunk;
+  }
+
+  /** Like {@link #nextChunk}, but one row; null at the end. */
+  public Value @Nullable [] nextRow() throws IOException {
+    if (!isPastHeader) {
+      readHeader();
+      isPastHeader = true;
+      List<Declaration.Column> given = given();
+      blankIsRow = given.isEmpty() || (given.size() == 1 && given.getFirst().type() == Type.TEXT);
+    }
+    while (scanner.nextRow()) {
+      if (blankIsRow || !scanner.skipBlankLine()) {
+        return readRow();
+      }
+    }
+    return null;
+  }
+
+  /** The line on which the last row began. */
+  public int line() {
+    return scanner.place().line();
   }
 
   private void readHeader() throws IOException {

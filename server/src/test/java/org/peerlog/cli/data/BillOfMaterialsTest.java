@@ -44,7 +44,7 @@ class BillOfMaterialsTest {
             .formatted(resistor);
     hardware.read("one.json", document);
     hardware.read("again.json", document);
-    assertThat(hardware.linksWithQuantities())
+    assertThat(rows(hardware))
         .containsExactlyInAnyOrder(
             List.of("board", "R-10K", "3 Ohms Ltd", "40"),
             List.of("board", "radio", "Waves", "1"),
@@ -59,7 +59,7 @@ class BillOfMaterialsTest {
 
     assertThat(bill.parts())
         .containsExactlyInAnyOrder(List.of("wing"), List.of("spar"), List.of("paint"));
-    assertThat(bill.links())
+    assertThat(links())
         .containsExactlyInAnyOrder(
             List.of("wing", "spar", "acme"),
             List.of("wing", "paint", "acme"),
@@ -81,6 +81,41 @@ class BillOfMaterialsTest {
   }
 
   @Test
+  void twoFilesThatDisagreeOnABillAreNotMixed() {
+    bill.read("old.json", WING);
+    assertThatThrownBy(() -> bill.read("new.json", WING.replace("plate", "sheet")))
+        .hasMessageContaining("different bills for 'spar'");
+  }
+
+  @Test
+  void xmlStatesThatAPartIsEmptyByAnEntryOfItsOwnAndNotByAMention() {
+    bill.read(
+        "wing.xml",
+        """
+        <bom xmlns="http://cyclonedx.org/schema/bom/1.6">
+          <metadata><component type="device" bom-ref="w"><name>wing</name></component></metadata>
+          <components>
+            <component type="device" bom-ref="b"><name>billet</name></component>
+            <component type="device" bom-ref="g"><name>gearbox</name></component>
+          </components>
+          <dependencies>
+            <dependency ref="w"><dependency ref="b"/><dependency ref="g"/></dependency>
+            <dependency ref="b"/>
+          </dependencies>
+        </bom>
+        """);
+    assertThat(bill.raw()).containsExactly("billet");
+  }
+
+  private static List<List<String>> rows(BillOfMaterials read) {
+    return read.bills(_ -> false).values().stream().flatMap(List::stream).toList();
+  }
+
+  private List<List<String>> links() {
+    return rows(bill).stream().map(row -> row.subList(0, 3)).toList();
+  }
+
+  @Test
   void xmlIsReadToo() {
     bill.read(
         "wing.xml",
@@ -92,7 +127,7 @@ class BillOfMaterialsTest {
           </components>
         </bom>
         """);
-    assertThat(bill.links()).containsExactly(List.of("wing", "rivet", "rivet-co"));
+    assertThat(links()).containsExactly(List.of("wing", "rivet", "rivet-co"));
   }
 
   @Test
