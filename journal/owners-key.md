@@ -66,3 +66,18 @@ it refuses honest entries, and an operator must empty it. Our first version kept
 
 `peerlog verify` ran a record's query with the owner's token, and a query can pass private rows to another peer as bindings. It now prints the query, and sends the header
 `Peerlog-Role: auditor`. Choosing the auditor's token from `cluster.json` would have been less code, but would not have helped anyone who gives `--token`.
+
+## A peer's number is not signed
+
+An owner signs for a peer's name and nodes, and the administrator chooses its number. A node kept tokens by number. It refused a number that one of its peers *had*, but
+forgot the old number when a peer got a new one. So with two directories the administrator could give acme the number of another peer on its node, whose token then read and wrote acme.
+
+| option | |
+|---|---|
+| Keep tokens by name | Done, but not enough: copies, cached answers and running queries are found by number too. |
+| Remember every number in `owners.txt` | Covers only the peers on this node. |
+| **Check each directory against the last** | Chosen. A number below the earlier directory's next unused one must have the same name as there, and that counter never falls. It needs no file, and covers nodes' numbers too. |
+| Have the owner sign the number | The owner would have to learn it before the peer is listed, and two owners could still be given the same. |
+
+That left a second attack, which we found while mending the first. The administrator can show two nodes different directories, each of which follows from its last. If the number of acme at one node is that of a new, empty
+peer at the other, the empty copy was filled with acme's log. So the frames between two copies now carry the peer's name. Queries still carry numbers, since they are checked against the callee's exports whoever sends them.

@@ -27,6 +27,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.transport.Links;
 import org.peerlog.trust.Placement;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Text;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,10 +51,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private final Supplier<Directory> directory;
   private final Links links;
   private final Signers signers;
-  private final Map<Integer, Exchange> byPeer = new ConcurrentHashMap<>();
+  private final Map<Text, Exchange> byPeer = new ConcurrentHashMap<>();
 
   /** The peers that the last directory put here. Guarded by this. */
-  private final Set<Integer> hosted = new HashSet<>();
+  private final Set<Text> hosted = new HashSet<>();
 
   private final Path nodeFolder;
   private final Path data;
@@ -67,7 +68,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private byte[] signingKey = new byte[0];
 
   private static final class Exchange {
-    final int peer;
+    final Text peer;
     final Keyring keyring;
     final List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
 
@@ -85,7 +86,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
     volatile boolean heardFromPartner;
 
-    Exchange(int peer, Keyring keyring) {
+    Exchange(Text peer, Keyring keyring) {
       this.peer = peer;
       this.keyring = keyring;
     }
@@ -114,12 +115,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    */
   public synchronized void follow(Directory current) throws IOException {
     List<Peer> here = current.peers().stream().filter(peer -> peer.livesOn(node)).toList();
-    hosted.retainAll(here.stream().map(Peer::id).collect(toSet()));
+    hosted.retainAll(here.stream().map(Peer::name).collect(toSet()));
     for (Peer peer : here) {
-      if (!hosted.contains(peer.id())) {
+      if (!hosted.contains(peer.name())) {
         Keyring known = of(peer);
-        byPeer.put(peer.id(), new Exchange(peer.id(), known != null ? known : load(peer)));
-        hosted.add(peer.id());
+        byPeer.put(peer.name(), new Exchange(peer.name(), known != null ? known : load(peer)));
+        hosted.add(peer.name());
       }
     }
   }
@@ -138,7 +139,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** Null if the peer has had no copy on this node. */
   public @Nullable Keyring of(Peer peer) {
-    Exchange exchange = byPeer.get(peer.id());
+    Exchange exchange = byPeer.get(peer.name());
     return exchange == null ? null : exchange.keyring;
   }
 
@@ -212,7 +213,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     Exchange exchange = byPeer.get(message.peer());
     Peer peer = directory.get().peer(message.peer());
     if (exchange == null || peer == null || !peer.livesOn(node) || peer.partnerOf(node) != from) {
-      LOG.warn("node {} sent tokens for peer {}, and is not its other copy", from, message.peer());
+      LOG.warn("node {} sent tokens for a peer whose other copy it does not hold", from);
       return;
     }
     later(() -> take(exchange, peer, message));
@@ -336,7 +337,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   }
 
   private Exchange exchange(Peer peer) {
-    return requireNonNull(byPeer.get(peer.id()), "the peer has no copy on this node");
+    return requireNonNull(byPeer.get(peer.name()), "the peer has no copy on this node");
   }
 
   @Override

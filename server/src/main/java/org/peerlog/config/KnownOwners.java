@@ -26,9 +26,9 @@ public final class KnownOwners {
   /**
    * @param digest of the whole placement, so that a node checks each signature only once
    */
-  private record Known(String peer, int id, String owner, long signedAtMillis, String digest) {
+  private record Known(String peer, String owner, long signedAtMillis, String digest) {
     String line() {
-      return peer + " " + id + " " + owner + " " + signedAtMillis + " " + digest + "\n";
+      return peer + " " + owner + " " + signedAtMillis + " " + digest + "\n";
     }
   }
 
@@ -50,7 +50,7 @@ public final class KnownOwners {
     known.read();
     for (Peer peer : register.peers()) {
       if (peer.livesOn(node)) {
-        known.learn(peer.id(), register.placement(peer.name().toString()));
+        known.learn(register.placement(peer.name().toString()));
       }
     }
     return known;
@@ -65,22 +65,19 @@ public final class KnownOwners {
   private void read() {
     String text = Files.exists(file) ? TextFiles.read(file) : "";
     for (String line : text.lines().filter(line -> !line.isBlank()).toList()) {
-      if (!line.matches("\\S+ \\d{1,9} \\S+ -?\\d{1,18} \\S+")) {
+      if (!line.matches("\\S+ \\S+ -?\\d{1,18} \\S+")) {
         throw new ConfigException(file + " has a damaged line: " + line);
       }
       String[] words = line.split(" ", -1);
-      byPeer.put(
-          words[0],
-          new Known(
-              words[0], Integer.parseInt(words[1]), words[2], Long.parseLong(words[3]), words[4]));
+      byPeer.put(words[0], new Known(words[0], words[1], Long.parseLong(words[2]), words[3]));
     }
   }
 
-  private void learn(int id, Placement placement) {
+  private void learn(Placement placement) {
     String peer = placement.peer();
     String digest = Keys.sha256(placement.text().getBytes(UTF_8));
     Known before = byPeer.get(peer);
-    if (before != null && before.id == id && before.digest.equals(digest)) {
+    if (before != null && before.digest.equals(digest)) {
       return;
     }
     placement.checkSignature();
@@ -95,11 +92,7 @@ public final class KnownOwners {
       throw new TrustException(
           "the directory goes back to a placement of " + peer + " that its owner has replaced");
     }
-    // A running copy is found by its number, so a new name would hand its data to a new owner.
-    if (byPeer.values().stream().anyMatch(other -> other.id == id && !other.peer.equals(peer))) {
-      throw new TrustException("the directory gives " + peer + " the number of another peer");
-    }
-    byPeer.put(peer, new Known(peer, id, owner, placement.signedAtMillis(), digest));
+    byPeer.put(peer, new Known(peer, owner, placement.signedAtMillis(), digest));
     isUnsaved = true;
   }
 }

@@ -167,6 +167,7 @@ public final class NodeFolder implements Supplier<Directory> {
     if (offered.serial() <= signed.serial()) {
       return false;
     }
+    offered.register().checkFollows(signed.register());
     holdToOwners(offered);
     try {
       TextFiles.replace(root.resolve(DIRECTORY), text);

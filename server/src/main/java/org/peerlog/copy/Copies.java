@@ -1,5 +1,7 @@
 package org.peerlog.copy;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -26,6 +28,7 @@ import org.peerlog.store.Reading;
 import org.peerlog.store.Stores;
 import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Text;
 
 /**
  * All the copies on one node. They share a few threads and one lane of links.
@@ -47,6 +50,9 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   /** By peer id. Replaced, never changed, so that queries read it without a lock. */
   private volatile Int2ObjectMap<HostedCopy> hosted = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** The same copies, as frames address them. */
+  private volatile Map<Text, HostedCopy> byName = Map.of();
 
   private final Map<Path, CompletableFuture<Void>> vacating = new HashMap<>();
   private boolean closed;
@@ -131,7 +137,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   @Override
   public void received(int node, byte[] frame) {
     try {
-      HostedCopy copy = hosted.get(Replicator.peerOf(frame));
+      HostedCopy copy = byName.get(Replicator.peerOf(frame));
       if (copy == null || copy.partner() != node) {
         resources.meters().framesRejected.increment();
       } else {
@@ -170,6 +176,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
       HostedCopy kept = previous.get(peer.id());
       next.put(peer.id(), kept == null ? new HostedCopy(peer, resources) : kept);
     }
+    byName = next.values().stream().collect(toMap(copy -> copy.peer().name(), copy -> copy));
     hosted = next; // First, so that the reply to a new copy's first frame finds it.
     vacating.values().removeIf(CompletableFuture::isDone);
     for (HostedCopy copy : previous.values()) {

@@ -127,7 +127,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     try {
       Store opened = node.stores().open(folder);
       store = opened;
-      replicator = Replicator.start(peer.id(), role(), opened, new Shell(opened), node.limits());
+      replicator = Replicator.start(peer.name(), role(), opened, new Shell(opened), node.limits());
       opened.onFailure(failure -> post(copy -> failed(copy, folder, failure)));
     } catch (StoreFailedException e) {
       publish(without(CopyState.STOPPED, String.valueOf(e.getMessage())));

@@ -146,6 +146,7 @@ public record MemberFolder(Path root) {
           "%s is directory %d, older than this node's %d; leave it out, or get the latest"
               .formatted(file, given.serial(), heldSerial));
     }
+    held.ifPresent(earlier -> given.register().checkFollows(earlier.register()));
     return given;
   }
 

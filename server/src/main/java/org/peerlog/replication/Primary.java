@@ -8,6 +8,7 @@ import org.peerlog.store.Entry;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Text;
 
 /**
  * The copy that calls reconciliations, decides which log is kept, and takes writes.
@@ -26,7 +27,7 @@ final class Primary extends Replicator {
 
   private int failedReconciliations;
 
-  Primary(int peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
+  Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later, this::addMac);
   }

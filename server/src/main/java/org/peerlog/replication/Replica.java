@@ -7,6 +7,7 @@ import org.peerlog.store.Entry;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Text;
 
 /**
  * The copy that answers the primary's reconciliations and confirms its writes.
@@ -15,7 +16,7 @@ import org.peerlog.value.MalformedException;
  * sent after an acknowledgement sees the write at either copy.
  */
 final class Replica extends Replicator {
-  Replica(int peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
+  Replica(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.REPLICA, store, host, limits);
   }
 

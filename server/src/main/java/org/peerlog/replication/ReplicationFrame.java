@@ -18,11 +18,14 @@ import org.peerlog.store.Entry;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Text;
 
 /**
- * A message on the wire: the peer's id, the reconciliation's id, a tag, then the message's fields.
+ * A message on the wire: the peer's name, the reconciliation's id, a tag, then the message's
+ * fields. A number would not do for the peer: its owner does not sign that, so two nodes can be
+ * given different ones.
  */
-record ReplicationFrame(int peer, long reconciliation, ReplicationMessage message) {
+record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage message) {
   private static final int KNOCK = 1;
   private static final int HELLO = 2;
   private static final int WELCOME = 3;
@@ -42,7 +45,7 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
   private static final int HEADER_BYTES = 64;
 
   byte[] encode() {
-    var out = new ByteWriter(capacity()).putVarint(peer).putLong(reconciliation);
+    var out = new ByteWriter(capacity()).putBytes(peer.utf8()).putLong(reconciliation);
     ByteWriter whole =
         switch (message) {
           case Knock _ -> out.putByte(KNOCK);
@@ -69,7 +72,7 @@ record ReplicationFrame(int peer, long reconciliation, ReplicationMessage messag
    */
   static ReplicationFrame decode(byte[] bytes) {
     var in = new ByteReader(bytes);
-    var frame = new ReplicationFrame(in.getInt(), in.getLong(), message(in));
+    var frame = new ReplicationFrame(new Text(in.getBytes()), in.getLong(), message(in));
     if (in.remaining() > 0) {
       throw new MalformedException("bytes follow the message");
     }

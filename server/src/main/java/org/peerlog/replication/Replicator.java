@@ -10,6 +10,7 @@ import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Write;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Text;
 
 /**
  * One copy's side of the protocol. Its host calls it from one thread at a time: some events, then
@@ -31,7 +32,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   final Epochs epochs;
   @Nullable Reconciliation reconciliation;
 
-  private final int peer;
+  private final Text peer;
   private final CopyRole role;
 
   /** Frames and outcomes, held back until the status that they imply has been published. */
@@ -48,7 +49,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** Why the logs can't be matched. It stands until a later reconciliation finds that they can. */
   private @Nullable String conflict;
 
-  Replicator(int peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
+  Replicator(Text peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     this.peer = peer;
     this.role = role;
     this.store = store;
@@ -59,14 +60,14 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** A copy that has just been opened, and is about to seek its partner. */
   public static Replicator start(
-      int peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
+      Text peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     Replicator copy = create(peer, role, store, host, limits);
     copy.restored();
     return copy;
   }
 
   private static Replicator create(
-      int peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
+      Text peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     return switch (role) {
       case PRIMARY -> new Primary(peer, store, host, limits);
       case REPLICA -> new Replica(peer, store, host, limits);
@@ -78,8 +79,8 @@ public abstract sealed class Replicator permits Primary, Replica {
    *
    * @throws MalformedException if it does not say
    */
-  public static int peerOf(byte[] frame) {
-    return new ByteReader(frame).getInt();
+  public static Text peerOf(byte[] frame) {
+    return new Text(new ByteReader(frame).getBytes());
   }
 
   /** Takes over after {@link #close}, when the directory names another partner or role. */

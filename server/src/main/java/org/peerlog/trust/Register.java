@@ -2,6 +2,7 @@ package org.peerlog.trust;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -104,6 +105,44 @@ public record Register(
     var signed = new HashMap<>(placements);
     signed.remove(peer.name().toString());
     return new Register(serial, nextNode, nextPeer, nodes, rest, signed);
+  }
+
+  /**
+   * Holds the authority to the invariant. A running node finds copies, tokens' rights and cached
+   * answers by number, so a number that passed to another name would take them along.
+   *
+   * @throws TrustException if a number that the earlier one had given out is not its holder's here
+   */
+  public void checkFollows(Register earlier) {
+    checkNumbers("node", nodeNames(), nextNode, earlier.nodeNames(), earlier.nextNode);
+    checkNumbers("peer", peerNames(), nextPeer, earlier.peerNames(), earlier.nextPeer);
+  }
+
+  private static void checkNumbers(
+      String kind,
+      Map<Integer, String> names,
+      int next,
+      Map<Integer, String> before,
+      int nextBefore) {
+    int unused = before.keySet().stream().mapToInt(id -> id + 1).reduce(nextBefore, Math::max);
+    names.forEach(
+        (id, name) -> {
+          if (id < unused && !name.equals(before.get(id))) {
+            throw new TrustException(
+                "the directory gives %s the number of another %s".formatted(name, kind));
+          }
+        });
+    if (next < unused) {
+      throw new TrustException("the directory lowers the next number for a " + kind);
+    }
+  }
+
+  private Map<Integer, String> nodeNames() {
+    return nodes.stream().map(Node::address).collect(toMap(NodeAddress::id, NodeAddress::name));
+  }
+
+  private Map<Integer, String> peerNames() {
+    return peers.stream().collect(toMap(Peer::id, peer -> peer.name().toString()));
   }
 
   Register withNextSerial() {

@@ -53,6 +53,16 @@ class KeyringsTest {
   }
 
   @Test
+  void tokensStayWithTheirPeerWhateverItsNumber() throws IOException {
+    var acme = new Peer(TwoCopies.SMELT.id(), ACME.name(), 0, 1);
+    copies.list(acme);
+    Keyring keyring = requireNonNull(copies.at(0).of(acme));
+    assertThatThrownBy(() -> keyring.identify(copies.ownerOfSmelt, NOW))
+        .isInstanceOf(UnauthenticatedException.class);
+    assertThat(keyring.identify(dana.secret(), NOW).name()).isEqualTo("dana");
+  }
+
+  @Test
   void neitherAForgeryNorTheStoredHashIsAToken() {
     for (String forged :
         List.of("", dana.secret() + "x", dana.token().sha256(), copies.ownerOfSmelt)) {
@@ -237,14 +247,15 @@ class KeyringsTest {
   }
 
   private static byte[] offer(SignedTokens list) {
-    return new KeyringMessage(ACME.id(), false, 0, list).encode();
+    return new KeyringMessage(ACME.name(), false, 0, list).encode();
   }
 
   @ParameterizedTest(name = "node {0}")
   @ValueSource(ints = {0, 1})
   void aDamagedFileIsMadeGoodByThePartner(int node) throws IOException {
     Path file = folder.resolve("n" + node + "/data/tokens/acme.json");
-    TwoCopies.eventually(() -> Files.exists(folder.resolve("n1/data/tokens/acme.json.signed")));
+    // A token is in effect a moment before it is saved.
+    TwoCopies.eventually(() -> copies.at(0).add(ACME, dana.token()).join());
     List<Token> before = keyring(node).tokens();
     String sound = Files.readString(file);
     for (String damaged :

@@ -85,8 +85,11 @@ public final class TwoCopies implements AutoCloseable {
 
   void place(int primary, int replica, String former) throws IOException {
     formerPrimary = former;
-    var moved = new Peer(ACME.id(), ACME.name(), primary, replica);
-    directory = new Directory(directory.serial() + 1, directory.nodes(), List.of(moved, SMELT));
+    list(new Peer(ACME.id(), ACME.name(), primary, replica), SMELT);
+  }
+
+  void list(Peer... peers) throws IOException {
+    directory = new Directory(directory.serial() + 1, directory.nodes(), List.of(peers));
     for (Keyrings keyrings : running.values()) {
       keyrings.follow(directory);
     }

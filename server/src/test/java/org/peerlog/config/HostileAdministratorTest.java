@@ -80,6 +80,30 @@ class HostileAdministratorTest {
   }
 
   @Test
+  void aNumberThatWasGivenUpCannotPassToAnotherPeer() throws IOException {
+    String renumbered =
+        honest.replace("peer 0 acme", "peer 5 acme").replace("next 3 1", "next 3 6");
+    assertThat(victim.offer(signed(renumbered))).isTrue();
+    String reused =
+        signed(renumbered.replace("peer 5 acme", impostor(0, "other") + "\npeer 5 acme"));
+    assertRefused(reused, "number of another peer");
+    Path file = Files.writeString(folder.resolve("reused.txt"), reused);
+    assertThatThrownBy(() -> new MemberFolder(home(0)).install(List.of(file)))
+        .hasMessageContaining("number of another peer");
+    assertRefused(signed(honest.replace(acme + "\n", "")), "lowers the next");
+  }
+
+  @Test
+  void twoNodesCannotSwapNumbers() {
+    String swapped =
+        honest
+            .replace("node 1 n1", "node 2 n1")
+            .replace("node 2 n2", "node 1 n2")
+            .replace("acme 0 1", "acme 0 2");
+    assertRefused(signed(swapped), "number of another node");
+  }
+
+  @Test
   void aPlacementThatTheOwnerHasReplacedCannotComeBack() {
     var owner = new OwnerFolder(folder.resolve("owners/acme"));
     Placement moved = owner.place("acme", request(0), request(2), true);

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.replication.CopyState;
@@ -156,14 +157,26 @@ class CopiesTest {
         .hasCauseInstanceOf(UnavailableException.class);
   }
 
+  /** The administrator can show two nodes different directories. */
+  @Test
+  void anotherPeerThatHasTheSameNumberAtThePartnersNodeIsGivenNothing() {
+    save(add(0, 10));
+    var thief = new Peer(ACME.id(), Value.of("thief"), 0, 1);
+    rack.node(1).follow(new Directory(2, List.of(), List.of()));
+    double rejected = count(0, "rejected.frames");
+    rack.node(1).follow(new Directory(3, List.of(), List.of(thief)));
+    await(() -> count(0, "rejected.frames") > rejected || rack.copy(1, thief).status().serving());
+    assertThat(rack.copy(1, thief).status().storedVersion()).isZero();
+  }
+
   @Test
   void onlyThePartnerIsHeardAndNonsenseIsDropped() {
-    byte[] knock = {1, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+    byte[] knock = {4, 'a', 'c', 'm', 'e', 0, 0, 0, 0, 0, 0, 0, 0, 1};
     double reconciliations = count(0, "meetings");
     double rejected = count(0, "rejected.frames");
     rack.node(0).received(2, knock);
     rack.node(0).received(1, new byte[0]);
-    rack.node(0).received(1, new byte[] {1, 2, 3});
+    rack.node(0).received(1, new byte[] {4, 'a', 'c', 'm', 'e', 2, 3});
     rack.node(0).received(1, new byte[] {99});
     save(add(0, 1));
     assertThat(count(0, "rejected.frames")).isEqualTo(rejected + 4);

@@ -43,7 +43,8 @@ class HostileReplicaTest {
     long id = ReplicationFrame.decode(pair.primary.inFlight.remove()).reconciliation();
     var claimed = new LogSummary(true, new Position(9, 99), 0, 9, List.of());
     pair.replica.inFlight.add(
-        new ReplicationFrame(7, id, new ReplicationMessage.Welcome(claimed, true)).encode());
+        new ReplicationFrame(SimulatedNode.PEER, id, new ReplicationMessage.Welcome(claimed, true))
+            .encode());
     pair.deliver(pair.replica);
     assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();
   }
@@ -65,7 +66,8 @@ class HostileReplicaTest {
     var end = new Position(genuine.version(), genuine.epoch());
     var claimed = new LogSummary(true, end, genuine.mac(), 2, List.of());
     pair.replica.inFlight.add(
-        new ReplicationFrame(7, id, new ReplicationMessage.Welcome(claimed, true)).encode());
+        new ReplicationFrame(SimulatedNode.PEER, id, new ReplicationMessage.Welcome(claimed, true))
+            .encode());
     pair.deliver(pair.replica);
     assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();
   }

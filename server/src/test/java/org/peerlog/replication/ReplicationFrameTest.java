@@ -34,7 +34,7 @@ class ReplicationFrameTest {
   void everyMessageSurvivesTheWireAndNoPartOfOnePassesForAWhole() {
     assertThat(EVERY_KIND).hasSameSizeAs(ReplicationMessage.class.getPermittedSubclasses());
     for (ReplicationMessage message : EVERY_KIND) {
-      var frame = new ReplicationFrame(400, -17, message);
+      var frame = new ReplicationFrame(SimulatedNode.PEER, -17, message);
       byte[] bytes = frame.encode();
       assertThat(ReplicationFrame.decode(bytes)).usingRecursiveComparison().isEqualTo(frame);
       for (int length = 0; length < bytes.length; length++) {
@@ -57,7 +57,9 @@ class ReplicationFrameTest {
       pair.settle();
 
       byte[] frame =
-          new ReplicationFrame(7, reconciliation, EVERY_KIND.get(i % EVERY_KIND.size())).encode();
+          new ReplicationFrame(
+                  SimulatedNode.PEER, reconciliation, EVERY_KIND.get(i % EVERY_KIND.size()))
+              .encode();
       frame[random.nextInt(frame.length)] = (byte) random.nextInt();
       SimulatedNode victim = random.nextBoolean() ? pair.primary : pair.replica;
       try {

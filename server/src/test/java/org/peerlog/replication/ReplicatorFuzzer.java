@@ -31,7 +31,7 @@ public final class ReplicatorFuzzer {
         byte[] message = in.getBytes();
         var frame =
             new ByteWriter(64)
-                .putVarint(7)
+                .putBytes(SimulatedNode.PEER.utf8())
                 .putLong(reconciliation)
                 .putRaw(message, 0, message.length);
         victim.event(copy -> copy.received(frame.toArray()));

@@ -8,9 +8,13 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.value.Text;
+import org.peerlog.value.Value;
 
 /** One copy's process, disk and end of the link, driven by hand. */
 final class SimulatedNode implements ReplicatorHost {
+  static final Text PEER = Value.of("acme");
+
   /** Kills the process wherever it is thrown. */
   static final class Crash extends RuntimeException {
     Crash() {
@@ -70,7 +74,7 @@ final class SimulatedNode implements ReplicatorHost {
 
   void start() {
     replaceDisk(disk());
-    replicator = Replicator.start(7, role, store, this, limits);
+    replicator = Replicator.start(PEER, role, store, this, limits);
     flush();
   }
 
