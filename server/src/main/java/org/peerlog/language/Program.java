@@ -8,12 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.check.Kinds;
+import org.peerlog.memory.Fuel;
 
 /**
  * One peer's rules, checked: they are safe under their modes, every local relation exists with one
@@ -30,6 +32,9 @@ public final class Program {
   private final Kinds kinds;
   private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>(2);
 
+  /** Set once, before the program is shared. */
+  private long bytes;
+
   Program(String source, List<Relation> relations, List<Index> indexes, Kinds kinds) {
     this.kinds = kinds;
     this.source = source;
@@ -41,7 +46,16 @@ public final class Program {
    * @throws InvalidException at the first thing that is wrong with the text
    */
   public static Program parse(String source) {
-    return ProgramReader.read(source);
+    var kept = new AtomicLong(2L * source.length());
+    Program program =
+        Fuel.observedBy((_, bytes) -> kept.addAndGet(bytes), () -> ProgramReader.read(source));
+    program.bytes = kept.get();
+    return program;
+  }
+
+  /** About how much memory it takes, without its plans. */
+  public long bytes() {
+    return bytes;
   }
 
   Kinds kinds() {

@@ -28,6 +28,14 @@ public interface Snapshot {
   Program currentProgram();
 
   /**
+   * The memory that a query must reserve while it holds {@link #program}. The newest rules are in
+   * memory anyway, but each query may name a version with other old ones.
+   */
+  default long oldProgramBytes() {
+    return program().equals(currentProgram()) ? 0 : program().bytes();
+  }
+
+  /**
    * The facts whose first {@code key.length} columns, in the index's order, equal {@code key}. A
    * key of the wrong type matches nothing.
    *

@@ -27,6 +27,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.format.Utf8;
+import org.peerlog.language.Program;
 import org.peerlog.value.Invariants;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
@@ -314,6 +315,17 @@ class AnswerStreamTest {
           last(api.query("{\"query\": \"?- e(N, T).\", \"as_of\": {\"acme\": 8}}").get());
       assertThat(verdict.get("status").asText()).isEqualTo("incomplete");
       assertThat(verdict.at("/missing/0/reason").asText()).isEqualTo("version_gone");
+    }
+  }
+
+  @Test
+  void aQueryThatWaitsIsChargedForTheOldProgramThatItHolds() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      api.copy.programAtItsVersion = Program.parse("e(1, a). ".repeat(10_000));
+      var _ = api.query("{\"query\": \"?- e(N, T).\", \"as_of\": {\"acme\": 3}}");
+      TestApi.Asked asked = api.asked();
+      assertThat(api.memory.heldBytes()).isGreaterThan(2 << 20);
+      asked.listener().verdict(COMPLETE);
     }
   }
 

@@ -30,6 +30,7 @@ final class FakeCopy implements Copy, Snapshot {
   final List<Write> writes = new CopyOnWriteArrayList<>();
   volatile Function<Integer, CompletableFuture<Long>> outcome =
       n -> CompletableFuture.completedFuture(VERSION + n);
+  volatile Program programAtItsVersion = PROGRAM;
   volatile CopyState state = CopyState.SERVING;
 
   private final Peer peer;
@@ -83,7 +84,7 @@ final class FakeCopy implements Copy, Snapshot {
 
   @Override
   public Program program() {
-    return PROGRAM;
+    return programAtItsVersion;
   }
 
   @Override

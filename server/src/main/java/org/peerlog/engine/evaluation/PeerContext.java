@@ -47,6 +47,7 @@ public final class PeerContext {
       Snapshot snapshot,
       Planner planner,
       Consumer<PeerContext> onUnreportedWork) {
+    query.memory.reserve(snapshot.oldProgramBytes());
     this.query = query;
     this.peer = peer;
     this.id = peer.id();

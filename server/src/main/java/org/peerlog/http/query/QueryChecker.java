@@ -106,12 +106,14 @@ public final class QueryChecker {
     return new Attempt(
         request,
         switch (call.copy().open(version == null ? new Pin.Latest() : new Pin.AsOf(version))) {
-          case Reading.Ready(Snapshot snapshot) ->
-              new CheckedQuery.Sound(
-                  request,
-                  parse(call, request, snapshot.program()),
-                  snapshot.program(),
-                  snapshot.currentProgram());
+          case Reading.Ready(Snapshot snapshot) -> {
+            call.exchange().memory().reserve(snapshot.oldProgramBytes());
+            yield new CheckedQuery.Sound(
+                request,
+                parse(call, request, snapshot.program()),
+                snapshot.program(),
+                snapshot.currentProgram());
+          }
           case Reading.VersionGone(String detail) ->
               new CheckedQuery.Unread(request, Missing.Reason.VERSION_GONE, detail);
           case Reading.Unavailable _ -> null;

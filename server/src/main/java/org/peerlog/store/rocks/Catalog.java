@@ -2,10 +2,10 @@ package org.peerlog.store.rocks;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.rocks.database.Database;
@@ -20,16 +20,28 @@ import org.peerlog.value.Value;
  * Every retained version's {@link Schema}. The newest is at hand; older ones are read on demand.
  */
 final class Catalog {
-  private static final int MOST_PARSED = 8;
+  /** An allowance for the plans that gather on a program. */
+  private static final int PLAN_BYTES = 256 << 10;
+
+  /** It holds the catalog's identity and not the catalog, which may be closed and dropped. */
+  private record Key(Object catalog, long version) {}
+
+  /**
+   * The older schemas of all of the process's copies. Plans are cached by program, so the same
+   * version should give the same one.
+   */
+  private static final Cache<Key, Schema> PARSED =
+      Caffeine.newBuilder()
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+          .weigher((Key _, Schema schema) -> PLAN_BYTES + Math.toIntExact(schema.program().bytes()))
+          .executor(Runnable::run)
+          .build();
 
   /** How much of a relation is in memory at once while an index is built. */
   private static final int BUILD_BYTES = 2 << 20;
 
   private final Database database;
-
-  /** Plans are cached by program, so the same version should give the same one. */
-  private final ConcurrentNavigableMap<Long, Schema> parsed = new ConcurrentSkipListMap<>();
-
+  private final Object identity = new Object();
   private volatile Schema newest;
 
   Catalog(Database database) {
@@ -60,16 +72,13 @@ final class Catalog {
             return Schema.empty();
           }
           long installed = MetadataKeys.version(iterator.key());
-          Schema known = parsed.get(installed);
+          Schema known = PARSED.getIfPresent(new Key(identity, installed));
           return known != null ? known : remember(Schema.decode(installed, iterator.value()));
         });
   }
 
   private Schema remember(Schema schema) {
-    if (parsed.size() >= MOST_PARSED) {
-      parsed.pollFirstEntry();
-    }
-    parsed.put(schema.version(), schema);
+    PARSED.put(new Key(identity, schema.version()), schema);
     return schema;
   }
 

@@ -40,6 +40,8 @@ class EvaluatorTest {
 
   private final Workspace workspace = new Workspace(new ExpansionCache(1 << 16, 1));
   private final Planner planner = Planner.of(RULES);
+  private final MemoryBudget memory = new MemoryBudget(1 << 20);
+  private Program installed = RULES;
   private int reads;
 
   @Test
@@ -73,6 +75,15 @@ class EvaluatorTest {
     assertThat(answers(query(new Stock(1, 1, 6), 2), "overdue", 2)).isEmpty();
   }
 
+  @Test
+  void aSiteIsChargedForAProgramOnlyIfItIsNoLongerInstalled() {
+    var _ = query(new Stock(1, 1, 6));
+    long usual = memory.heldBytes();
+    installed = Program.EMPTY;
+    var _ = query(new Stock(1, 1, 6));
+    assertThat(memory.heldBytes()).isGreaterThan(2 * usual);
+  }
+
   private PeerContext query(Snapshot snapshot) {
     return query(snapshot, 0);
   }
@@ -85,7 +96,7 @@ class EvaluatorTest {
             peer,
             requireNonNull(Date.ofEpochDay(today)),
             EngineLimits.usual(0),
-            new MemoryBudget(1 << 20).open(new Asker(0, "tester")),
+            memory.open(new Asker(0, "tester")),
             workspace);
     return new PeerContext(query, peer, snapshot, planner, _ -> {});
   }
@@ -137,7 +148,7 @@ class EvaluatorTest {
 
     @Override
     public Program currentProgram() {
-      return RULES;
+      return installed;
     }
 
     @Override

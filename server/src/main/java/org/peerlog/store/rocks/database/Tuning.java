@@ -16,6 +16,7 @@ import org.rocksdb.CompactionStopStyle;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.ReadOptions;
@@ -33,6 +34,9 @@ public final class Tuning implements AutoCloseable {
 
   /** So many runs, each within twice the size of the next, become one. See {@link Compactions}. */
   private static final int RUNS_IN_A_TIER = 12;
+
+  /** Up to this much of the block cache keeps index and filter blocks in preference to others. */
+  private static final double INDEX_SHARE = 0.5;
 
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
   private final DBOptions database;
@@ -84,8 +88,13 @@ public final class Tuning implements AutoCloseable {
             .setLevel0StopWritesTrigger(48)
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
-                    .setBlockCache(own(new LRUCache(blockCacheBytes)))
-                    .setFilterPolicy(own(new BloomFilter(10))));
+                    .setBlockCache(own(new LRUCache(blockCacheBytes, -1, false, INDEX_SHARE)))
+                    .setFilterPolicy(own(new BloomFilter(10)))
+                    // Or each table's whole index and filter would stay in memory. In partitions,
+                    // a miss reads one small block of them.
+                    .setCacheIndexAndFilterBlocks(true)
+                    .setIndexType(IndexType.kTwoLevelIndexSearch)
+                    .setPartitionFilters(true));
     var log =
         family(largestBuffer)
             .setTableFormatConfig(
