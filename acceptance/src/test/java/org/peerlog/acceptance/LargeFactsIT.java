@@ -12,6 +12,7 @@ import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
+import org.peerlog.value.SizeLimits;
 
 /** Each test stores more bytes than a node's heap holds, in a form that takes little disk. */
 @Timeout(300)
@@ -19,12 +20,14 @@ class LargeFactsIT {
   private static final String RULES = ".decl note(key: int, text: text). .decl key(key: int).";
 
   @Test
-  void aFewVeryLargeFactsAreNotKeptInMemory(@TempDir Path scratch) throws Exception {
+  void theLongestFactsAreNotKeptInMemory(@TempDir Path scratch) throws Exception {
     try (LocalCluster cluster = start(scratch)) {
       PeerClient owner = cluster.owner("a");
-      String text = "y".repeat(500_000);
-      for (int key = 0; key < 300; key++) {
-        owner.write(new Changes().add("note", key, text));
+      String text = "y".repeat(SizeLimits.TEXT_BYTES);
+      for (int first = 0; first < 18_000; first += 60) {
+        var changes = new Changes();
+        IntStream.range(first, first + 60).forEach(key -> changes.add("note", key, text));
+        owner.write(changes);
       }
       assertThat(owner.ask("?- note(299, T).").rows()).containsExactly(List.of(text));
     }

@@ -1,5 +1,7 @@
 package org.peerlog.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
@@ -30,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Tokens;
+import org.peerlog.value.SizeLimits;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +44,7 @@ public final class IdentityProvider {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityProvider.class);
   private static final int FETCH_TIMEOUT_MILLIS = 3000;
   private static final int MAX_KEY_SET_BYTES = 1 << 20;
-  private static final int MAX_NAME_CHARS = 200;
+  private static final int MAX_NAME_BYTES = SizeLimits.NAME_BYTES - "jwt:".length();
 
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
   private final String nameClaim;
@@ -97,7 +100,7 @@ public final class IdentityProvider {
       JWTClaimsSet claims = processor.process(jwt, null);
       String name = claims.getStringClaim(nameClaim);
       Date expires = claims.getExpirationTime();
-      if (name == null || name.length() > MAX_NAME_CHARS || expires == null) {
+      if (name == null || name.getBytes(UTF_8).length > MAX_NAME_BYTES || expires == null) {
         throw new BadJWTException("it needs an expiry and a short " + nameClaim);
       }
       if (name.chars().anyMatch(Character::isISOControl)) {

@@ -216,7 +216,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       LOG.warn("node {} sent tokens for a peer whose other copy it does not hold", from);
       return;
     }
-    later(() -> take(exchange, peer, message));
+    Runnable release = links.quota().of(from).hold(frame);
+    later(
+        () -> {
+          release.run();
+          take(exchange, peer, message);
+        });
   }
 
   @Override

@@ -45,7 +45,7 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
     var tokens = new ArrayList<Token>();
     for (int left = in.getCount(); left > 0; left--) {
       String sha256 = in.getString();
-      String name = in.getString();
+      String name = in.getName();
       Role role = in.getInt(1) == 1 ? Role.OWNER : Role.AUDITOR;
       boolean revoked = in.getInt(1) == 1;
       try {

@@ -136,16 +136,17 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   @Override
   public void received(int node, byte[] frame) {
+    HostedCopy copy;
     try {
-      HostedCopy copy = byName.get(Replicator.peerOf(frame));
-      if (copy == null || copy.partner() != node) {
-        resources.meters().framesRejected.increment();
-      } else {
-        resources.meters().bytesReceived.increment(frame.length);
-        copy.received(node, frame);
-      }
+      copy = byName.get(Replicator.peerOf(frame));
     } catch (MalformedException _) {
+      copy = null;
+    }
+    if (copy == null || copy.partner() != node) {
       resources.meters().framesRejected.increment();
+    } else {
+      resources.meters().bytesReceived.increment(frame.length);
+      copy.received(node, frame);
     }
   }
 

@@ -182,8 +182,10 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   }
 
   void received(int from, byte[] frame) {
+    Runnable release = node.links().quota().of(from).hold(frame);
     mailbox.post(
         () -> {
+          release.run();
           try {
             if (replicator != null && from == partner()) {
               replicator.received(frame);

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * Events that pile up during a sync are handled together and share the next: that is group commit.
  * A turn is some events and a flush.
  *
- * <p>The protocol's windows bound what a partner can post, and HTTP bounds the writes.
+ * <p>The frame quota bounds what a partner can post, and HTTP bounds the writes.
  */
 final class Mailbox {
   /** So that a steady stream of events can't put off the flush. */

@@ -78,13 +78,6 @@ final class QueryReader {
   }
 
   private void statement(StatementContext statement) {
-    if (statement.getStop().getTokenIndex() >= LanguageLimits.QUERY_TOKENS) {
-      throw LanguageLimits.exceeded(
-          Tokens.span(statement),
-          LanguageLimits.QUERY_TOKENS,
-          "tokens in this query",
-          "ask about fewer things at a time");
-    }
     if (goal != null) {
       throw new InvalidException(
           "misplaced",

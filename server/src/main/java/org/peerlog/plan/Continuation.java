@@ -5,7 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /**
@@ -77,16 +79,23 @@ public record Continuation(
   }
 
   public static Continuation readFrom(ByteReader in) {
-    var goal = new Goal(in.getString(), Adornment.readFrom(in), Evidence.NONE);
+    var goal = new Goal(in.getName(), Adornment.readFrom(in), Evidence.NONE);
     boolean negated = in.getByte() != 0;
     int width = in.getInt(Byte.MAX_VALUE);
     int peerColumn = in.getInt(width - 1);
     List<Operand> arguments = new ArrayList<>();
     while (arguments.size() < goal.adornment().given()) {
       int column = in.getInt(width);
-      arguments.add(
-          column < width ? new Operand.Slot(column) : new Operand.Constant(in.getValue()));
+      arguments.add(column < width ? new Operand.Slot(column) : new Operand.Constant(constant(in)));
     }
     return new Continuation(goal, negated, width, new Projection(arguments), peerColumn);
+  }
+
+  private static Value constant(ByteReader in) {
+    Value value = in.getValue();
+    if (!SizeLimits.fits(value)) {
+      throw new MalformedException(SizeLimits.LONG_TEXT);
+    }
+    return value;
   }
 }

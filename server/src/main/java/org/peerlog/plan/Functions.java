@@ -12,6 +12,7 @@ import org.peerlog.value.Date;
 import org.peerlog.value.Int;
 import org.peerlog.value.Kind;
 import org.peerlog.value.Numeric;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -20,9 +21,6 @@ import org.peerlog.value.Value;
  * it has no right result, and takes time in proportion to the size of its arguments.
  */
 final class Functions {
-  /** A rule can double a text at every step, so {@code concat} needs a limit. */
-  private static final int MAX_CONCAT_BYTES = 64 << 10;
-
   /** Looking at each character costs as much as copying this many bytes. */
   private static final long SEARCH_COST = 16;
 
@@ -166,14 +164,20 @@ final class Functions {
     if (first instanceof Text text) {
       Fuel.spendOnBytes(SEARCH_COST * text.utf8().length);
     }
-    return switch (function) {
-      case RATIO -> ratio(number(function, first), number(function, second));
-      case LOWER -> mapCodePoints(text(function, first), Character::toLowerCase);
-      case UPPER -> mapCodePoints(text(function, first), Character::toUpperCase);
-      case TEXT -> first instanceof Text ? first : Value.of(first.toString());
-      case TRIM -> trim(text(function, first).toString());
-      case CONCAT -> concat(text(function, first).utf8(), text(function, second).utf8());
-    };
+    Value result =
+        switch (function) {
+          case RATIO -> ratio(number(function, first), number(function, second));
+          case LOWER -> mapCodePoints(text(function, first), Character::toLowerCase);
+          case UPPER -> mapCodePoints(text(function, first), Character::toUpperCase);
+          case TEXT -> first instanceof Text ? first : Value.of(first.toString());
+          case TRIM -> trim(text(function, first).toString());
+          case CONCAT -> concat(text(function, first).utf8(), text(function, second).utf8());
+        };
+    if (!SizeLimits.fits(result)) {
+      throw new EvaluationException(
+          "the result of `" + function + "` is too long; " + SizeLimits.LONG_TEXT);
+    }
+    return result;
   }
 
   private static Value ratio(BigDecimal dividend, BigDecimal divisor) {
@@ -209,10 +213,6 @@ final class Functions {
   }
 
   private static Value concat(byte[] first, byte[] second) {
-    if (first.length + second.length > MAX_CONCAT_BYTES) {
-      throw new EvaluationException(
-          "`concat` would make a text of more than " + (MAX_CONCAT_BYTES >> 10) + " KiB");
-    }
     byte[] both = Arrays.copyOf(first, first.length + second.length);
     System.arraycopy(second, 0, both, first.length, second.length);
     return new Text(both);

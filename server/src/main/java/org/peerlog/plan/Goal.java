@@ -23,7 +23,7 @@ public record Goal(String relation, Adornment adornment, Evidence evidence) {
 
   public static Goal readFrom(ByteReader in) {
     return new Goal(
-        in.getString(), Adornment.readFrom(in), EVIDENCE.get(in.getInt(EVIDENCE.size() - 1)));
+        in.getName(), Adornment.readFrom(in), EVIDENCE.get(in.getInt(EVIDENCE.size() - 1)));
   }
 
   // Written out, since those that a record is given are slow until they have been compiled.

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /** Makes one encoded row from some columns of another and some constants, without decoding. */
@@ -71,18 +72,17 @@ public final class Projection {
    */
   public Row apply(Row source, Row view) {
     if (isRange) {
-      return view.wrap(source)
-          .dropFirst(columns.length == 0 ? 0 : columns[0])
-          .keepFirst(columns.length);
-    }
-    var out = new ByteWriter(source.length());
-    for (int i = 0; i < columns.length; i++) {
-      Row value = columns[i] == CONSTANT ? constants[i] : source.columns(columns[i], 1);
-      if (out.size() + value.length() > Row.MAX_BYTES) {
-        throw MemoryLimitException.tooLarge();
+      view.wrap(source).dropFirst(columns.length == 0 ? 0 : columns[0]).keepFirst(columns.length);
+    } else {
+      var out = new ByteWriter(source.length());
+      for (int i = 0; i < columns.length; i++) {
+        out.putRaw(columns[i] == CONSTANT ? constants[i] : source.columns(columns[i], 1));
       }
-      out.putRaw(value);
+      view.wrap(out.array(), 0, out.size());
     }
-    return view.wrap(out.array(), 0, out.size());
+    if (!SizeLimits.fits(view)) {
+      throw MemoryLimitException.tooLarge();
+    }
+    return view;
   }
 }

@@ -74,7 +74,7 @@ public final class Proof {
     do {
       By by = KINDS.get(in.getInt(KINDS.size() - 1));
       Value peer = in.getValue();
-      String relation = in.getString();
+      String relation = in.getName();
       List<Optional<Value>> arguments = new ArrayList<>();
       for (int left = in.getCount(); left > 0; left--) {
         arguments.add(in.getByte() == 0 ? Optional.empty() : Optional.of(in.getValue()));

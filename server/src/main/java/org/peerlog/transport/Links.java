@@ -9,8 +9,6 @@ package org.peerlog.transport;
  * idle one is silent, so a large mesh costs nothing at rest.
  */
 public interface Links {
-  /** The largest frame. */
-  int MAX_FRAME_BYTES = 32 << 20;
 
   /** Queues a frame, and takes over the array. It may wait for the next {@link #flush}. */
   void send(int node, byte[] frame);
@@ -26,6 +24,11 @@ public interface Links {
 
   /** Whether so much is queued for this node that the sender should hold back. */
   boolean isCongested(int node);
+
+  /** A listener that makes a frame wait must hold room for it here. */
+  default FrameQuota quota() {
+    return FrameQuota.UNLIMITED;
+  }
 
   default Seals seals() {
     return Seals.NONE;

@@ -134,7 +134,7 @@ public final class ByteReader {
 
   /** The number of items that follow, each of at least one byte. */
   public int getCount() {
-    return getInt(remaining());
+    return getInt(Math.min(remaining(), SizeLimits.LIST_ITEMS));
   }
 
   public long getLong() {
@@ -163,11 +163,19 @@ public final class ByteReader {
   }
 
   public byte[] getBytes() {
-    return getRaw(getCount());
+    return getRaw(getInt());
+  }
+
+  public String getName() {
+    return getString(SizeLimits.NAME_BYTES);
   }
 
   public String getString() {
-    int length = getCount();
+    return getString(SizeLimits.TEXT_BYTES);
+  }
+
+  public String getString(int mostBytes) {
+    int length = getInt(mostBytes);
     return new String(bytes, advance(length), length, StandardCharsets.UTF_8);
   }
 

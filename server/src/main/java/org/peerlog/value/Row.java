@@ -21,9 +21,6 @@ public final class Row {
   /** The row with no columns. */
   public static final Row EMPTY = new Row(new byte[0], 0, 0);
 
-  /** The largest row that a query may make. Two of them, joined, still fit in a frame. */
-  public static final int MAX_BYTES = 10 << 20;
-
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 

@@ -33,7 +33,8 @@ import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
-import org.peerlog.transport.Links;
+import org.peerlog.transport.Lane;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 class CopiesTest {
@@ -94,8 +95,8 @@ class CopiesTest {
   @Test
   void aWriteThatNoFrameCouldCarryIsRefusedAndStopsNothing() {
     save(new Write.Rules(".decl n(value: int). .decl note(body: text)."));
-    Value[] row = {Value.of("x".repeat(1 << 20))};
-    var rows = Collections.nCopies(Links.MAX_FRAME_BYTES >> 20, row);
+    Value[] row = {Value.of("x".repeat(SizeLimits.TEXT_BYTES))};
+    var rows = Collections.nCopies(Lane.REPLICATION.mostFrameBytes() / SizeLimits.TEXT_BYTES, row);
     var huge = new Write.Facts(Map.of(), Map.of("note", rows), OptionalLong.empty());
 
     assertThatThrownBy(() -> save(huge)).hasCauseInstanceOf(InvalidException.class);

@@ -14,7 +14,8 @@ import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
-import org.peerlog.transport.Links;
+import org.peerlog.store.Pin;
+import org.peerlog.transport.Lane;
 import org.peerlog.value.MalformedException;
 
 /** Well-formed frames that no honest node would send. Peer a is on node 0, b on 2, and c on 4. */
@@ -123,7 +124,7 @@ class HostileMemberTest {
     peers.step();
     assertThat(all(Message.Bundle.class))
         .isNotEmpty()
-        .allMatch(bundle -> new Codec().encode(bundle).length < Links.MAX_FRAME_BYTES / 4);
+        .allMatch(bundle -> new Codec().encode(bundle).length < Lane.QUERY.mostFrameBytes());
   }
 
   @Test
@@ -149,17 +150,10 @@ class HostileMemberTest {
     var peers = new Peers("", ONE);
     askAndHold(peers);
     Terms honest = Terms.decode(last(Message.Work.class).terms());
-    byte[] terms =
-        new Terms(
-                1,
-                honest.route(),
-                "x".repeat(MIB),
-                1000,
-                honest.today(),
-                honest.pins(),
-                false,
-                true)
-            .encode();
+    for (int peer = 0; peer < 100_000; peer++) {
+      honest.pins().put(peer, new Pin.AsOf(1));
+    }
+    byte[] terms = honest.encode();
     inject(
         peers,
         0,

@@ -8,20 +8,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Long texts are charged by their size, in memory and in fuel, yet may be repeated in many rows.
- */
+/** Texts and rows have limits, and those just under them are charged by their size. */
 class LargeValuesTest {
   private static final int MIB = 1 << 20;
   private static final int PARTS = 1000;
-  private static final String NOTE = "x".repeat(30_000);
+  private static final String NOTE = "x".repeat(8000);
 
   private static final String RULES =
       ".export note, part, noted, wide. note(\"%s\"). noted(T, P) :- note(T), part(P). wide(1%s). "
               .formatted(NOTE, ", 1".repeat(63))
           + IntStream.range(0, PARTS).mapToObj("part(%d)."::formatted).collect(joining(" "));
 
-  /** The rows come to 30 MB. */
+  /** The rows come to 8 MB. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -31,7 +29,7 @@ class LargeValuesTest {
         "q(T, P) :- note(T), part@b(P). q(T, P) :- q(T, P). ?- q(T, P)."
       })
   void aNoteMayBeJoinedWithManyParts(String query) {
-    var peers = new Peers(16 * MIB, RULES, RULES);
+    var peers = new Peers(64 * MIB, RULES, RULES);
     var answer = peers.asAuditor(query);
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.cells).hasSize(PARTS).allMatch(row -> row.getFirst().toString().equals(NOTE));
@@ -42,11 +40,11 @@ class LargeValuesTest {
   @ValueSource(
       strings = {
         "?- note(T), part(P), part(Q), not noted@b(T, Q), not noted@b(T, P).",
-        "t(T) :- note(T). t(U) :- t(T), U = concat(T, \"y\"). ?- t(_T), part@b(_T).",
+        "t(U) :- note(T), part(P), U = concat(T, text(P)). ?- t(_T), part@b(_T).",
         "?- part(P), N = max { T : note@b(T), part@b(P) }, part@b(N)."
       })
   void longTextsThatMustAllBeKeptAreALimitAndAreThenFreed(String query) {
-    var peers = new Peers(4 * MIB, RULES, RULES);
+    var peers = new Peers(MIB, RULES, RULES);
     assertThat(peers.asAuditor(query).missing()).singleElement().asString().endsWith("limit");
     assertThat(peers.memory(0).heldBytes()).isZero();
     assertThat(peers.memory(2).heldBytes()).isZero();
@@ -72,20 +70,46 @@ class LargeValuesTest {
     assertThat(answer.missing()).contains("d unknown_relation").hasSizeLessThan(PARTS + 5);
   }
 
-  @Test
-  void aCallWithALongTextInEveryColumnIsALimit() {
-    var peers = new Peers(64 * MIB, "", RULES);
-    String query = "?- A = \"%s\", wide@b(A%s).".formatted("x".repeat(MIB), ", A".repeat(63));
-    assertThat(peers.asAuditor(query).missing()).containsExactly("a limit");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?- note(_A), wide@b(_A, _A, _A, _A, _A%s).",
+        "?- note(_A), stored(_A, _A, _A, _A, _A).",
+        "?- note(_A), stored@a(_A, _A, _A, _A, _A).",
+        "?- note(A), note(B), note(C), note(D), note(E).",
+        "?- N = count { A, B, C, D, E : five(A, B, C, D, E) }.",
+        "?- five@b(A, B, C, D, E).",
+        "?- three@b(A, B, C, S), three@S(D, E, F, _).",
+        "?- note@b(A), B = A, C = A, D = A, E = A.",
+        "?- note(_A), _B = concat(_A, _A), contains(_B, \"x\").",
+        "?- grows(_A), _B = upper(_A), contains(_B, \"x\")."
+      })
+  void aTextABindingOrARowThatIsComputedMayNotPassItsLimit(String query) {
+    String rules =
+        RULES
+            + """
+            .decl stored(a: text, b: text, c: text, d: text, e: text).
+            .export stored, five, three, grows.
+            five(T, T, T, T, T) :- note(T). three(T, T, T, b) :- note(T). grows("%s").
+            """
+                .formatted("ɐ".repeat(4000)); // Its capital takes three bytes, and it takes two.
+    var answer = new Peers(rules, rules).asAuditor(query.replace("%s", ", _".repeat(59)));
+
+    assertThat(answer.missing())
+        .singleElement()
+        .asString()
+        .matches("[ab] (limit|evaluation_error)");
+    assertThat(answer.cells).isEmpty();
   }
 
-  /** The call is to the asked peer itself, so no row is ever made of it. */
   @Test
-  void aLookupWithALongTextInEveryColumnIsALimit() {
-    String columns = IntStream.range(0, 64).mapToObj("c%d: text"::formatted).collect(joining(", "));
-    var peers = new Peers(64 * MIB, ".decl stored(%s). .export stored.".formatted(columns));
-    String query = "?- A = \"%s\", stored@a(A%s).".formatted("x".repeat(MIB), ", A".repeat(63));
-    assertThat(peers.asAuditor(query).missing()).containsExactly("a limit");
+  void aBindingAndARowMayBeExactlyAtTheLimit() {
+    String rules =
+        "t(\"%s\"). four(T, T, T, T) :- t(T). .export t, four.".formatted("x".repeat(8 << 10));
+    var answer = new Peers(rules, rules).asAuditor("?- four@b(A, B, C, D), four@b(D, C, B, A).");
+
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.cells).hasSize(1);
   }
 
   @Test

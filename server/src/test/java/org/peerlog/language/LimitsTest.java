@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.LanguageLimits;
 import org.peerlog.memory.Fuel;
+import org.peerlog.value.SizeLimits;
 
 class LimitsTest {
   record Shape(String name, int limit, IntFunction<String> text) {
@@ -40,6 +41,7 @@ class LimitsTest {
             "columns",
             LanguageLimits.COLUMNS,
             n -> ".decl p(" + list(n, ",", i -> "c" + i + ":int") + ")."),
+        new Shape("text", SizeLimits.TEXT_BYTES / 2, n -> "p(\"" + "é".repeat(n) + "\")."),
         new Shape("name", LanguageLimits.NAME_LENGTH, n -> "p".repeat(n) + "()."));
   }
 
@@ -53,23 +55,23 @@ class LimitsTest {
 
   @Test
   void aggregatesCannotBeNestedUntilTheStackOverflows() {
-    assertThat(refusal("p() :- " + "N = min { X : ".repeat(100_000))).isEqualTo("too_large");
+    assertThat(refusal("p() :- " + "N = min { X : ".repeat(70_000))).isEqualTo("too_large");
   }
 
   @Test
   void aCycleMayBeLongerThanTheStackIsDeep() {
-    String chain = list(50_000, "\n", i -> "p" + i + "() :- p" + (i + 1) + "().");
-    assertThat(Program.parse(chain + "p50000() :- p0().").relations()).hasSize(50_001);
-    assertThat(refusal(chain + "p50000() :- not p0().")).isEqualTo("not_stratified");
+    String chain = list(45_000, "\n", i -> "p" + i + "() :- p" + (i + 1) + "().");
+    assertThat(Program.parse(chain + "p45000() :- p0().").relations()).hasSize(45_001);
+    assertThat(refusal(chain + "p45000() :- not p0().")).isEqualTo("not_stratified");
   }
 
   @Test
   void aQueryMayListManyValuesButNotFillTheHeap() {
-    int most = LanguageLimits.QUERY_TOKENS / 5 - 2;
+    int most = (SizeLimits.SOURCE_BYTES - "?- p(X).".length()) / 5;
     assertThat(Query.parse("p(1).".repeat(most) + "?- p(X).", Program.EMPTY).relations())
         .hasSize(1);
     assertThatThrownBy(() -> Query.parse("p(1).".repeat(most + 1) + "?- p(X).", Program.EMPTY))
-        .hasMessageContaining("tokens in this query");
+        .hasMessageContaining("bytes in all");
   }
 
   @Test

@@ -19,10 +19,14 @@ import org.peerlog.plan.Step;
 import org.peerlog.plan.Target;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /** Encodes the effects of one {@link Expansion} as the interpreter finds them. */
 final class ExpansionBuilder implements Output {
+  /** What a rule keeps while it waits for a call: any number of variables, and their proofs. */
+  private static final int MOST_KEPT_BYTES = 2 * SizeLimits.PROOF_BYTES;
+
   private final Plan plan;
   private final Usage usage;
   private final int fuelLimit;
@@ -74,7 +78,8 @@ final class ExpansionBuilder implements Output {
   public void answer(Operands columns, Value[] frame) {
     usage.fuel++;
     Value[] answer = columns.in(frame);
-    if (!plan.isSelfContained() || plan.isQueryBody() || isNew(answer)) {
+    if (admits(answer, plan.goal().adornment().wanted())
+        && (!plan.isSelfContained() || plan.isQueryBody() || isNew(answer))) {
       add(Expansion.ANSWER, 0, answer);
     }
   }
@@ -82,12 +87,13 @@ final class ExpansionBuilder implements Output {
   @Override
   public void call(Branch branch, Target target, Value[] frame) {
     usage.fuel++;
+    Value[] arguments = target.arguments().in(frame);
+    if (!admits(arguments, arguments.length - 1)) { // The last is the name of the peer to ask.
+      return;
+    }
     makesCalls = true;
     boolean forwards = branch.step() instanceof Step.Forward;
-    add(
-        forwards ? Expansion.FORWARD : Expansion.SUSPEND,
-        branch.callSite(),
-        target.arguments().in(frame));
+    add(forwards ? Expansion.FORWARD : Expansion.SUSPEND, branch.callSite(), arguments);
     if (!forwards) {
       put(kept(branch, frame));
     }
@@ -170,7 +176,7 @@ final class ExpansionBuilder implements Output {
     for (Value value : row) {
       bytes += value.mostEncodedBytes();
     }
-    if (bytes > Row.MAX_BYTES) {
+    if (bytes > MOST_KEPT_BYTES) {
       throw MemoryLimitException.tooLarge();
     }
     usage.allocate(2 * bytes); // The buffer doubles as it grows.

@@ -65,14 +65,17 @@ final class InlineCall implements Output {
 
   @Override
   public void answer(Operands columns, Value[] from) {
+    Value[] answer = columns.in(from);
+    if (!admits(answer, plan.goal().adornment().wanted())) {
+      return;
+    }
     if (first == null) {
-      first = columns.in(from);
+      first = answer;
     } else if (plan.goal().adornment().wanted() > 0) {
       if (several == null) {
         several = new LinkedHashMap<>();
         several.put(keyOf(first), first);
       }
-      Value[] answer = columns.in(from);
       several.putIfAbsent(keyOf(answer), answer);
     }
   }

@@ -24,9 +24,6 @@ final class Interpreter {
   /** A lookup costs about as much as this many rows. */
   private static final int LOOKUP_FUEL = 4;
 
-  /** A store encodes the key of a lookup, with a long text once for each column that has it. */
-  private static final int COPIES_OF_A_KEY = 4;
-
   /** An inline call that costs more is remembered for the rest of the query. */
   private static final int CHEAP_FUEL = 48;
 
@@ -70,14 +67,11 @@ final class Interpreter {
     if (step instanceof Step.Emit emit) {
       out.answer(emit.answer(), frame);
     } else if (step instanceof Step.Lookup lookup) {
-      join(
-          branch,
-          lookup.match(),
-          lookup.negated(),
-          read(lookup, branch.distinct(), frame, out),
-          0,
-          frame,
-          out);
+      Value[] key = lookup.key().in(frame);
+      if (out.admits(key, key.length)) {
+        Page page = read(lookup, key, branch.distinct(), out);
+        join(branch, lookup.match(), lookup.negated(), page, 0, frame, out);
+      }
     } else if (step instanceof Step.Forward forward) {
       out.call(branch, forward.target(), frame);
     } else if (step instanceof Step.Call call) {
@@ -233,9 +227,7 @@ final class Interpreter {
     return answers;
   }
 
-  private Page read(Step.Lookup lookup, boolean distinct, Value[] frame, Output out) {
-    Value[] key = lookup.key().in(frame);
-    usage.allocate(COPIES_OF_A_KEY * Usage.longTextBytes(key));
+  private Page read(Step.Lookup lookup, Value[] key, boolean distinct, Output out) {
     usage.dependOn(lookup.index(), key);
     return counted(lookup, peer.read(lookup.index(), key, distinct), true, out);
   }

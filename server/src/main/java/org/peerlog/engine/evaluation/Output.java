@@ -5,6 +5,7 @@ import org.peerlog.plan.EvaluationException;
 import org.peerlog.plan.Operands;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Target;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /** Where the interpreter puts what comes of one plan: an expansion, or an inline call's answers. */
@@ -22,4 +23,13 @@ interface Output {
   void pause(Paused rest);
 
   void fail(EvaluationException error);
+
+  /** Whether the first so many values may be one row or binding. If not, the rule has failed. */
+  default boolean admits(Value[] values, int count) {
+    boolean fits = SizeLimits.textBytes(values, count) <= SizeLimits.ROW_TEXT_BYTES;
+    if (!fits) {
+      fail(new EvaluationException(SizeLimits.LONG_ROW));
+    }
+    return fits;
+  }
 }

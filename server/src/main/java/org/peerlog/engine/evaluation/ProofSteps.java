@@ -9,6 +9,7 @@ import org.peerlog.plan.Operand;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
 import org.peerlog.proof.Proof;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -17,9 +18,6 @@ import org.peerlog.value.Value;
  * it never leaves.
  */
 final class ProofSteps {
-  /** Shared premises are written out each time, so a proof can double in size at every step. */
-  private static final int MAX_PROOF_BYTES = 8 << 20;
-
   private ProofSteps() {}
 
   static Text cite(Step.Cite step, PeerContext context, Plan plan, Value[] frame) {
@@ -35,19 +33,18 @@ final class ProofSteps {
     for (Operand premise : step.premises()) {
       premises.add(premise.in(frame) instanceof Text text ? text : Proof.withheld(own));
     }
-    long bytes = premises.stream().mapToLong(premise -> premise.utf8().length).sum();
     List<Optional<Value>> arguments =
         step.arguments().stream()
             .map(argument -> argument.map(operand -> operand.in(frame)))
             .toList();
-    for (Optional<Value> argument : arguments) {
-      bytes += argument.orElse(own) instanceof Text text ? text.utf8().length : 0;
+    var claim = new Proof.Claim(step.by(), peer, step.relation(), arguments);
+    // Shared premises are written out each time, so a proof can double in size at every step.
+    if (premises.stream().mapToLong(each -> each.utf8().length).sum() < SizeLimits.PROOF_BYTES
+        && Proof.of(claim, premises) instanceof Text proof
+        && proof.mostEncodedBytes() <= SizeLimits.PROOF_BYTES) {
+      return proof;
     }
-    if (bytes > MAX_PROOF_BYTES) {
-      throw MemoryLimitException.tooLarge();
-    }
-
-    return Proof.of(new Proof.Claim(step.by(), peer, step.relation(), arguments), premises);
+    throw MemoryLimitException.tooLarge();
   }
 
   private static boolean mayShow(String name, PeerContext context, boolean direct) {

@@ -12,7 +12,7 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryLimitException;
-import org.peerlog.transport.Links;
+import org.peerlog.transport.Lane;
 
 /**
  * Sends a site's batches, and then the report that accounts for them in the origin's ledger.
@@ -110,7 +110,7 @@ public final class Reporter {
     int toOthers = 0;
     for (Outbox.Draft draft : contents.drafts()) {
       toOthers += draft.node == originNode ? 0 : 1;
-      if (draft.batch.size() > Links.MAX_FRAME_BYTES / 4 * 3) {
+      if (draft.batch.size() > Lane.QUERY.mostFrameBytes() / 2) {
         throw MemoryLimitException.tooLarge();
       }
     }

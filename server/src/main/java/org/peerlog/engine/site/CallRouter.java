@@ -269,7 +269,7 @@ final class CallRouter implements Router {
     @Override
     public void answer(long inbox, long tag, Row answer) {
       Inbox target = inbox(inbox);
-      answer.checkWidth(target.width());
+      target.check(answer);
       if (!target.accepts(sender, answer)) {
         throw new MalformedException("a node answered for a peer that is not its own");
       }

@@ -68,6 +68,11 @@ abstract class CallTable implements Inbox {
   }
 
   @Override
+  public final boolean hasProof() {
+    return target.callee().goal().evidence() != Evidence.NONE;
+  }
+
+  @Override
   public final void answer(long tag, Row answer) {
     if (Tags.isVertex(tag)) {
       graph().answer(tag, answer);
@@ -139,8 +144,8 @@ abstract class CallTable implements Inbox {
 
   /** Of an answer's proofs, only the first is kept. */
   private void answerSeed(int seed, Row answer) {
-    boolean hasProof = target.callee().goal().evidence() != Evidence.NONE;
-    int added = answers.add(seed, hasProof ? answer.columns(0, width - 1) : answer, answer);
+
+    int added = answers.add(seed, hasProof() ? answer.columns(0, width - 1) : answer, answer);
     if (RowSet.isNew(added)) {
       answered(seed, added);
     }

@@ -3,6 +3,7 @@ package org.peerlog.engine.table;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
 
 /**
  * What a return address leads to; see {@link Batch} for the replies. An inbox never runs rules. It
@@ -11,6 +12,25 @@ import org.peerlog.value.Row;
 public interface Inbox {
   /** The width of an answer. */
   int width();
+
+  /** Whether an answer's last column is its proof. */
+  default boolean hasProof() {
+    return false;
+  }
+
+  /**
+   * Checks an answer that another node sent. After a continuation it is two answers side by side.
+   *
+   * @throws MalformedException unless it has this inbox's width, and keeps to the limits
+   */
+  default void check(Row answer) {
+    answer.checkWidth(width());
+    Row values = hasProof() ? answer.columns(0, width() - 1) : answer;
+    if (!SizeLimits.fits(values, 2 * SizeLimits.ROW_TEXT_BYTES)
+        || answer.length() - values.length() > SizeLimits.PROOF_BYTES) {
+      throw new MalformedException("an answer is too long");
+    }
+  }
 
   void answer(long tag, Row answer);
 

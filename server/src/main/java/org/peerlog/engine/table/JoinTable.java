@@ -205,6 +205,11 @@ final class JoinTable extends CallTable {
     }
 
     @Override
+    public boolean hasProof() {
+      return JoinTable.this.hasProof();
+    }
+
+    @Override
     public void answer(long tag, Row answer) {
       arguments.wrap(answer.concat(ownName), answer.length(), caller.evaluator().peer().id());
       context.router.call(caller.evaluator(), filter, filterHeader, tag, arguments);

@@ -5,6 +5,7 @@ import java.util.List;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
 
 /** Decodes one batch that a {@link BatchWriter} encoded. The bytes may be hostile. */
 public final class BatchReader {
@@ -72,6 +73,9 @@ public final class BatchReader {
 
   private Row row(CallHeader header) {
     in.getRow(row).checkWidth(header.rowWidth());
+    if (!SizeLimits.fits(row)) {
+      throw new MalformedException(SizeLimits.LONG_ROW);
+    }
     return row;
   }
 }

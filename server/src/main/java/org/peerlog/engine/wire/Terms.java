@@ -75,7 +75,7 @@ public record Terms(
     var in = new ByteReader(bytes);
     long nonce = in.getLong();
     Route route = Route.readFrom(in);
-    String token = in.getString();
+    String token = in.getName();
     long allowedMillis = in.getVarint();
     Date today = readDate(in);
     int flags = in.getInt(AS_WRITTEN | NO_RELAY);

@@ -19,6 +19,7 @@ import org.peerlog.memory.Fuel;
 import org.peerlog.value.Date;
 import org.peerlog.value.Int;
 import org.peerlog.value.Numeric;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Text;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
@@ -148,6 +149,9 @@ public final class CsvRows {
     }
     if (hasMore) {
       throw wrongWidth("more");
+    }
+    if (SizeLimits.textBytes(row, row.length) > SizeLimits.ROW_TEXT_BYTES) {
+      throw scanner.invalid(SizeLimits.LONG_ROW, "shorten the row");
     }
     return row;
   }

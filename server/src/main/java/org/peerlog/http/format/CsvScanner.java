@@ -6,14 +6,13 @@ import java.util.Arrays;
 import org.peerlog.language.error.Diagnostic;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.Span;
-import org.peerlog.memory.Fuel;
+import org.peerlog.value.SizeLimits;
 
 /**
  * Splits bytes into the fields of RFC 4180, and refuses whatever is not that. A line may end with
  * CRLF, LF or CR. It needs no decoding: in UTF-8, an ASCII byte is never part of another character.
  */
 final class CsvScanner {
-  static final int MAX_ROW_BYTES = 16 << 20;
 
   private static final int END = -1;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
@@ -24,7 +23,7 @@ final class CsvScanner {
   private int limit;
   private boolean started;
 
-  private byte[] field = new byte[256];
+  private final byte[] field = new byte[SizeLimits.TEXT_BYTES];
   private int length;
   private int rowBytes;
   private long line = 1;
@@ -42,9 +41,6 @@ final class CsvScanner {
       limit = in.readNBytes(buffer, 0, BYTE_ORDER_MARK.length);
       position =
           Arrays.equals(buffer, 0, limit, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? limit : 0;
-    }
-    if (field.length > buffer.length) {
-      field = new byte[buffer.length]; // Its fuel was paid with an earlier row.
     }
     rowLine = line;
     rowBytes = 0;
@@ -135,13 +131,8 @@ final class CsvScanner {
   }
 
   private void append(int next) {
-    if (rowBytes + length == MAX_ROW_BYTES) {
-      throw invalid(
-          "the row is over " + MAX_ROW_BYTES + " bytes", "look for a quote that is never closed");
-    }
     if (length == field.length) {
-      Fuel.spend(0, 2L * length);
-      field = Arrays.copyOf(field, 2 * length);
+      throw invalid(SizeLimits.LONG_TEXT, "shorten it, or look for a quote that is never closed");
     }
     field[length++] = (byte) next;
   }

@@ -14,6 +14,7 @@ import org.peerlog.language.error.InvalidException;
 import org.peerlog.memory.Fuel;
 import org.peerlog.value.Date;
 import org.peerlog.value.Numeric;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Text;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
@@ -153,7 +154,11 @@ final class JsonInput {
       Fuel.spend(1, JsonValues.VALUE_BYTES);
       row.add(value());
     }
-    return row.toArray(Value.NONE);
+    Value[] values = row.toArray(Value.NONE);
+    if (SizeLimits.textBytes(values, values.length) > SizeLimits.ROW_TEXT_BYTES) {
+      throw tooLong(SizeLimits.LONG_ROW);
+    }
+    return values;
   }
 
   InvalidException unknownField() {
@@ -184,6 +189,9 @@ final class JsonInput {
     if (text == null) {
       throw halfOfAPair();
     }
+    if (!SizeLimits.fits(text)) {
+      throw tooLong(SizeLimits.LONG_TEXT);
+    }
     return text;
   }
 
@@ -199,6 +207,10 @@ final class JsonInput {
   private boolean isLong() throws IOException {
     return parser.currentToken() == JsonToken.VALUE_NUMBER_INT
         && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+  }
+
+  private InvalidException tooLong(String limit) {
+    return new InvalidException(new Diagnostic("too_large", null, path() + " is too long", limit));
   }
 
   private InvalidException halfOfAPair() {

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 public final class TokenRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(TokenRoutes.class);
 
+  /** Revoked and expired ones included. The whole list goes to the other copy as one frame. */
+  private static final int MOST_TOKENS = 20_000;
+
   private final int thisNode;
   private final Keyrings keyrings;
   private final InstantSource clock;
@@ -49,6 +52,10 @@ public final class TokenRoutes {
   }
 
   private Future<?> create(Call call, TokenRequest request) {
+    if (tokens(call).size() >= MOST_TOKENS) {
+      throw Refusal.tooLarge(
+          "a peer may make " + MOST_TOKENS + " tokens; use an identity provider");
+    }
     Instant expires = clock.instant().plus(request.lifetime());
     Token.Minted minted = Token.mint(request.name(), request.role(), expires);
     log(call, "made", minted.token());

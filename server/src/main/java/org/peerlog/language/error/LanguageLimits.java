@@ -1,5 +1,7 @@
 package org.peerlog.language.error;
 
+import org.peerlog.value.SizeLimits;
+
 /**
  * How big the parts of a text may be. They bound the stack and memory that any later stage needs.
  */
@@ -26,16 +28,10 @@ public final class LanguageLimits {
   public static final int MODES = 16;
 
   /** Of a relation, a column or a variable. */
-  public static final int NAME_LENGTH = 255;
+  public static final int NAME_LENGTH = SizeLimits.NAME_BYTES - 1;
 
   /** In one statement. */
   public static final int TOKENS = 100_000;
-
-  /** In a whole query. Any auditor may send one, and a token takes some 60 bytes once parsed. */
-  public static final int QUERY_TOKENS = 1_000_000;
-
-  /** In one program. */
-  public static final int STATEMENTS = 1_000_000;
 
   /** Copied while adding up several {@code .export … to} of the same relations. */
   public static final int MERGED_PEERS = 4_000_000;

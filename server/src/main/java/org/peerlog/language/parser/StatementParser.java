@@ -1,5 +1,7 @@
 package org.peerlog.language.parser;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.function.Consumer;
 import org.antlr.v4.runtime.CharStream;
 import org.antlr.v4.runtime.CharStreams;
@@ -13,6 +15,7 @@ import org.peerlog.language.error.Span;
 import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.language.grammar.DatalogParser;
 import org.peerlog.memory.Fuel;
+import org.peerlog.value.SizeLimits;
 
 /**
  * The generated parser, made safe for hostile text: it holds one statement at a time, and refuses
@@ -38,15 +41,16 @@ public final class StatementParser extends DatalogParser {
 
   /** Hands over each statement in turn, and returns the place where the text ends. */
   public static Span read(String text, Consumer<StatementContext> reader) {
+    if (text.length() > SizeLimits.SOURCE_BYTES
+        || text.getBytes(UTF_8).length > SizeLimits.SOURCE_BYTES) {
+      throw LanguageLimits.exceeded(
+          new Span(1, 1),
+          SizeLimits.SOURCE_BYTES,
+          "bytes in all",
+          "keep facts in a declared relation");
+    }
     var parser = new StatementParser(new DateCheckingLexer(CharStreams.fromString(text)));
-    for (int count = 0; parser.getCurrentToken().getType() != Token.EOF; count++) {
-      if (count == LanguageLimits.STATEMENTS) {
-        throw LanguageLimits.exceeded(
-            parser.here(),
-            LanguageLimits.STATEMENTS,
-            "statements",
-            "keep facts in a declared relation");
-      }
+    while (parser.getCurrentToken().getType() != Token.EOF) {
       parser.tokens = 0;
       reader.accept(parser.statement());
     }

@@ -12,6 +12,7 @@ import org.peerlog.language.error.Spelling;
 import org.peerlog.language.grammar.DatalogLexer;
 import org.peerlog.value.Date;
 import org.peerlog.value.Numeric;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Text;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
@@ -106,10 +107,7 @@ public final class Tokens {
 
   /** A bare name, or text in quotes. */
   public static Text text(Token token) {
-    if (token.getType() != DatalogLexer.STRING) {
-      return Value.of(token.getText());
-    }
-    String text = unescape(token);
+    String text = token.getType() == DatalogLexer.STRING ? unescape(token) : token.getText();
     if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
       throw new InvalidException(
           "bad_escape",
@@ -117,7 +115,12 @@ public final class Tokens {
           "this text holds half of a surrogate pair",
           "write the character itself, or both of its escapes");
     }
-    return Value.of(text);
+    Text value = Value.of(text);
+    if (!SizeLimits.fits(value)) {
+      throw LanguageLimits.exceeded(
+          span(token), SizeLimits.TEXT_BYTES, "bytes in this text", "shorten it");
+    }
+    return value;
   }
 
   private static String unescape(Token token) {

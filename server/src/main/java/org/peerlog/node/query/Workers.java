@@ -21,6 +21,7 @@ import org.peerlog.engine.wire.Codec;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.admission.Admissions;
 import org.peerlog.plan.compiler.Planner;
+import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
@@ -60,8 +61,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       Settings settings,
       MeterRegistry metrics) {
     MemoryBudget memory = settings.memory();
-    quota = new FrameQuota(Math.max(2L * Links.MAX_FRAME_BYTES, memory.limitBytes() / 2));
-
+    quota = links.quota();
     var context =
         new SiteContext(
             node,
@@ -114,11 +114,11 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void received(int node, byte[] frame) {
-    quota.enter(node, frame);
+    Runnable release = quota.of(node).hold(frame);
     workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame))
         .submit(
             engine -> {
-              quota.leave(node, frame);
+              release.run();
               try {
                 engine.receive(node, frame);
                 if (Codec.isBundle(frame)) {

@@ -7,6 +7,7 @@ import org.peerlog.language.error.InvalidException;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.SizeLimits;
 
 /** What a log entry does: a write that has passed its checks. */
 public sealed interface Change {
@@ -55,7 +56,7 @@ public sealed interface Change {
 
   private static Rules decodeRules(ByteReader in) {
     try {
-      return new Rules(Programs.parse(in.getString()));
+      return new Rules(Programs.parse(in.getString(SizeLimits.SOURCE_BYTES)));
     } catch (InvalidException e) {
       throw new MalformedException("a log entry has bad rules: " + e.getMessage());
     }

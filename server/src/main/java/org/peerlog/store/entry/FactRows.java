@@ -9,6 +9,8 @@ import org.peerlog.store.Write;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
@@ -51,11 +53,16 @@ public final class FactRows {
     }
     int count = in.getInt(Math.max(1, in.remaining()));
     int from = in.position();
+    var fact = new Row();
     for (int row = 0; row < count; row++) {
+      int start = in.position();
       for (Type type : types) {
         if (!in.skipValueOf(type)) {
           throw new MalformedException("a log entry has a fact that does not fit " + relation);
         }
+      }
+      if (!SizeLimits.fits(fact.wrap(payload, start, in.position()))) {
+        throw new MalformedException("a log entry has a fact of " + relation + " that is too long");
       }
     }
     return new FactRows(relation, added, count, payload, from, in.position());

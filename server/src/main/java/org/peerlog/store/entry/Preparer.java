@@ -24,6 +24,8 @@ import org.peerlog.store.Snapshot;
 import org.peerlog.store.Write;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /**
@@ -140,6 +142,7 @@ public final class Preparer {
     for (Value[] given : rows) {
       number++;
       Value[] row = declaration.withDefaults(given);
+      int start = cells.size();
       if (row.length != columns.size()) {
         throw invalid(
             "wrong_arity",
@@ -162,6 +165,13 @@ public final class Preparer {
                   .formatted(column.type().description(), signature(name, declaration)));
         }
         cells.putValue(value);
+      }
+      if (!SizeLimits.fits(new Row(cells.array(), start, cells.size()))) {
+        throw invalid(
+            "too_large",
+            null,
+            "row %d of %s is too long".formatted(number, name),
+            SizeLimits.LONG_ROW);
       }
     }
     return FactRows.of(name, added, columns.isEmpty() ? Math.min(1, number) : number, cells);

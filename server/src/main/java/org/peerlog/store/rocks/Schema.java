@@ -14,6 +14,7 @@ import org.peerlog.store.entry.Programs;
 import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.SizeLimits;
 
 /**
  * A program, and where the facts of each of its indexes are.
@@ -64,7 +65,7 @@ final class Schema {
 
   static Schema decode(long version, byte[] bytes) {
     var in = new ByteReader(bytes);
-    String source = in.getString();
+    String source = in.getString(SizeLimits.SOURCE_BYTES);
     int nextId = in.getInt();
     Program program = Programs.parse(source);
     List<StoredIndex> indexes = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.Settings;
+import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.Seals;
@@ -26,6 +27,7 @@ final class LaneLinks implements Links, Seals {
   private final Lane lane;
   private final Handshaker handshaker;
   private final int self;
+  private final FrameQuota quota;
   private final List<Flusher> flushers;
   private final Map<Integer, Link> links = new ConcurrentHashMap<>();
   private final LinkMetrics.OfLane metrics;
@@ -34,7 +36,13 @@ final class LaneLinks implements Links, Seals {
   private volatile @Nullable Listener listener;
   private volatile boolean closed;
 
-  LaneLinks(Lane lane, Handshaker handshaker, List<Flusher> flushers, LinkMetrics metrics) {
+  LaneLinks(
+      Lane lane,
+      Handshaker handshaker,
+      List<Flusher> flushers,
+      FrameQuota quota,
+      LinkMetrics metrics) {
+    this.quota = quota;
     this.lane = lane;
     this.handshaker = handshaker;
     this.self = handshaker.folder().id();
@@ -47,7 +55,7 @@ final class LaneLinks implements Links, Seals {
 
   @Override
   public void send(int node, byte[] frame) {
-    if (frame.length > MAX_FRAME_BYTES) {
+    if (frame.length > lane.mostFrameBytes()) {
       throw new IllegalArgumentException("a frame of " + frame.length + " bytes is too large");
     }
     metrics.framesSent().increment();
@@ -78,6 +86,11 @@ final class LaneLinks implements Links, Seals {
   public boolean isCongested(int node) {
     Link link = links.get(node);
     return link != null && link.isCongested();
+  }
+
+  @Override
+  public FrameQuota quota() {
+    return quota;
   }
 
   @Override
@@ -173,8 +186,9 @@ final class LaneLinks implements Links, Seals {
     return metrics;
   }
 
+  /** Lower when the quota runs short, so that honest senders hold back before it refuses them. */
   long congestionBytes() {
-    return congestionBytes;
+    return Math.min(congestionBytes, quota.freeBytes() / 8);
   }
 
   long incarnation() {

@@ -58,7 +58,9 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     this.flusher = flusher;
     this.thread = flusher.thread();
     this.redial = new Redial(thread, this::dial);
-    this.sendQueue = new SendQueue(folder.get(Settings.LINKS_BACKLOG), () -> flusher.enlist(this));
+    this.sendQueue =
+        new SendQueue(
+            folder.get(Settings.LINKS_BACKLOG), lane.quota().of(node), () -> flusher.enlist(this));
   }
 
   /** From any thread. */
@@ -117,7 +119,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     sendQueue.attend();
     Session current = session;
     if (sendQueue.hasOverflowed()) {
-      lose("more waits to be sent than links.backlog allows");
+      lose("more waits to be sent than links.backlog allows, or than there is memory for");
     } else if (current != null) {
       try {
         current.attend();

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
+import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
@@ -63,8 +64,11 @@ public final class Mesh implements Jobs, AutoCloseable {
     handshaker =
         new Handshaker(
             folder, stack, new Gossip(folder, housekeeper), metrics.handshakes(), this::admit);
+    // One node may take half, which must have room for the largest frame and others beside it.
+    long least = 3L * Lane.REPLICATION.mostFrameBytes();
+    var quota = new FrameQuota(Math.max(least, Runtime.getRuntime().maxMemory() / 5));
     for (Lane lane : Lane.values()) {
-      lanes.put(lane, new LaneLinks(lane, handshaker, flushers, metrics));
+      lanes.put(lane, new LaneLinks(lane, handshaker, flushers, quota, metrics));
     }
   }
 

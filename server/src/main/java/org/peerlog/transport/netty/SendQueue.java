@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.netty.socket.Frame;
 
 /**
@@ -13,10 +14,8 @@ import org.peerlog.transport.netty.socket.Frame;
  * no frame overtakes a dropped one before the link has been reported lost.
  */
 final class SendQueue {
-  /** What the heap spends on a frame beside its payload, so that empty frames are bounded too. */
-  private static final int OVERHEAD_BYTES = 48;
-
   private final long limitBytes;
+  private final FrameQuota.Share share;
   private final Runnable enlist;
   private final ArrayDeque<Frame> frames = new ArrayDeque<>();
   private volatile long heldBytes;
@@ -29,17 +28,18 @@ final class SendQueue {
   /**
    * @param enlist asks for the link's thread; not called again until {@link #attend}
    */
-  SendQueue(long limitBytes, Runnable enlist) {
+  SendQueue(long limitBytes, FrameQuota.Share share, Runnable enlist) {
+    this.share = share;
     this.limitBytes = limitBytes;
     this.enlist = enlist;
   }
 
   synchronized void add(Frame frame) {
-    if (!frames.isEmpty() && heldBytes + weight(frame) > limitBytes) {
+    boolean isOverLimit = !frames.isEmpty() && heldBytes + weight(frame) > limitBytes;
+    if (overflowed || isOverLimit || !share.tryTake(weight(frame))) {
       clear();
       overflowed = true;
-    }
-    if (!overflowed) {
+    } else {
       frames.add(frame);
       heldBytes = heldBytes + weight(frame);
     }
@@ -81,11 +81,13 @@ final class SendQueue {
       }
     }
     heldBytes = heldBytes - released;
+    share.release(released);
     return out;
   }
 
   synchronized void clear() {
     frames.clear();
+    share.release(heldBytes);
     heldBytes = 0;
     taken = -1;
     overflowed = false;
@@ -100,6 +102,6 @@ final class SendQueue {
   }
 
   private static long weight(Frame frame) {
-    return frame.payload().length + (long) OVERHEAD_BYTES;
+    return frame.payload().length + (long) FrameQuota.OVERHEAD_BYTES;
   }
 }

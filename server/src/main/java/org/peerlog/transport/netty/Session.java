@@ -3,7 +3,6 @@ package org.peerlog.transport.netty;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.peerlog.transport.Lane;
-import org.peerlog.transport.Links;
 import org.peerlog.transport.netty.handshake.Candidate;
 import org.peerlog.transport.netty.handshake.Gossip;
 import org.peerlog.transport.netty.handshake.NodeIdentity;
@@ -47,7 +46,8 @@ final class Session implements Connection.Owner, IoThread.Watched {
   }
 
   void begin() {
-    connection.allowFrames(Links.MAX_FRAME_BYTES);
+    connection.allowFrames(lane.lane().mostFrameBytes());
+    connection.chargeTo(lane.quota().of(link.node()));
     connection.adopt(this);
     if (lane.lane() == Lane.QUERY) {
       send(link.sealKeys().issue());

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
@@ -110,7 +111,7 @@ class CsvRowsTest {
 
   @Test
   void anEndlessFieldIsRefused() {
-    assertRefusedAt(2, ("n,t\n1,\"" + "x".repeat(CsvScanner.MAX_ROW_BYTES + 1)).getBytes(UTF_8));
+    assertRefusedAt(2, ("n,t\n1,\"" + "x".repeat(SizeLimits.TEXT_BYTES + 1)).getBytes(UTF_8));
   }
 
   private static void assertRefusedAt(int line, byte[] csv) {

@@ -232,7 +232,7 @@ class HashIndexTest {
       writeNext(store);
       long written = store.lastVersion();
       while (store.firstLoggedVersion() <= written) {
-        Fixtures.write(store, Fixtures.add("r", row("x".repeat(10_000), store.lastVersion())));
+        Fixtures.write(store, Fixtures.add("r", row("x".repeat(8000), store.lastVersion())));
       }
       store.close();
 

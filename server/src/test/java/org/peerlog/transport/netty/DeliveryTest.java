@@ -37,7 +37,7 @@ class DeliveryTest {
       Running b = cluster.start(1, "links.native = " + to);
       var random = new Random(1);
       var sent = new ArrayList<byte[]>();
-      int largest = from && to ? Links.MAX_FRAME_BYTES : 1 << 20;
+      int largest = from && to ? Lane.QUERY.mostFrameBytes() : 1 << 20;
       for (int size : new int[] {0, 1, 65_531, 0, 65_532, 65_533, largest, 3, 16_384}) {
         var frame = new byte[size];
         random.nextBytes(frame);

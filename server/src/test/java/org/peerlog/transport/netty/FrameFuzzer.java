@@ -10,7 +10,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.peerlog.transport.Links;
+import org.peerlog.transport.FrameQuota;
+import org.peerlog.transport.Lane;
 import org.peerlog.transport.netty.handshake.Hello;
 import org.peerlog.transport.netty.socket.Frame;
 import org.peerlog.transport.netty.socket.FrameDecoder;
@@ -50,7 +51,7 @@ public final class FrameFuzzer {
 
   private static List<Frame> decode(byte[] stream, int pieceBytes) {
     var decoder = new FrameDecoder();
-    decoder.allow(Links.MAX_FRAME_BYTES);
+    decoder.allow(Lane.QUERY.mostFrameBytes());
     var frames = new ArrayList<Frame>();
     ByteBuf rest = Unpooled.wrappedBuffer(stream);
     try {
@@ -67,7 +68,7 @@ public final class FrameFuzzer {
   }
 
   private static byte[] encode(List<Frame> frames, int pieceBytes) {
-    var outbox = new SendQueue(Long.MAX_VALUE, () -> {});
+    var outbox = new SendQueue(Long.MAX_VALUE, FrameQuota.UNLIMITED.of(0), () -> {});
     frames.forEach(outbox::add);
     ByteBuf all = Unpooled.buffer();
     for (ByteBuf piece; (piece = outbox.take(ByteBufAllocator.DEFAULT, pieceBytes)) != null; ) {

@@ -23,7 +23,6 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.transport.Lane;
-import org.peerlog.transport.Links;
 import org.peerlog.transport.netty.Intruder.Identity;
 import org.peerlog.transport.netty.TestMesh.Lost;
 import org.peerlog.transport.netty.TestMesh.Running;
@@ -147,7 +146,7 @@ class RefusalTest {
     Running bystander = cluster.start(1);
     bystander.send(0, (byte) 1);
     assertThat(victim.nextFrame()).containsExactly(1);
-    int oversized = Frame.Kind.DATA.code << Frame.LENGTH_BITS | (Links.MAX_FRAME_BYTES + 1);
+    int oversized = Frame.Kind.DATA.code << Frame.LENGTH_BITS | (Lane.QUERY.mostFrameBytes() + 1);
     int unknownKind = 15 << Frame.LENGTH_BITS;
     int emptySerial = Frame.Kind.SERIAL.code << Frame.LENGTH_BITS;
     for (int header : new int[] {oversized, unknownKind, emptySerial, Frame.ACCEPT.header()}) {

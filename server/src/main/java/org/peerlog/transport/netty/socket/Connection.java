@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Queue;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.transport.FrameQuota;
 import org.peerlog.value.MalformedException;
 
 /**
@@ -67,6 +68,10 @@ public final class Connection {
 
   public void allowFrames(int bytes) {
     decoder.allow(bytes);
+  }
+
+  public void chargeTo(FrameQuota.Share sender) {
+    decoder.chargeTo(sender);
   }
 
   /** Sends at once. Only for use before, or instead of, the link's send queue. */
@@ -179,6 +184,11 @@ public final class Connection {
       } finally {
         bytes.release();
       }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      decoder.reset();
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.peerlog.transport.netty.socket;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.transport.FrameQuota;
 import org.peerlog.value.MalformedException;
 
 /**
@@ -22,6 +23,8 @@ public final class FrameDecoder {
   }
 
   private int limitBytes = Frame.MAX_CONTROL_BYTES;
+  private FrameQuota.@Nullable Share share;
+  private int chargedBytes;
   private int header;
   private int headerBytes;
   private byte[] payload = NOTHING;
@@ -29,6 +32,22 @@ public final class FrameDecoder {
 
   public void allow(int bytes) {
     limitBytes = bytes;
+  }
+
+  /** From now on, a frame that has come in part is held in this share. */
+  public void chargeTo(FrameQuota.Share sender) {
+    share = sender;
+  }
+
+  /** Forgets a frame that has come in part, or whole. */
+  public void reset() {
+    if (share != null && chargedBytes > 0) {
+      share.release(chargedBytes);
+    }
+    chargedBytes = 0;
+    payload = NOTHING;
+    filled = 0;
+    headerBytes = 0;
   }
 
   /** The next whole frame, or null once the input is used up. */
@@ -49,8 +68,12 @@ public final class FrameDecoder {
     }
     int taken = Math.min(length - filled, input.readableBytes());
     if (filled + taken > payload.length) {
-      int room = Math.max(FIRST_ALLOCATION_BYTES, 4 * (filled + taken));
-      payload = Arrays.copyOf(payload, Math.min(length, room));
+      int room = Math.min(length, Math.max(FIRST_ALLOCATION_BYTES, 4 * (filled + taken)));
+      if (share != null && filled + taken < length) {
+        share.take(room - chargedBytes);
+        chargedBytes = room;
+      }
+      payload = Arrays.copyOf(payload, room);
     }
     input.readBytes(payload, filled, taken);
     filled += taken;
@@ -58,9 +81,7 @@ public final class FrameDecoder {
       return null;
     }
     var frame = new Frame(kind, payload);
-    payload = NOTHING;
-    filled = 0;
-    headerBytes = 0;
+    reset();
     return frame;
   }
 }
