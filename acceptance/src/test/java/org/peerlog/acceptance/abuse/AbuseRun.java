@@ -20,7 +20,8 @@ import org.peerlog.client.Cluster;
 
 /**
  * One run: the well-behaved client alone, and then among attackers. Afterwards every node must be
- * alive, must have logged no bug, and must hold no memory for requests.
+ * alive, must have logged no bug, must never have had 1.5 GiB resident (with a heap of 512 MiB),
+ * and must hold no memory for requests.
  *
  * @param alone how long the client is timed by itself, after as long again to warm the nodes up
  * @param attackers how many volleys are under way at once
@@ -36,6 +37,8 @@ record AbuseRun(
     String javaOptions,
     List<String> nodeCores) {
   private static final Duration SETTLING = Duration.ofMinutes(1);
+
+  private static final long MOST_RESIDENT_MEBIBYTES = 1536;
 
   record Result(Bystander.Times alone, Bystander.Times attacked, Findings findings) {
     double slowdown() {
@@ -56,6 +59,7 @@ record AbuseRun(
   Result run(Path scratch) throws IOException, InterruptedException, ExecutionException {
     var findings = new Findings();
     try (LocalCluster cluster = Target.start(scratch, javaOptions, nodeCores);
+        var member = new HostileNode(cluster.nodes().getLast());
         var threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
       Cluster description = cluster.description();
       var bystander = new Bystander(description);
@@ -72,11 +76,13 @@ record AbuseRun(
                   return attacker;
                 }));
       }
+      List<String> frames = kinds.stream().filter(HostileFrames.KINDS::containsKey).toList();
+      running.add(threads.submit(() -> member.runUntil(end, frames, seed, findings)));
       Bystander.Times timesAttacked = bystander.runFor(attack, findings);
       for (Future<?> attacker : running) {
         attacker.get();
       }
-      for (int i = 0; i < cluster.nodes().size(); i++) {
+      for (int i = 0; i < cluster.nodes().size() - 1; i++) {
         inspect(cluster.node(i), description.nodes().get(i), findings);
       }
       return new Result(timesAlone, timesAttacked, findings);
@@ -103,7 +109,7 @@ record AbuseRun(
     return all;
   }
 
-  private static void inspect(LocalNode process, Cluster.Node node, Findings findings)
+  private void inspect(LocalNode process, Cluster.Node node, Findings findings)
       throws IOException, InterruptedException {
     try (var lines = Files.lines(process.folder().resolve("node.log"))) {
       lines
@@ -119,6 +125,11 @@ record AbuseRun(
       findings.faultOfNode(node.name() + " died");
       return;
     }
+    long resident = peakResidentMebibytes(process);
+    findings.count("(peak resident memory)", "%s %d MiB".formatted(node.name(), resident));
+    if (resident > MOST_RESIDENT_MEBIBYTES && javaOptions.contains("-Xmx512m")) {
+      findings.faultOfNode("%s had %d MiB resident".formatted(node.name(), resident));
+    }
     Instant limit = Instant.now().plus(SETTLING);
     for (double held = heldBytes(node); held > 0; held = heldBytes(node)) {
       if (Instant.now().isAfter(limit)) {
@@ -127,6 +138,14 @@ record AbuseRun(
         return;
       }
       Thread.sleep(200);
+    }
+  }
+
+  /** As the kernel counts it, with mapped files. */
+  private static long peakResidentMebibytes(LocalNode process) throws IOException {
+    try (var lines = Files.lines(Path.of("/proc/" + process.pid() + "/status"))) {
+      String line = lines.filter(each -> each.startsWith("VmHWM:")).findAny().orElseThrow();
+      return Long.parseLong(line.replaceAll("\\D", "")) >> 10;
     }
   }
 

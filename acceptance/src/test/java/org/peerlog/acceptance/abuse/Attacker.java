@@ -60,20 +60,22 @@ final class Attacker {
       Findings findings) {
     this.peer = peer;
     this.auditorTokens = auditorTokens;
-    this.kinds = kinds;
+    this.kinds = kinds.stream().filter(kind -> !HostileFrames.KINDS.containsKey(kind)).toList();
     this.random = new Random(seed);
     this.attacks = new Attacks(random);
     this.findings = findings;
   }
 
   static List<String> allKinds() {
-    return Stream.concat(Attacks.KINDS.keySet().stream(), Stream.of(CONNECTIONS)).toList();
+    return Stream.of(Attacks.KINDS.keySet(), Set.of(CONNECTIONS), HostileFrames.KINDS.keySet())
+        .flatMap(Set::stream)
+        .toList();
   }
 
   /** Goes through the kinds in a random order, again and again. */
   void runUntil(Instant end) throws InterruptedException {
     List<String> left = new ArrayList<>();
-    while (Instant.now().isBefore(end)) {
+    while (!kinds.isEmpty() && Instant.now().isBefore(end)) {
       if (left.isEmpty()) {
         left.addAll(kinds);
       }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import org.peerlog.value.SizeLimits;
 
 /**
  * Makes well-formed requests that are as costly as a token can make them. Each kind draws its sizes
@@ -44,6 +45,8 @@ final class Attacks {
         attacks ->
             attacks.ask("POST /query", "?- goal@%s().".formatted(attacks.pick(Target.HOSTILE))));
     KINDS.put("write", Attacks::write);
+    KINDS.put("longest-facts", Attacks::longestFacts);
+    KINDS.put("parameters", Attacks::parameters);
     KINDS.put("csv", Attacks::csv);
     KINDS.put("download", Attacks::download);
   }
@@ -59,7 +62,7 @@ final class Attacks {
   }
 
   private Request constantInRows() {
-    String copies = list(size(1, 100), ", ", i -> "T" + i + " = T");
+    String copies = list(around(3, 100), ", ", i -> "T" + i + " = T");
     return query(
         "?- T = %s, %s, n(X), n(Y), Y < %d."
             .formatted(text(MOST_BODY_BYTES), copies, size(1, 1000)));
@@ -101,8 +104,43 @@ final class Attacks {
 
   private Request wideCall() {
     return query(
-        "?- A = %s, wide@%s(%s)."
-            .formatted(text(MOST_BODY_BYTES), peer(), list(64, ", ", _ -> "A")));
+        "?- A = %s, wide@%s(%s).".formatted(text(MOST_BODY_BYTES), peer(), inSomeColumns("A")));
+  }
+
+  private Request parameters() {
+    ObjectNode fields = Request.fields();
+    fields
+        .putObject("parameters")
+        .put("p", "x".repeat(around(SizeLimits.TEXT_BYTES, MOST_BODY_BYTES)));
+    String query =
+        list(
+                size(1, 1000),
+                "\n",
+                _ -> "q(X) :- n(X), not wide@%s(%s).".formatted(peer(), inSomeColumns("$p")))
+            + "?- q(X), not longest@%s(X, $p, $p, $p, $p).".formatted(peer());
+    return Request.ofAuditor("POST /query", query, fields, deadline());
+  }
+
+  /** The arguments of {@code wide}. Four of the longest texts just fit in a binding. */
+  private String inSomeColumns(String term) {
+    int count = around(4, 64);
+    return list(64, ",", i -> i < count ? term : "_");
+  }
+
+  /** Facts at the limits come and go, or are read. */
+  private Request longestFacts() {
+    if (random.nextInt(3) == 0) {
+      return query("?- longest@%s(I, A, B, C, D), n(X).".formatted(peer()));
+    }
+    String text = "x".repeat(SizeLimits.TEXT_BYTES - 3);
+    String rows =
+        list(
+            size(1, 200),
+            ",",
+            i -> "[%d,%s]".formatted(i, list(4, ",", _ -> '"' + text + i + '"')));
+    return Request.ofOwner(
+        "POST /facts",
+        "{\"%s\": {\"longest\": [%s]}}".formatted(pick(List.of("add", "remove")), rows));
   }
 
   private Request aggregate() {
@@ -143,7 +181,9 @@ final class Attacks {
           default ->
               "w(%s) :- A = %s. ?- w(%s)."
                   .formatted(
-                      list(64, ", ", _ -> "A"), text(MOST_BODY_BYTES), list(64, ", ", _ -> "_"));
+                      inSomeColumns("A").replace('_', '1'),
+                      text(MOST_BODY_BYTES),
+                      list(64, ", ", _ -> "_"));
         };
     return Request.ofAuditor("POST /why", query, fields, deadline());
   }
@@ -193,8 +233,17 @@ final class Attacks {
         Target.RULES + more + " .export goal.");
   }
 
-  /** They define {@code goal()}. */
+  /** They define {@code goal()}. Rules that are over the limit mostly get another try. */
   private String costlyRules() {
+    String rules = anyCostlyRules();
+    while (rules.length() > SizeLimits.SOURCE_BYTES - Target.RULES.length()
+        && random.nextInt(8) > 0) {
+      rules = anyCostlyRules();
+    }
+    return rules;
+  }
+
+  private String anyCostlyRules() {
     return switch (random.nextInt(6)) {
       case 0 ->
           list(size(10, 130_000), "\n", i -> "k(\"%s\").".formatted(colliding(i)))
@@ -258,7 +307,7 @@ final class Attacks {
 
   private Request csv() {
     int rows = size(1, 200_000);
-    String value = "x".repeat(size(1, 2 * MOST_BODY_BYTES / rows));
+    String value = "x".repeat(around(SizeLimits.TEXT_BYTES, 2 * MOST_BODY_BYTES / rows));
     return random.nextBoolean()
         ? Request.ofOwner(
             "POST /facts/upload", "id,body\n" + list(rows, "\n", i -> i + "," + value))
@@ -298,7 +347,10 @@ final class Attacks {
                 Map.entry("x", 1),
                 Map.entry("\u20ac", 3),
                 Map.entry("\\u0001", 7)));
-    return '"' + unit.getKey().repeat(size(1, Math.max(1, mostBytes / unit.getValue()))) + '"';
+    int atLimit = SizeLimits.TEXT_BYTES / (unit.getValue() == 3 ? 3 : 1);
+    return '"'
+        + unit.getKey().repeat(around(atLimit, Math.max(1, mostBytes / unit.getValue())))
+        + '"';
   }
 
   /** All of these have the same {@link String#hashCode}. */
@@ -314,8 +366,16 @@ final class Attacks {
     return pick(Target.PEERS);
   }
 
-  private <T> T pick(List<T> choices) {
+  <T> T pick(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
+  }
+
+  /**
+   * Half of the time just at a limit, and otherwise one more or any size. None is over the most.
+   */
+  int around(int limit, int most) {
+    int draw = random.nextInt(8);
+    return Math.min(most, draw < 4 ? limit : draw == 4 ? limit + 1 : size(1, most));
   }
 
   /** Any order of magnitude may come, and the larger ones more often. */

@@ -12,17 +12,27 @@ import java.util.stream.IntStream;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
+import org.peerlog.value.SizeLimits;
 
 /**
  * The consortium that is attacked: four peers on three nodes. The attackers hold tokens of mallory
  * and trudy, and every node has a copy of one of those. Acme and smelt are innocent, and make the
- * parts of the product that the well-behaved client audits.
+ * parts of the product that the well-behaved client audits. A fourth node belongs to a hostile
+ * member, and shares a peer with two of the others.
  */
 final class Target {
   static final List<String> PEERS = List.of("mallory", "acme", "trudy", "smelt");
   static final List<String> HOSTILE = List.of("mallory", "trudy");
 
+  /** Not counting the hostile one. */
   static final int NODES = 3;
+
+  /** Their replica and their primary are on the node that a {@link HostileNode} takes over. */
+  static final List<String> ON_HOSTILE_NODE = List.of("walter", "oscar");
+
+  /** In this order, the others have all their copies on the first three nodes. */
+  private static final List<String> PLACED =
+      List.of("mallory", "acme", "walter", "oscar", "smelt", "trudy");
 
   /** The product is a tree in which each assembly has four parts. */
   static final int PARTS = 5461;
@@ -30,7 +40,7 @@ final class Target {
   static final String AUDIT = "?- source@acme(\"P0\", Part, Maker), status@Maker(Part, Status).";
 
   /** The sizes of the notes that are stored, each under its position in this list. */
-  static final List<Integer> NOTE_BYTES = List.of(100, 2_000, 30_000, 500_000, 4_000_000);
+  static final List<Integer> NOTE_BYTES = List.of(100, 2_000, 4_000, 8_000, SizeLimits.TEXT_BYTES);
 
   static final String RULES =
       """
@@ -48,11 +58,13 @@ final class Target {
       .decl unindexed(assembly: text, part: text, quantity: int).
       .decl wide(%s).
       .decl upload(id: int, body: text).
+      .decl longest(id: int, a: text, b: text, c: text, d: text).
+      .index longest(a).
       .decl indexed(a: int, b: int, c: int, d: text).
       .index indexed(b). .index indexed(c). .index indexed(d). .index indexed(a, c). .index indexed(a, d).
       .index indexed(b, c). .index indexed(b, d). .index indexed(c, b). .index indexed(c, d).
       .index indexed(d, b). .index indexed(d, c).
-      .export n, note, document, unindexed, wide, up, echo, chain, doubling.
+      .export n, note, document, unindexed, wide, longest, up, echo, chain, doubling.
       up(0).
       up(Y) :- up(X), Y = X + 1.
       echo(K, Body, X) :- note(K, Body), n(X).
@@ -67,7 +79,7 @@ final class Target {
 
   static LocalCluster start(Path scratch, String javaOptions, List<String> cores)
       throws IOException, InterruptedException {
-    LocalCluster cluster = LocalCluster.init(scratch, PEERS, NODES);
+    LocalCluster cluster = LocalCluster.init(scratch, PLACED, NODES + 1);
     try {
       cluster.nodes().forEach(node -> node.useJavaOptions(javaOptions));
       for (int i = 0; i < cores.size(); i++) {
@@ -104,7 +116,7 @@ final class Target {
       facts.add("note", id, (id % 2 == 0 ? "x" : "\"").repeat(NOTE_BYTES.get(id)));
     }
     owner.write(facts);
-    load(owner, "document", "id,body\n" + list(1200, "\n", i -> i + "," + i + "x".repeat(50_000)));
+    load(owner, "document", "id,body\n" + list(7500, "\n", i -> i + "," + i + "x".repeat(8000)));
     load(
         owner,
         "unindexed",

@@ -1,0 +1,19 @@
+package org.peerlog.access;
+
+import java.security.KeyPair;
+import java.util.List;
+import java.util.stream.Stream;
+import org.peerlog.value.Text;
+
+/** Frames for the fuzzer's hostile member. It is in this package because their classes are. */
+public final class HostileKeyringFrames {
+  private HostileKeyringFrames() {}
+
+  /** A properly signed list of new tokens that all have one name. */
+  public static byte[] tokens(Text peer, KeyPair keys, int count, String name) {
+    List<Token> tokens =
+        Stream.generate(() -> Token.mint(name, Role.AUDITOR, null).token()).limit(count).toList();
+    return new KeyringMessage(peer, false, 1, SignedTokens.sign(peer.toString(), tokens, keys))
+        .encode();
+  }
+}
