@@ -7,7 +7,7 @@ import org.peerlog.memory.MemoryLimitException;
 
 /**
  * Pays for the work in one of a site's slices that the engine does not count by itself: making
- * plans, and handling long texts. Such work can't be paused half-way, so much of it ends the slice
+ * plans, and built-in functions. Such work can't be paused half-way, so much of it ends the slice
  * as soon as may be, and far too much ends the query as too big. A large query's own text is
  * planned before it reaches the engine.
  */

@@ -3,17 +3,14 @@ package org.peerlog.memory;
 import java.util.function.Supplier;
 
 /**
- * How parsers, planners and functions of long texts pay for their work. They call {@link #spend} as
- * they go, and whoever started the work decides what that means: it may reserve the memory, pause
- * to let others run, or throw to end the work. The payer is found through the call stack, since
- * plans are made on first use, deep inside code that has no other reason to know who is asking.
+ * How parsers, planners and built-in functions pay for their work. They call {@link #spend} as they
+ * go, and whoever started the work decides what that means: it may reserve the memory, pause to let
+ * others run, or throw to end the work. The payer is found through the call stack, since plans are
+ * made on first use, deep inside code that has no other reason to know who is asking.
  *
  * <p>Code that spends fuel must hold no lock, and must leave nothing half-changed if it throws.
  */
 public final class Fuel {
-  private static final long FREE_BYTES = 512;
-  private static final long BYTES_PER_STEP = 128;
-
   private static final ScopedValue<Payer> PAYER = ScopedValue.newInstance();
   private static final Payer NOBODY = (_, _) -> {};
 
@@ -32,13 +29,6 @@ public final class Fuel {
    */
   public static void spend(long steps, long bytes) {
     PAYER.orElse(NOBODY).pay(steps, bytes);
-  }
-
-  /** Pays for the time that it takes to copy, compare or hash some bytes. A few are free. */
-  public static void spendOnBytes(long count) {
-    if (count > FREE_BYTES) {
-      spend(count / BYTES_PER_STEP, 0);
-    }
   }
 
   public static <T> T paidBy(Payer payer, Supplier<T> work) {

@@ -21,8 +21,8 @@ import org.peerlog.value.Value;
  * it has no right result, and takes time in proportion to the size of its arguments.
  */
 final class Functions {
-  /** Looking at each character costs as much as copying this many bytes. */
-  private static final long SEARCH_COST = 16;
+  /** How many bytes of text a function gets through in one step of {@link Fuel}. */
+  private static final int BYTES_PER_STEP = 8;
 
   /** One comparison may hold hundreds of functions or operations on decimals, so each pays. */
   private static final int CALL_STEPS = 2;
@@ -32,9 +32,7 @@ final class Functions {
   private Functions() {}
 
   static boolean compare(Literal.Comparison.Operator operator, Value left, Value right) {
-    if (left instanceof Text text) {
-      Fuel.spendOnBytes(text.utf8().length);
-    }
+
     return switch (operator) {
       case EQUAL -> left.equals(right);
       case NOT_EQUAL -> !left.equals(right);
@@ -56,7 +54,7 @@ final class Functions {
 
   /** By Knuth, Morris and Pratt. The JDK's search takes quadratic time on texts chosen for it. */
   private static boolean contains(byte[] text, byte[] piece) {
-    Fuel.spendOnBytes(SEARCH_COST * ((long) text.length + piece.length));
+    Fuel.spend(text.length / BYTES_PER_STEP, 0);
     if (piece.length > text.length) {
       return false;
     }
@@ -160,10 +158,8 @@ final class Functions {
    * @param second ignored by a function of one argument
    */
   static Value apply(Expression.Function function, Value first, Value second) {
-    Fuel.spend(CALL_STEPS, 0);
-    if (first instanceof Text text) {
-      Fuel.spendOnBytes(SEARCH_COST * text.utf8().length);
-    }
+    Fuel.spend(
+        CALL_STEPS + (first.mostEncodedBytes() + second.mostEncodedBytes()) / BYTES_PER_STEP, 0);
     Value result =
         switch (function) {
           case RATIO -> ratio(number(function, first), number(function, second));

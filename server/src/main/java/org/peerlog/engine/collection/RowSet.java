@@ -5,8 +5,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
 import org.peerlog.value.SecretSeed;
@@ -27,11 +25,6 @@ public final class RowSet {
   private static final int OFFSET_BITS = 16;
   private static final int LENGTH_BITS = 28;
 
-  /** The top bit of a location's length is set if the row was shortened by {@link LongValues}. */
-  private static final long SHORTENED = 1L << (LENGTH_BITS - 1);
-
-  private static final int LONGEST_UNSHORTENED_BYTES = 1024;
-
   private static final int LARGEST_CHUNK_BYTES = 1 << OFFSET_BITS;
   private static final int FIRST_CHUNK_BYTES = 128;
 
@@ -45,8 +38,6 @@ public final class RowSet {
   private static final byte[][] NO_CHUNKS = {};
 
   private final MemoryAccount memory;
-  private final boolean sharesLongValues;
-  private @Nullable LongValues longValues;
 
   /** Open addressing. A slot holds a row's hash and then its number plus one, or 0 if free. */
   private long[] slots = NO_LONGS;
@@ -63,20 +54,7 @@ public final class RowSet {
   private long prefetched;
 
   public RowSet(MemoryAccount memory) {
-    this(memory, false);
-  }
-
-  private RowSet(MemoryAccount memory, boolean sharesLongValues) {
     this.memory = memory;
-    this.sharesLongValues = sharesLongValues;
-  }
-
-  /**
-   * A set that keeps a long value once, however many rows have it. For such a row, {@link #row}
-   * makes a copy that no account pays for, so callers must not keep many of those.
-   */
-  public static RowSet sharingLongValues(MemoryAccount memory) {
-    return new RowSet(memory, true);
   }
 
   /** Whether {@link #add} gave this result for a row that was not there before. */
@@ -107,10 +85,7 @@ public final class RowSet {
     if (slots[slot] != 0) {
       return ~((int) slots[slot] - 1);
     }
-    locations[size] =
-        sharesLongValues && row.length() > LONGEST_UNSHORTENED_BYTES
-            ? append(tag, longValues().shorten(row)) | SHORTENED
-            : append(tag, row);
+    locations[size] = append(tag, row);
     slots[slot] = (long) hash << Integer.SIZE | ++size;
     return size - 1;
   }
@@ -133,16 +108,14 @@ public final class RowSet {
   }
 
   public Row row(int number) {
-    return rowAt(locations[number]);
+    return row(number, new Row());
   }
 
   /** As {@link #row(int)}, but reusing a view. */
   public Row row(int number, Row view) {
     long location = locations[number];
     int from = offsetOf(location) + Long.BYTES;
-    return (location & SHORTENED) == 0
-        ? view.wrap(chunkOf(location), from, from + lengthOf(location))
-        : view.wrap(rowAt(location));
+    return view.wrap(chunkOf(location), from, from + lengthOf(location));
   }
 
   /**
@@ -163,21 +136,8 @@ public final class RowSet {
     return size;
   }
 
-  private Row rowAt(long location) {
-    int from = offsetOf(location) + Long.BYTES;
-    var stored = new Row(chunkOf(location), from, from + lengthOf(location));
-    return (location & SHORTENED) == 0 ? stored : longValues().restore(stored);
-  }
-
-  private LongValues longValues() {
-    if (longValues == null) {
-      longValues = new LongValues(memory);
-    }
-    return longValues;
-  }
-
   private static int hash(long tag, Row key) {
-    Fuel.spendOnBytes(key.length());
+
     return (int) key.hash(HashCommon.mix(SecretSeed.VALUE + tag));
   }
 
@@ -195,14 +155,9 @@ public final class RowSet {
   private boolean holds(long location, long tag, Row key) {
     byte[] bytes = chunkOf(location);
     int offset = offsetOf(location);
-    if ((long) TAGS.get(bytes, offset) != tag) {
-      return false;
-    }
-    if ((location & SHORTENED) != 0) {
-      Row row = rowAt(location);
-      return key.length() <= row.length() && key.isAt(row.bytes(), row.from());
-    }
-    return key.length() <= lengthOf(location) && key.isAt(bytes, offset + Long.BYTES);
+    return (long) TAGS.get(bytes, offset) == tag
+        && key.length() <= lengthOf(location)
+        && key.isAt(bytes, offset + Long.BYTES);
   }
 
   private long append(long tag, Row row) {
@@ -256,6 +211,6 @@ public final class RowSet {
   }
 
   private static int lengthOf(long location) {
-    return (int) (location & (SHORTENED - 1));
+    return (int) (location & ((1 << LENGTH_BITS) - 1));
   }
 }

@@ -137,10 +137,11 @@ final class Interpreter {
       } else if (step instanceof Step.Await await) {
         return await(branch, await, frame, out);
       } else if (step instanceof Step.Assign assign) {
-        frame[assign.slot()] = usage.made(assign.value().in(frame));
+        frame[assign.slot()] = assign.value().in(frame);
       } else {
         var cite = (Step.Cite) step;
-        frame[cite.slot()] = usage.made(ProofSteps.cite(cite, peer, out.plan(), frame));
+        frame[cite.slot()] = ProofSteps.cite(cite, peer, out.plan(), frame);
+        usage.allocate(frame[cite.slot()].mostEncodedBytes());
       }
       return branch.next();
     } catch (EvaluationException e) {
@@ -234,8 +235,7 @@ final class Interpreter {
 
   private Page counted(Step.Lookup lookup, Page page, boolean isFirst, Output out) {
     usage.fuel += LOOKUP_FUEL;
-    usage.factsRead += page.rows();
-    usage.allocate(Usage.longTextBytes(page.cells()));
+    usage.read(page);
     usage.noteOwnRead(out.plan(), lookup.index().relation(), isFirst ? 1 : 0, page.rows());
     return page;
   }

@@ -3,11 +3,12 @@ package org.peerlog.engine.evaluation;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Match;
 import org.peerlog.store.Page;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /** A loop of the interpreter that ran out of fuel, with its own copy of the rule's variables. */
 public sealed interface Paused {
-  /** A reference to a value, and the value apart from a long text. */
+  /** A reference to a value, and the value apart from its text. */
   long VALUE_BYTES = 48;
 
   Value[] frame();
@@ -16,8 +17,8 @@ public sealed interface Paused {
   default long memoryBytes() {
     Value[] cells = this instanceof InJoin join ? join.page().cells() : Value.NONE;
     return VALUE_BYTES * (cells.length + (long) frame().length)
-        + Usage.longTextBytes(cells)
-        + Usage.longTextBytes(frame());
+        + SizeLimits.textBytes(cells, cells.length)
+        + SizeLimits.textBytes(frame(), frame().length);
   }
 
   /** A join that has yet to read the page from this row on, and the pages after it. */

@@ -3,12 +3,12 @@ package org.peerlog.engine.evaluation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Index;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.plan.Plan;
+import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
-import org.peerlog.value.Text;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /** What the making of one expansion has used so far: fuel, memory and facts. */
@@ -21,10 +21,11 @@ final class Usage {
   /** Copying this many bytes costs about as much as one row. */
   private static final int BYTES_PER_FUEL = 64;
 
+  /** So does reading this many, which the store copies in bulk. */
+  private static final int READ_BYTES_PER_FUEL = 1024;
+
   /** So much comes out of the worker's own memory, so that most expansions reserve nothing. */
   private static final long UNRESERVED_BYTES = 64 << 10;
-
-  private static final int LONGEST_SHORT_TEXT = 256;
 
   int fuel;
   int factsRead;
@@ -63,26 +64,21 @@ final class Usage {
     }
   }
 
-  /** Charges for a value that a rule has computed, and returns it. */
-  Value made(Value value) {
-    allocate(value.mostEncodedBytes());
-    return value;
-  }
-
-  /** Short values are paid for by the row. */
-  static long longTextBytes(@Nullable Value[] values) {
-    long total = 0;
-    for (Value value : values) {
-      if (value instanceof Text text && text.utf8().length > LONGEST_SHORT_TEXT) {
-        total += text.utf8().length;
-      }
-    }
-    return total;
+  /** Charges for a page of facts, any of which the expansion may keep. */
+  void read(Page page) {
+    factsRead += page.rows();
+    int textBytes = SizeLimits.textBytes(page.cells(), page.cells().length);
+    fuel += textBytes / READ_BYTES_PER_FUEL;
+    hold(textBytes);
   }
 
   void allocate(long more) {
-    bytes += more;
     fuel += (int) (more / BYTES_PER_FUEL);
+    hold(more);
+  }
+
+  private void hold(long more) {
+    bytes += more;
     if (bytes > UNRESERVED_BYTES + reservedBytes) {
       memory.reserve(bytes);
       reservedBytes += bytes;

@@ -45,7 +45,7 @@ final class DistinctRows {
 
   DistinctRows(MemoryAccount memory) {
     this.memory = memory;
-    this.onHeap = RowSet.sharingLongValues(memory);
+    this.onHeap = new RowSet(memory);
   }
 
   /** Adds the rows, and returns those that are new. */

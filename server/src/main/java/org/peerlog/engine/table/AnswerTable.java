@@ -50,10 +50,7 @@ public final class AnswerTable extends GoalTable {
       var memory = context.memory;
       contents =
           new Contents(
-              new RowSet(memory),
-              new ArrayList<>(),
-              RowSet.sharingLongValues(memory),
-              new Chains(memory));
+              new RowSet(memory), new ArrayList<>(), new RowSet(memory), new Chains(memory));
     }
     var subgoal = new TabledSubgoal(contents, contents.bindings.add(0, binding));
     contents.subgoals.add(subgoal);

@@ -70,7 +70,7 @@ final class CallGraph {
     this.level = level;
     agenda = context.agenda;
     memory = context.memory;
-    answers = RowSet.sharingLongValues(memory);
+    answers = new RowSet(memory);
     answersByVertex = new Chains(memory);
   }
 

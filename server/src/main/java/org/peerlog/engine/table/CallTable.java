@@ -52,7 +52,7 @@ abstract class CallTable implements Inbox {
     this.level = level;
     context.memory.reserve(TABLE_BYTES);
     parked = new Supplementary(caller);
-    answers = RowSet.sharingLongValues(context.memory);
+    answers = new RowSet(context.memory);
     seeds = new RowSet(context.memory);
   }
 

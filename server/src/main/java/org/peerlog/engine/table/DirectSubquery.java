@@ -9,18 +9,13 @@ import org.peerlog.value.Row;
  * binding is complete, which saves it from waiting for the origin to say so.
  */
 public final class DirectSubquery extends QueuedSubquery {
-  private static final int SHORT_BYTES = 64;
-
   public DirectSubquery(GoalTable table, CallHeader header, boolean discloses) {
     super(table, header, discloses, 0);
   }
 
   @Override
   public void add(long tag, Row binding) {
-    // A long binding is looked for first, so that its repeats take no more memory.
-    boolean isShort = binding.length() <= SHORT_BYTES;
-    enqueue(
-        tag, isShort ? context.bindings.addUnindexed(binding) : keep(ANY_TAG, binding, binding));
+    enqueue(tag, context.bindings.addUnindexed(binding));
   }
 
   @Override

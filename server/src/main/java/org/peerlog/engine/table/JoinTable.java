@@ -109,7 +109,7 @@ final class JoinTable extends CallTable {
       return new QueryRows(both.width(), projection);
     }
     var rest = new ResumePoint(onward.live(), both, second.next());
-    var seen = RowSet.sharingLongValues(context.memory);
+    var seen = new RowSet(context.memory);
     return new Inbox() {
       @Override
       public int width() {

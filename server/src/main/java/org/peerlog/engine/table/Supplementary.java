@@ -23,7 +23,7 @@ final class Supplementary {
 
   Supplementary(CallingGoal caller) {
     this.caller = caller;
-    frames = RowSet.sharingLongValues(caller.context().memory);
+    frames = new RowSet(caller.context().memory);
     byKey = new Chains(caller.context().memory);
   }
 

@@ -30,7 +30,7 @@ public final class ChangeFeed {
   private static final int BYTES_PER_KEY = 2 * Long.BYTES;
   private static final int WHOLE_EVENTS = 512;
 
-  /** An event is as large as its fact, which may be megabytes. */
+  /** An event is as large as its fact, so 512 of them could take 16 MiB at each copy. */
   private static final int WHOLE_EVENT_BYTES = 128 << 10;
 
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
