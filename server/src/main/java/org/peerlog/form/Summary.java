@@ -6,14 +6,14 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
-/** Works out a form's rows from the whole answer of its query. It charges all that it keeps. */
+/** Works out other rows from the whole answer of a query. It charges all that it keeps. */
 public interface Summary {
   List<String> columns();
 
   /** Takes a row of the query, which has not come before. */
   void add(Row row);
 
-  /** The form's rows, once the query has ended without these peers. */
+  /** The rows to send, once the query has ended without these peers. */
   Stream<Value[]> rows(List<Missing> missing);
 
   boolean isOrdered();

@@ -31,7 +31,6 @@ import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.http.ApiServer;
 import org.peerlog.http.Services;
 import org.peerlog.memory.MemoryBudget;
-import org.peerlog.node.query.OrderedQueries;
 import org.peerlog.node.query.Workers;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Stores;
@@ -142,14 +141,13 @@ public final class Node implements AutoCloseable {
     // The links close before their users, so that others fail over at once, not after a flush.
     parts.remove(mesh);
     parts.push(mesh);
-    var queries = new OrderedQueries(workers, budget.requests(), Thread::startVirtualThread);
     var access = new Services.Access(keyrings, providers, disclosures, clock);
     var services =
         new Services(
             folder.address(),
             folder,
             copies::copy,
-            queries,
+            workers,
             budget.requests(),
             access,
             savedQueries,

@@ -102,10 +102,10 @@ class JudgementTest {
   private static final class Recorder implements Queries.Admitted, Queries.Client {
     final List<Row> rows = new ArrayList<>();
     final CompletableFuture<Verdict> end = new CompletableFuture<>();
-    final FormAnswer form;
+    final SummaryAnswer form;
 
     Recorder(Summary summary, BooleanSupplier isLate) {
-      form = new FormAnswer(this, summary, Value.of("a"), isLate);
+      form = new SummaryAnswer(this, summary, Value.of("a"), isLate);
       form.start(this);
     }
 

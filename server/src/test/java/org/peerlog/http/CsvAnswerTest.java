@@ -3,7 +3,6 @@ package org.peerlog.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.http.TestApi.COMPLETE;
 import static org.peerlog.http.TestApi.QUERY;
 
@@ -20,7 +19,6 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.fairness.Asker;
-import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.Dates;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Row;
@@ -117,13 +115,12 @@ class CsvAnswerTest {
     Queries.Client listener = api.asked().listener();
     try (var others = api.memory.open(new Asker(7, "other"))) {
       others.reserve(api.memory.limitBytes() / 3);
-      Row row = Row.of(Value.of(1), Value.of("x".repeat(100_000)));
-      int tooMany = (int) (api.memory.limitBytes() / 100_000);
-      assertThatThrownBy(() -> listener.rows(Collections.nCopies(tooMany, row)))
-          .isInstanceOf(MemoryLimitException.class);
+      listener.confirmed();
+      Row row = Row.of(Value.of(1), Value.of("x".repeat(8000)));
+      listener.rows(Collections.nCopies((int) (api.memory.limitBytes() / 8000), row));
     }
-    listener.verdict(incomplete("acme", Missing.Reason.LIMIT));
-    assertThat(reply.get().status()).isEqualTo(424);
+    listener.verdict(COMPLETE);
+    assertThat(reply.get().status()).isEqualTo(429);
   }
 
   private TestApi.Reply replyIfUnreachable(String peer) throws Exception {

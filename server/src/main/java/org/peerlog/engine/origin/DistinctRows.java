@@ -1,11 +1,11 @@
 package org.peerlog.engine.origin;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import org.peerlog.engine.collection.RowBuffer;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
@@ -20,19 +20,14 @@ final class DistinctRows {
   private static final int PARTITIONS = 64;
   private static final int FIRST_SLOTS = 16;
 
-  /** A slot holds some bits of a row's hash, the number of its block, and its offset there. */
-  private static final int OFFSET_BITS = 20;
-
+  /** A slot holds some bits of a row's hash, and then its location plus one. */
   private static final int LOCATION_BITS = 40;
 
   private final MemoryAccount memory;
   private final RowSet onHeap;
   private final List<Partition> partitions = new ArrayList<>(0);
 
-  /** The spilled rows, each after its length. */
-  private final List<MemorySegment> blocks = new ArrayList<>(0);
-
-  private int blockUsed;
+  private final RowBuffer spilled;
 
   private static final class Partition {
     MemorySegment slots;
@@ -45,6 +40,7 @@ final class DistinctRows {
 
   DistinctRows(MemoryAccount memory) {
     this.memory = memory;
+    this.spilled = new RowBuffer(memory);
     this.onHeap = new RowSet(memory);
   }
 
@@ -77,7 +73,7 @@ final class DistinctRows {
       }
     }
     partition.slots.setAtIndex(
-        JAVA_LONG, at, hash >>> LOCATION_BITS << LOCATION_BITS | append(row));
+        JAVA_LONG, at, hash >>> LOCATION_BITS << LOCATION_BITS | (spilled.add(row) + 1));
     if (++partition.size > mask / 4 * 3) {
       partition.slots = doubled(partition.slots);
     }
@@ -85,24 +81,7 @@ final class DistinctRows {
   }
 
   private boolean holds(long slot, Row row) {
-    long location = slot & ((1L << LOCATION_BITS) - 1);
-    MemorySegment block = blocks.get((int) (location >> OFFSET_BITS) - 1);
-    long from = (location & ((1 << OFFSET_BITS) - 1)) + Integer.BYTES;
-    return block.get(JAVA_INT_UNALIGNED, from - Integer.BYTES) == row.length()
-        && bytesOf(row).mismatch(block.asSlice(from, row.length())) < 0;
-  }
-
-  /** Returns the row's location, in which blocks count from 1, so that it is never 0. */
-  private long append(Row row) {
-    int needed = Integer.BYTES + row.length();
-    if (blocks.isEmpty() || blockUsed + needed > blocks.getLast().byteSize()) {
-      blocks.add(allocate(Math.max(needed, 1 << Math.min(8 + blocks.size(), OFFSET_BITS))));
-      blockUsed = 0;
-    }
-    blocks.getLast().set(JAVA_INT_UNALIGNED, blockUsed, row.length());
-    blocks.getLast().asSlice(blockUsed + Integer.BYTES).copyFrom(bytesOf(row));
-    blockUsed += needed;
-    return (long) blocks.size() << OFFSET_BITS | (blockUsed - needed);
+    return spilled.get((slot & ((1L << LOCATION_BITS) - 1)) - 1).equals(row);
   }
 
   private MemorySegment doubled(MemorySegment old) {
@@ -118,6 +97,7 @@ final class DistinctRows {
         slots.setAtIndex(JAVA_LONG, at, slot);
       }
     }
+    RowBuffer.unload(old);
     return slots;
   }
 
@@ -128,9 +108,5 @@ final class DistinctRows {
     }
     memory.reserve(bytes);
     return MemorySegment.ofArray(new long[Math.ceilDiv(bytes, Long.BYTES)]).asSlice(0, bytes);
-  }
-
-  private static MemorySegment bytesOf(Row row) {
-    return MemorySegment.ofArray(row.bytes()).asSlice(row.from(), row.length());
   }
 }

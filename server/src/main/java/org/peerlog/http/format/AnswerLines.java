@@ -36,26 +36,11 @@ public final class AnswerLines {
 
   private static final int MOST_RESERVED = 64 << 10;
 
-  /** A longer text is offered to the {@link LongTexts}. */
-  private static final int LONGEST_COPIED = 1024;
-
-  /** Takes the place of copying a long text into the lines. */
-  public interface LongTexts {
-    /** The line goes on with these bytes, and then with the text, {@linkplain #escaped escaped}. */
-    void add(ByteBuffer before, Text text);
-  }
-
-  private final @Nullable LongTexts longTexts;
   private final Memory written = new Memory();
   private final JsonGenerator json;
   private boolean inRows;
 
   public AnswerLines(List<String> columns) {
-    this(columns, null);
-  }
-
-  public AnswerLines(List<String> columns, @Nullable LongTexts longTexts) {
-    this.longTexts = longTexts;
     try {
       json = JSON.createGenerator(written);
       json.writeStartObject();
@@ -96,32 +81,12 @@ public final class AnswerLines {
       return;
     }
     written.write('"');
-    if (longTexts != null && text.utf8().length > LONGEST_COPIED) {
-      longTexts.add(ByteBuffer.wrap(written.bytes.toArray()), text);
-      written.bytes.clear();
-    } else {
-      written.put(escaped(text));
-    }
-    written.write('"');
-  }
-
-  /**
-   * The text as it stands between JSON's quotes. Not to be changed: it may be the text's own bytes.
-   */
-  public static byte[] escaped(Text text) {
     // Decoding also mends bad UTF-8, which only a member that breaks the protocol can send.
-    return isPlain(text.utf8())
-        ? text.utf8()
-        : JsonStringEncoder.getInstance().quoteAsUTF8(text.toString());
-  }
-
-  /** The most memory that {@link #escaped} needs while it works. */
-  public static long bytesToEscape(Text text) {
-    return isPlain(text.utf8()) ? 0 : 2L * text.utf8().length + 2 * JsonValues.quotedLength(text);
-  }
-
-  private static boolean isPlain(byte[] utf8) {
-    return isPlain(utf8, 0, utf8.length);
+    written.put(
+        isPlain(text.utf8(), 0, text.utf8().length)
+            ? text.utf8()
+            : JsonStringEncoder.getInstance().quoteAsUTF8(text.toString()));
+    written.write('"');
   }
 
   /** Whether the text is ASCII that JSON takes as it is. */

@@ -11,9 +11,6 @@ import org.peerlog.value.Value;
 
 /** The lines of an answer as CSV for a spreadsheet (RFC 4180), as the console exports them. */
 public final class CsvLines {
-  /** The most memory that writing a row needs, for each of its bytes. */
-  public static final int WORK_PER_BYTE = 16;
-
   /** Without it, Excel does not take the file for UTF-8. */
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 

@@ -1,13 +1,10 @@
 package org.peerlog.http.query;
 
-import static java.util.Objects.requireNonNull;
-
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
@@ -21,8 +18,10 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
+import org.peerlog.engine.collection.RowBuffer;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Refusal;
+import org.peerlog.http.format.AnswerLines;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.Row;
@@ -32,16 +31,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Carries one answer from its worker to its client.
  *
- * <p>The worker turns rows into JSON while they are hot in its cache, and wakes the event loop only
- * when a part is full, when rows have waited {@link #LINGER_MILLIS}, or at the verdict. So a quick
- * query costs one hand-over and one write. Nothing is written while the query is on provisional
- * admission, since a 200 could not be taken back.
+ * <p>The engine is never made to wait for a client, since its tables at every peer would wait too.
+ * So the worker adds rows to a {@link RowBuffer}, and wakes the event loop only when a block is
+ * full, when rows have waited {@link #LINGER_MILLIS}, or at the verdict. A quick query therefore
+ * costs one hand-over and one write.
  *
  * <p>Invariant: the engine's verdict is sent only after every row before it. If any row is dropped,
  * the client gets an incomplete verdict or none.
  */
 final class AnswerStream implements Queries.Client {
-  static final String CONTENT_TYPE = "application/x-ndjson";
 
   private static final Logger LOG = LoggerFactory.getLogger(AnswerStream.class);
   private static final long LINGER_MILLIS = 30;
@@ -49,38 +47,51 @@ final class AnswerStream implements Queries.Client {
   /** How long after the deadline the engine has for its verdict, of the second that is promised. */
   static final Duration GRACE = Duration.ofMillis(850);
 
-  static final String TOO_BUSY = "the origin was too busy to sum up by the deadline";
-
   /** After so many parts, other connections get a turn on the event loop. */
   private static final int PARTS_IN_A_ROW = 4;
 
-  /** What may be left to send when an answer is cut short, or repeated in it at its deadline. */
-  private static final long MOST_LEFT_BYTES = 1 << 20;
-
   private static final long NO_TIMER = -1;
 
+  /** An answer moves down this list, and may skip any of it. */
+  private enum State {
+    /** On provisional admission. Nothing is written, since a 200 could not be taken back. */
+    HELD,
+    /** The engine is at work, and rows are sent as they come. */
+    STREAMING,
+    /** The verdict has come, and follows the rows that are left. */
+    DRAINING,
+    /** The engine is heard no more, and the event loop is about to end the answer without it. */
+    STOPPING,
+    ENDED
+  }
+
+  /** When the event loop will next look for something to send. */
+  private enum Wake {
+    NOT_PLANNED,
+    AFTER_LINGERING,
+    AT_ONCE
+  }
+
   private final Call call;
-  private final QueryRequest request;
+  private final Duration deadline;
+  private final Queries.Admitted query;
+  private final String id;
   private final Shared shared;
+  private final AnswerFormat format;
 
   // Guarded by this: the worker fills, and the event loop takes.
-  private final Spool spool;
-  private boolean isWakingSoon = true;
-  private boolean isConfirmed;
-  private boolean isOver;
-
-  private boolean isSendingSoon;
+  private final RowBuffer unsent;
+  private State state = State.HELD;
+  private Wake wake = Wake.NOT_PLANNED;
+  private @Nullable List<Wait> waiting;
   private @Nullable Verdict verdict;
 
   // Confined to the event loop.
   private final HttpServerResponse response;
   private final Vertx vertx;
-  private Queries.@Nullable Admitted admitted;
-  private long lingerTimer = NO_TIMER;
-  private long timer = NO_TIMER;
+  private long engineTimer = NO_TIMER;
+  private long clientTimer = NO_TIMER;
   private long rowsSent;
-  private boolean isBehind;
-  private boolean isEnded;
 
   /** What all of a node's streams have in common. */
   record Shared(Duration patience, Timer complete, Timer incomplete, Counter cancelled) {
@@ -99,116 +110,209 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  AnswerStream(Call call, QueryRequest request, List<String> columns, Shared shared) {
+  AnswerStream(
+      Call call,
+      QueryRequest request,
+      List<String> columns,
+      Queries.Admitted query,
+      Shared shared) {
     this.call = call;
-    this.request = request;
+    this.deadline = request.deadline();
+    this.query = query;
+    this.id = HexFormat.of().toHexDigits(query.queryId());
     this.shared = shared;
+    this.format =
+        CsvAnswer.isWanted(call)
+            ? new CsvAnswer(columns, request.today(), id)
+            : new AnswerFormat.JsonLines(new AnswerLines(columns), request, id);
+    this.unsent = new RowBuffer(call.exchange().memory());
     this.response = call.exchange().response();
     this.vertx = call.exchange().loop().owner();
-    this.spool = new Spool(columns, call.exchange().memory());
   }
 
   /** Call it on the event loop. */
-  void start(Queries.Admitted query) {
-    admitted = query;
+  void start() {
+    Duration left = deadline.plus(GRACE).minus(call.exchange().sinceArrival());
+    engineTimer = vertx.setTimer(Math.max(1, left.toMillis()), _ -> engineIsLate());
     call.exchange().onInterrupt(this::interrupted);
-    if (!isEnded) {
+    if (hearsEngine()) {
+      response.drainHandler(_ -> sendSoon());
       query.start(this);
-      awaitEngine();
     }
   }
 
   @Override
   public synchronized void confirmed() {
-    if (!isOver && !isConfirmed) {
-      isConfirmed = true;
-      onLoop(this::flush);
+    if (state == State.HELD) {
+      state = State.STREAMING;
+      sendSoon();
     }
   }
 
   @Override
   public synchronized boolean mayBeRefused() {
-    return !isConfirmed;
+    return state == State.HELD;
   }
 
   @Override
   public synchronized void refused(Queries.Busy busy) {
-    if (!isOver && !isConfirmed) {
-      isOver = true;
-      onLoop(() -> refuse(Refusal.busy(busy.retryAfter())));
+    if (state == State.HELD) {
+      stopThen(() -> refuse(Refusal.busy(busy.retryAfter())));
     }
   }
 
   @Override
   public synchronized void rows(List<Row> rows) {
-    if (isOver) {
+    if (!hearsEngine()) {
       return;
     }
     try {
-      if (spool.add(rows)) {
-        sendSoon();
+      for (Row row : rows) {
+        unsent.add(row);
+        format.found(row);
       }
     } catch (MemoryLimitException e) {
-      outOfMemory(e);
+      stopThen(() -> fellBehind(e));
     }
-    if (spool.hasUncutRows() && !isWakingSoon) {
-      isWakingSoon = true;
-      onLoop(this::linger);
+    if (unsent.hasFullBlock()) {
+      sendSoon();
+    } else if (wake == Wake.NOT_PLANNED && maySend()) {
+      wake = Wake.AFTER_LINGERING;
+      onLoop(() -> vertx.setTimer(LINGER_MILLIS, _ -> send()));
     }
   }
 
   @Override
   public synchronized void waiting(List<Wait> peers) {
-    if (!isOver) {
-      try {
-        spool.waiting(peers);
-        sendSoon();
-      } catch (MemoryLimitException e) {
-        outOfMemory(e);
-      }
-    }
+    waiting = peers;
+    sendSoon();
   }
 
   @Override
   public synchronized void verdict(Verdict reached) {
-    if (!isOver) {
-      isOver = true;
-      if (hasLostItsCopy(call, reached)) {
-        onLoop(() -> refuse(askOtherCopy()));
-      } else if (reached.isBusy()) {
-        onLoop(() -> refuse(Refusal.crowdedOut()));
-      } else {
-        isConfirmed = true;
-        verdict = reached;
-        onLoop(this::send);
-      }
+    if (!hearsEngine()) {
+      return;
+    }
+    verdict = reached;
+    if (hasLostItsCopy(reached)) {
+      // 503, or no verdict. A verdict would be final, though the other copy may be serving.
+      stopThen(() -> refuse(Refusal.unavailable("this copy has stopped serving; ask the other")));
+    } else if (reached.isBusy()) {
+      stopThen(() -> refuse(Refusal.crowdedOut()));
+    } else if (!reached.isComplete() && !format.hasVerdict()) {
+      stopThen(() -> cutShort(reached));
+    } else {
+      state = State.DRAINING;
+      sendSoon();
     }
   }
 
+  private synchronized boolean hearsEngine() {
+    return state == State.HELD || state == State.STREAMING;
+  }
+
+  private synchronized boolean maySend() {
+    return state == State.DRAINING || (state == State.STREAMING && format.hasVerdict());
+  }
+
+  private synchronized void stopThen(Runnable ending) {
+    state = State.STOPPING;
+    onLoop(ending);
+  }
+
   /** The engine reads the peer that was asked from this copy alone. */
-  static boolean hasLostItsCopy(Call call, Verdict reached) {
+  private boolean hasLostItsCopy(Verdict reached) {
     String asked = call.peer().name().toString();
     return reached.missing().stream()
         .anyMatch(each -> each.reason() == Missing.Reason.UNREACHABLE && each.peer().equals(asked));
   }
 
-  /** A verdict would be final, though the other copy may be serving. */
-  static Refusal askOtherCopy() {
-    return Refusal.unavailable("this copy has stopped serving; ask the other");
+  private synchronized void sendSoon() {
+    if (wake != Wake.AT_ONCE && maySend()) {
+      wake = Wake.AT_ONCE;
+      onLoop(this::send);
+    }
   }
 
-  /** Only before the verdict, so that none of the engine's can follow the rows that are dropped. */
-  private synchronized void outOfMemory(MemoryLimitException cause) {
-    isOver = true;
-    spool.discard();
-    onLoop(() -> fellBehind(cause));
+  /** Writes as much as the client has room for. */
+  private void send() {
+    for (int parts = 0; parts < PARTS_IN_A_ROW; parts++) {
+      List<Row> rows;
+      List<Wait> peers;
+      Verdict last;
+      boolean hasMore;
+      synchronized (this) {
+        wake = Wake.NOT_PLANNED;
+        if (!maySend()) {
+          return;
+        }
+        if (response.writeQueueFull()) {
+          awaitClient();
+          return;
+        }
+        rows = unsent.take();
+        hasMore = !unsent.isEmpty();
+        peers = hasMore ? null : waiting;
+        waiting = hasMore ? waiting : null;
+        last = hasMore ? null : verdict;
+      }
+      vertx.cancelTimer(clientTimer);
+      clientTimer = NO_TIMER;
+      write(rows, peers, last);
+      if (!hasMore) {
+        return;
+      }
+    }
+    sendSoon();
+  }
+
+  private void write(List<Row> rows, @Nullable List<Wait> peers, @Nullable Verdict last) {
+    if (!response.headWritten()) {
+      format.begin(response, last != null);
+    }
+    rowsSent += rows.size();
+    Buffer part = wrap(format.part(rows, peers, last));
+    if (last != null) {
+      end();
+      call.exchange().sent(response.end(part));
+      shared.noteEnd(call, id, last);
+    } else if (part.length() > 0) {
+      response.write(part);
+    }
+  }
+
+  private void awaitClient() {
+    if (clientTimer == NO_TIMER) {
+      clientTimer =
+          vertx.setTimer(
+              shared.patience().toMillis(),
+              _ -> abandon(Missing.Reason.LIMIT, "the client stopped reading the answer"));
+    }
+  }
+
+  private synchronized void engineIsLate() {
+    if (state == State.HELD) {
+      stopThen(() -> refuse(Refusal.busy(Queries.Busy.FOR_A_SECOND.retryAfter())));
+    } else if (state == State.STREAMING) {
+      stopThen(
+          () ->
+              abandon(
+                  Missing.Reason.DEADLINE, "the origin was too busy to sum up by the deadline"));
+    }
+  }
+
+  private void interrupted(Refusal why) {
+    if (!response.closed() && call.exchange().memory().isRevoked()) {
+      fellBehind(call.exchange().memory().loss());
+    } else if (response.closed() || !response.headWritten()) {
+      refuse(why);
+    } else {
+      abandon(Missing.Reason.DENIED, String.valueOf(why.getMessage()));
+    }
   }
 
   private void fellBehind(MemoryLimitException cause) {
-    if (cause.isTooLargeAlone()) {
-      synchronized (this) {
-        isConfirmed = true; // Asking again would not help, so it gets a verdict.
-      }
+    if (cause.isTooLargeAlone()) { // Asking again would not help, so it gets a verdict.
       abandon(
           Missing.Reason.LIMIT,
           "the answer came faster than the client read it, and filled its memory");
@@ -217,208 +321,51 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  private void interrupted(Refusal why) {
-    if (isEnded) {
-      return;
-    }
-    if (response.closed()) {
-      cancel();
-      finish();
-      logEnd("the client hung up");
-    } else if (call.exchange().memory().isRevoked()) {
-      fellBehind(call.exchange().memory().loss());
-    } else if (!response.headWritten()) {
-      refuse(why);
-    } else {
-      abandon(Missing.Reason.DENIED, String.valueOf(why.getMessage()));
-    }
-  }
-
-  private synchronized void sendSoon() {
-    if (!isSendingSoon) {
-      isSendingSoon = true;
-      onLoop(this::send);
-    }
-  }
-
-  private void linger() {
-    if (!isEnded) {
-      lingerTimer = vertx.setTimer(LINGER_MILLIS, _ -> flush());
-    }
-  }
-
-  private void flush() {
-    synchronized (this) {
-      isWakingSoon = false;
-      try {
-        if (!isOver) {
-          spool.cut();
-        }
-      } catch (MemoryLimitException e) {
-        outOfMemory(e);
-      }
-    }
-    send();
-  }
-
-  /** Writes as much as the client has room for. */
-  private void send() {
-    boolean progressed = !isBehind;
-    for (int parts = 0; !isEnded; parts++) {
-      if (parts == PARTS_IN_A_ROW) {
-        await(true, true);
-        sendSoon();
-        return;
-      }
-      Spool.Part part;
-      Verdict reached;
-      boolean hasMore;
-      boolean isHeld;
-      synchronized (this) {
-        isSendingSoon = false;
-        isHeld = !isConfirmed;
-        part = isHeld || response.writeQueueFull() ? null : spool.poll();
-        hasMore = spool.unsentBytes() > 0;
-        reached = verdict;
-      }
-      if (part != null) {
-        write(part);
-        progressed = true;
-      } else if (isHeld) {
-        return;
-      } else if (!hasMore && reached != null) {
-        end(reached);
-      } else {
-        await(hasMore, progressed);
-        return;
-      }
-    }
-  }
-
-  private void write(Spool.Part part) {
-    if (!response.headWritten()) {
-      response
-          .putHeader(HttpHeaders.CONTENT_TYPE, CONTENT_TYPE)
-          .setChunked(true)
-          .drainHandler(_ -> onLoop(this::send));
-    }
-    rowsSent += part.rows();
-    response.write(wrap(part.bytes()));
-  }
-
-  /** Waits for the client if it is behind, and otherwise for the engine; for neither for ever. */
-  private void await(boolean hasMore, boolean progressed) {
-    if (hasMore && isTooLongToSend()) {
-      abandon(Missing.Reason.DEADLINE, "the answer was too long to send by the deadline");
-    } else if (hasMore && progressed) {
-      setTimer(
-          shared.patience(),
-          () -> abandon(Missing.Reason.LIMIT, "the client stopped reading the answer"));
-    } else if (!hasMore && (isBehind || timer == NO_TIMER)) {
-      awaitEngine();
-    }
-    isBehind = hasMore;
-  }
-
-  /**
-   * A client may take its time over an answer that fits in memory. One that repeats long texts may
-   * be terabytes long, so it is cut at the deadline.
-   */
-  private synchronized boolean isTooLongToSend() {
-    return spool.repeatedBytes() > MOST_LEFT_BYTES
-        && call.exchange().sinceArrival().compareTo(request.deadline()) > 0;
-  }
-
-  private void awaitEngine() {
-    setTimer(
-        request.deadline().plus(GRACE).minus(call.exchange().sinceArrival()), this::engineIsLate);
-  }
-
-  private void engineIsLate() {
-    synchronized (this) {
-      if (verdict != null) {
-        return; // Its send is next in line.
-      }
-    }
-    abandon(Missing.Reason.DEADLINE, TOO_BUSY);
-  }
-
   private void abandon(Missing.Reason reason, String detail) {
-    if (isEnded) {
+    cutShort(unfinished(call, reason, detail, rowsSent));
+  }
+
+  /** Ends with an incomplete verdict, in place of the rows that are left. */
+  private void cutShort(Verdict incomplete) {
+    if (!end()) {
       return;
     }
-    cancel();
-    boolean isHeld;
-    boolean isInHugeLine;
-    synchronized (this) {
-      isHeld = !isConfirmed;
-      isInHugeLine = spool.unsentBytes() > MOST_LEFT_BYTES;
-    }
-    if (isHeld) {
-      refuse(Refusal.busy(Queries.Busy.FOR_A_SECOND.retryAfter()));
-    } else if (isInHugeLine) {
-      finish();
-      call.exchange().client().drop();
-      logEnd("cut off in a row, since " + detail);
+    if (format.hasVerdict()) {
+      write(List.of(), null, incomplete);
     } else {
-      end(unfinished(call, reason, detail, rowsSent));
+      call.exchange().refuse(CsvAnswer.refusal(incomplete));
+      shared.noteEnd(call, id, incomplete);
     }
   }
 
-  /** If the answer has begun, the connection is closed with no verdict. */
+  /** Ends with an error, or if it is too late for that, by dropping the connection. */
   private void refuse(Refusal why) {
-    if (!isEnded) {
-      cancel();
-      finish();
-      call.exchange().refuse(why);
-      logEnd("refused after it had begun, since " + why.getMessage());
+    if (end()) {
+      String how = response.closed() ? "the client hung up" : "refused, since " + why.getMessage();
+      LOG.info("query {} at {} by {}: {}", id, call.peer().name(), call.caller().name(), how);
+      if (!response.closed()) {
+        call.exchange().refuse(why);
+      }
     }
   }
 
-  private void cancel() {
+  /** Stops the query if it is still running. Returns false if the answer had ended already. */
+  private boolean end() {
     boolean isRunning;
     synchronized (this) {
+      if (state == State.ENDED) {
+        return false;
+      }
+      state = State.ENDED;
       isRunning = verdict == null;
-      isOver = true;
-      spool.discard();
     }
+    vertx.cancelTimer(engineTimer);
+    vertx.cancelTimer(clientTimer);
     if (isRunning) {
-      requireNonNull(admitted).cancel();
+      query.cancel();
       shared.cancelled().increment();
     }
-  }
-
-  private void end(Verdict reached) {
-    finish();
-    if (!response.headWritten()) {
-      response.putHeader(HttpHeaders.CONTENT_TYPE, CONTENT_TYPE);
-    }
-    List<ByteBuffer> last;
-    synchronized (this) {
-      while (spool.poll() instanceof Spool.Part part) {
-        write(part);
-      }
-      last = spool.finish(reached, request.today(), id(), request.profile());
-    }
-    call.exchange().sent(response.end(wrap(last)));
-    shared.noteEnd(call, id(), reached);
-  }
-
-  private void finish() {
-    isEnded = true;
-    vertx.cancelTimer(lingerTimer);
-    vertx.cancelTimer(timer);
-  }
-
-  private void setTimer(Duration delay, Runnable action) {
-    vertx.cancelTimer(timer);
-    timer =
-        vertx.setTimer(
-            Math.max(1, delay.toMillis()),
-            _ -> {
-              timer = NO_TIMER;
-              action.run();
-            });
+    return true;
   }
 
   private void onLoop(Runnable action) {
@@ -429,14 +376,6 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  private void logEnd(String how) {
-    LOG.info("query {} at {} by {}: {}", id(), call.peer().name(), call.caller().name(), how);
-  }
-
-  private String id() {
-    return HexFormat.of().toHexDigits(requireNonNull(admitted).queryId());
-  }
-
   /** The verdict on a query that the origin itself ended, or never began. */
   static Verdict unfinished(Call call, Missing.Reason reason, String detail, long rows) {
     var stats =
@@ -445,7 +384,7 @@ final class AnswerStream implements Queries.Client {
     return new Verdict(List.of(missing), Map.of(), stats, Map.of());
   }
 
-  static Buffer wrap(List<ByteBuffer> lines) {
-    return BufferInternal.buffer(Unpooled.wrappedBuffer(lines.toArray(ByteBuffer[]::new)));
+  static Buffer wrap(ByteBuffer lines) {
+    return BufferInternal.buffer(Unpooled.wrappedBuffer(lines));
   }
 }

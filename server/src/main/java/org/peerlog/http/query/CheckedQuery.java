@@ -1,17 +1,23 @@
 package org.peerlog.http.query;
 
 import io.vertx.core.Future;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.form.Form;
+import org.peerlog.form.SortedRows;
 import org.peerlog.form.Summary;
+import org.peerlog.form.SummaryAnswer;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.format.QueryRequest;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
+import org.peerlog.language.ast.Ordering;
 import org.peerlog.language.ast.Term;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.compiler.Planner;
@@ -61,6 +67,21 @@ sealed interface CheckedQuery {
                 planner.prepare(question.query(), evidence, current, mayRead);
                 return planner;
               });
+    }
+
+    /** Puts the query's {@code order by} and {@code limit}, if it has any, before the client. */
+    Queries.Admitted sorted(Call call, Query asked, Queries.Admitted admitted) {
+      return asked.ordering() instanceof Ordering ordering
+          ? summed(call, new SortedRows(columns(), ordering, call.exchange().memory()), admitted)
+          : admitted;
+    }
+
+    Queries.Admitted summed(Call call, @Nullable Summary summary, Queries.Admitted admitted) {
+      Duration lastRowBy = request.deadline().plus(AnswerStream.GRACE.dividedBy(2));
+      BooleanSupplier isLate = () -> call.exchange().sinceArrival().compareTo(lastRowBy) > 0;
+      return summary == null
+          ? admitted
+          : new SummaryAnswer(admitted, summary, call.peer().name(), isLate);
     }
 
     /** Null unless it is a form whose rows are worked out from its query's. */

@@ -190,7 +190,7 @@ final class Prover {
               if (admission instanceof Queries.Busy(Duration retryAfter)) {
                 throw Refusal.busy(retryAfter);
               }
-              var query = (Queries.Admitted) admission;
+              var query = checked.sorted(call, question.query(), (Queries.Admitted) admission);
               query.start(
                   new Queries.Client() {
                     private Value @Nullable [] first;

@@ -8,11 +8,9 @@ import io.vertx.core.buffer.Buffer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
-import org.peerlog.form.FormAnswer;
 import org.peerlog.form.Summary;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.DeadlineException;
@@ -78,30 +76,16 @@ public final class QueryRoutes {
     }
     Summary summary = checked.summary(call);
     List<String> columns = summary == null ? checked.columns() : summary.columns();
-    Duration lastRowBy = checked.request().deadline().plus(AnswerStream.GRACE.dividedBy(2));
-    BooleanSupplier isLate = () -> call.exchange().sinceArrival().compareTo(lastRowBy) > 0;
     return call.exchange()
         .await(queries.admit(checked.askedIn(call)))
-        .map(
-            admission ->
-                summary != null && admission instanceof Queries.Admitted admitted
-                    ? new FormAnswer(admitted, summary, call.peer().name(), isLate)
-                    : admission)
-        .onSuccess(
-            admission -> {
-              if (admission instanceof Queries.Admitted query) {
-                call.exchange().memory().partOf(query.queryId());
-              }
-            })
         .compose(
             admission ->
                 switch (admission) {
-                  case Queries.Admitted admitted when CsvAnswer.isWanted(call) ->
-                      new CsvAnswer(call, checked.request(), columns, streams)
-                          .start(admitted)
-                          .mapEmpty();
                   case Queries.Admitted admitted -> {
-                    new AnswerStream(call, checked.request(), columns, streams).start(admitted);
+                    call.exchange().memory().partOf(admitted.queryId());
+                    var sorted = checked.sorted(call, checked.query(), admitted);
+                    var query = checked.summed(call, summary, sorted);
+                    new AnswerStream(call, checked.request(), columns, query, streams).start();
                     yield Future.succeededFuture();
                   }
                   case Queries.Busy(Duration retryAfter) -> throw Refusal.busy(retryAfter);
@@ -156,7 +140,7 @@ public final class QueryRoutes {
     ByteBuffer lines =
         new AnswerLines(List.of())
             .finish(verdict, unread.request().today(), null, unread.request().profile());
-    return call.exchange().reply(AnswerStream.CONTENT_TYPE, AnswerStream.wrap(List.of(lines)));
+    return call.exchange().reply(AnswerFormat.JsonLines.CONTENT_TYPE, AnswerStream.wrap(lines));
   }
 
   private static Timer answers(MeterRegistry metrics, String status) {

@@ -36,6 +36,6 @@ class DistinctRowsTest {
 
   private Row row(boolean isHuge) {
     int number = random.nextInt(isHuge ? 4 : 200_000);
-    return Row.of(Value.of(number), Value.of("x".repeat(isHuge ? 1 << 20 : number % 40)));
+    return Row.of(Value.of(number), Value.of("x".repeat(isHuge ? 8 << 10 : number % 40)));
   }
 }

@@ -22,7 +22,7 @@ import org.peerlog.value.Value;
  * <p>Invariant: if a row of either is dropped, then the verdict is incomplete. A summary that has
  * lacked room for a row gives none, since that row might have overturned a pass.
  */
-public final class FormAnswer implements Queries.Admitted, Queries.Client {
+public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private static final int BATCH_BYTES = 64 << 10;
 
   private final Queries.Admitted query;
@@ -36,7 +36,8 @@ public final class FormAnswer implements Queries.Admitted, Queries.Client {
   /**
    * @param isLate whether it is time to send the verdict, even if some rows have not been sent
    */
-  public FormAnswer(Queries.Admitted query, Summary summary, Text origin, BooleanSupplier isLate) {
+  public SummaryAnswer(
+      Queries.Admitted query, Summary summary, Text origin, BooleanSupplier isLate) {
     this.query = query;
     this.summary = summary;
     this.origin = origin.toString();
@@ -87,7 +88,9 @@ public final class FormAnswer implements Queries.Admitted, Queries.Client {
       Iterator<Value[]> rows = summary.rows(verdict.missing()).iterator();
       while (!isDropped && !verdict.isBusy() && rows.hasNext()) {
         if (isLate.getAsBoolean()) {
-          missing.add(new Missing(origin, Missing.Reason.DEADLINE, "not every row was judged"));
+          missing.add(
+              new Missing(
+                  origin, Missing.Reason.DEADLINE, "not every row was sent by the deadline"));
           break;
         }
         List<Row> batch = new ArrayList<>();
@@ -104,7 +107,9 @@ public final class FormAnswer implements Queries.Admitted, Queries.Client {
     }
     if (isDropped) {
       var reason = isTooLargeAlone ? Missing.Reason.LIMIT : Missing.Reason.BUSY;
-      missing.add(new Missing(origin, reason, "the form's rows filled its memory"));
+      missing.removeIf(each -> each.reason() == reason && each.peer().equals(origin));
+      missing.add(
+          new Missing(origin, reason, "there is not enough memory to sort or sum up the answer"));
     }
     Verdict.Stats stats = verdict.stats().withRows(delivered);
     client()

@@ -1,0 +1,69 @@
+package org.peerlog.form;
+
+import it.unimi.dsi.fastutil.longs.LongComparator;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.collection.RowBuffer;
+import org.peerlog.language.ast.Ordering;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/**
+ * The first rows of an answer, for {@code order by} and {@code limit}. Rows are put in their places
+ * as they come, so the sorting is done in small steps and within the deadline.
+ */
+public final class SortedRows implements Summary {
+  private static final int TREE_NODE_BYTES = 40;
+
+  private final List<String> columns;
+  private final Ordering ordering;
+  private final MemoryAccount memory;
+  private final RowBuffer buffer;
+
+  /** Locations in the buffer. */
+  private final LongSortedSet sorted;
+
+  public SortedRows(List<String> columns, Ordering ordering, MemoryAccount memory) {
+    this.columns = columns;
+    this.ordering = ordering;
+    this.memory = memory;
+    this.buffer = new RowBuffer(memory);
+    LongComparator order = (a, b) -> ordering.compare(valuesAt(a), valuesAt(b));
+    this.sorted = new LongRBTreeSet(order);
+  }
+
+  @Override
+  public List<String> columns() {
+    return columns;
+  }
+
+  @Override
+  public void add(Row row) {
+    if (sorted.size() < ordering.limit()) {
+      memory.reserve(TREE_NODE_BYTES);
+      sorted.add(buffer.add(row));
+    } else if (!sorted.isEmpty()
+        && ordering.compare(row.values(columns.size()), valuesAt(sorted.lastLong())) < 0) {
+      sorted.remove(sorted.lastLong());
+      sorted.add(buffer.add(row));
+    }
+  }
+
+  @Override
+  public Stream<Value[]> rows(List<Missing> missing) {
+    return sorted.longStream().mapToObj(this::valuesAt);
+  }
+
+  @Override
+  public boolean isOrdered() {
+    return true;
+  }
+
+  private Value[] valuesAt(long location) {
+    return buffer.get(location).values(columns.size());
+  }
+}

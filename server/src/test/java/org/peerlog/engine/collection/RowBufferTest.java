@@ -1,0 +1,69 @@
+package org.peerlog.engine.collection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.peerlog.fairness.Asker;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryBudget;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.memory.NativeSpillSpace;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+class RowBufferTest {
+  private static final int MEMORY_BYTES = 1 << 20;
+
+  /** About 7 MB, with a few that are long and a few that are empty. */
+  private static final List<Row> ROWS =
+      IntStream.range(0, 500_000)
+          .mapToObj(
+              n ->
+                  n % 1000 == 1
+                      ? Row.EMPTY
+                      : Row.of(Value.of(n), Value.of("x".repeat(n % 1000 == 0 ? 8000 : 0))))
+          .toList();
+
+  @Test
+  void rowsThatAClientHasNotReadSpillAndAreTakenInOrder() {
+    try (MemoryAccount memory = withDisk()) {
+      var buffer = new RowBuffer(memory);
+      List<Row> taken = new ArrayList<>();
+      for (int n = 0; n < ROWS.size(); n++) {
+        buffer.add(ROWS.get(n));
+        if (n < 100 && n % 7 == 0) {
+          taken.addAll(buffer.take());
+        }
+      }
+      while (!buffer.isEmpty()) {
+        taken.addAll(buffer.take());
+      }
+      assertThat(taken).isEqualTo(ROWS);
+    }
+  }
+
+  @Test
+  void aRowIsFoundAtItsLocationOnTheHeapAndOnDisk() {
+    try (MemoryAccount memory = withDisk()) {
+      var buffer = new RowBuffer(memory);
+      List<Long> locations = ROWS.stream().map(buffer::add).toList();
+
+      assertThat(locations.stream().map(buffer::get).toList()).isEqualTo(ROWS);
+    }
+  }
+
+  @Test
+  void withNoRoomOnDiskTheyMeetTheMemoryLimit() {
+    var buffer = new RowBuffer(new MemoryBudget(MEMORY_BYTES).open(new Asker(0, "a")));
+
+    assertThatThrownBy(() -> ROWS.forEach(buffer::add)).isInstanceOf(MemoryLimitException.class);
+  }
+
+  private static MemoryAccount withDisk() {
+    return new MemoryBudget(MEMORY_BYTES, new NativeSpillSpace()).open(new Asker(0, "a"));
+  }
+}
