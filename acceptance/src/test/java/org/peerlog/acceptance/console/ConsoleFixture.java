@@ -56,6 +56,7 @@ abstract class ConsoleFixture {
     List<Demo.Member> members = Demo.members(today);
     cluster = LocalCluster.init(scratch, members.stream().map(Demo.Member::name).toList(), 4);
     for (LocalNode node : cluster.nodes()) {
+      node.useJavaOptions("-Xmx256m"); // So that a test can fill it.
       node.start();
     }
     chromium = new Chromium();

@@ -1,19 +1,20 @@
 package org.peerlog.acceptance.console;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Request;
 import com.microsoft.playwright.Route;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.peerlog.client.Changes;
+import org.peerlog.client.Outcome;
 import org.peerlog.keelworks.demo.Demo;
 
 /** Mistakes, overload, faults and malice: none may look like a complete answer, or do harm. */
@@ -39,21 +40,27 @@ class ConsoleTroubleIT extends ConsoleFixture {
   }
 
   @Test
-  void aBusyReplySaysSoAndCanBeAskedAgain() {
-    // No small load keeps a node busy, so the browser gives the first reply in the node's place.
-    var busy =
-        new Route.FulfillOptions()
-            .setStatus(429)
-            .setHeaders(Map.of("Retry-After", "2"))
-            .setBody("{\"error\": {\"code\": \"busy\", \"message\": \"at capacity\"}}");
-    console
-        .page()
-        .route("**/query", route -> route.fulfill(busy), new Page.RouteOptions().setTimes(1));
+  void aBusyReplySaysSoAndCanBeAskedAgain() throws Exception {
     console.open(asAuditor());
-    console.ask(Demo.AUDIT);
-    console.awaitVerdict("Busy");
-    assertThat(console.verdict()).containsText("Try again in 2 seconds");
-    assertThat(console.button("Export CSV")).hasCount(0);
+    List<Socket> unfinished = new ArrayList<>();
+    try {
+      // Bodies that never end fill the token's share of memory, until the node refuses its queries.
+      while (!isAuditorRefused()) {
+        unfinished.add(sendAllButTheLastByte());
+      }
+      unfinished.add(sendAllButTheLastByte());
+      console.ask(Demo.AUDIT);
+      console.awaitVerdict("Busy");
+      assertThat(console.verdict()).containsText("Try again in 1 second");
+      assertThat(console.button("Export CSV")).hasCount(0);
+    } finally {
+      for (Socket socket : unfinished) {
+        socket.close();
+      }
+    }
+    while (isAuditorRefused()) {
+      Thread.sleep(10);
+    }
 
     console.button("Ask again").click();
     console.awaitVerdict(FINDINGS);
@@ -180,5 +187,20 @@ class ConsoleTroubleIT extends ConsoleFixture {
     assertThat(console.rows())
         .containsText(new String[] {"-9007199254740993", "9223372036854775807"});
     verify(console.export("audit record", downloads)).expect(0);
+  }
+
+  private static boolean isAuditorRefused() throws IOException {
+    var primary = cluster.auditor(Demo.ORIGIN).eachCopy().getFirst();
+    return primary.ask("?- 1 = 1.").outcome() instanceof Outcome.Busy;
+  }
+
+  private static Socket sendAllButTheLastByte() throws IOException {
+    int length = 1 << 20;
+    String head =
+        "POST /v1/peers/%s/query HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+            .formatted(Demo.ORIGIN, cluster.description().peer(Demo.ORIGIN).auditorToken(), length);
+    var socket = new Socket(origin().getHost(), origin().getPort());
+    socket.getOutputStream().write((head + " ".repeat(length - 1)).getBytes(UTF_8));
+    return socket;
   }
 }
