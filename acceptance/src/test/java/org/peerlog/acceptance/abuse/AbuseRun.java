@@ -40,6 +40,8 @@ record AbuseRun(
 
   private static final long MOST_RESIDENT_MEBIBYTES = 1536;
 
+  private static final long MOST_LOG_BYTES_A_MINUTE = 8 << 20;
+
   record Result(Bystander.Times alone, Bystander.Times attacked, Findings findings) {
     double slowdown() {
       return attacked.millisAt(0.99) / alone.millisAt(0.99);
@@ -120,6 +122,10 @@ record AbuseRun(
                       || line.contains("StackOverflow"))
           .limit(3)
           .forEach(line -> findings.faultOfNode(node.name() + " logged: " + line));
+    }
+    long logged = Files.size(process.folder().resolve("node.log"));
+    if (logged > MOST_LOG_BYTES_A_MINUTE * (attack.toMinutes() + 1)) {
+      findings.faultOfNode("%s logged %d MiB".formatted(node.name(), logged >> 20));
     }
     if (!process.isRunning()) {
       findings.faultOfNode(node.name() + " died");

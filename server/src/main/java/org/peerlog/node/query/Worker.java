@@ -2,8 +2,6 @@ package org.peerlog.node.query;
 
 import java.security.SecureRandom;
 import java.util.HexFormat;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -33,13 +31,13 @@ final class Worker implements EngineHost, Jobs.Job {
   /** A job must name some time for its next turn, even if it has nothing to do. */
   private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
 
-  /** A flood of frames must not keep deadlines from being noticed. */
-  private static final int MAX_EVENTS_IN_A_ROW = 1 << 16;
+  /** Stands for a node, as the source of the events that begin at this one. */
+  private static final int HERE = -1;
 
   private final Links links;
   private final Engine engine;
   private final Ticked ticked;
-  private final Queue<Consumer<Engine>> events = new ConcurrentLinkedQueue<>();
+  private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(System::nanoTime);
   private final Jobs.Waker waker;
   private volatile boolean running = true;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
@@ -71,7 +69,12 @@ final class Worker implements EngineHost, Jobs.Job {
   }
 
   void submit(Consumer<Engine> event) {
-    events.add(event);
+    submit(HERE, event);
+  }
+
+  /** A frame from that node, or news of its link. */
+  void submit(int node, Consumer<Engine> event) {
+    events.add(node, event);
     waker.wake();
   }
 
@@ -84,7 +87,7 @@ final class Worker implements EngineHost, Jobs.Job {
   void stop() {
     running = false;
     synchronized (this) {
-      events.clear();
+      events.takeRound(_ -> {});
     }
   }
 
@@ -105,11 +108,7 @@ final class Worker implements EngineHost, Jobs.Job {
     long now;
     boolean isIdle;
     do {
-      for (int taken = 0;
-          taken < MAX_EVENTS_IN_A_ROW && events.poll() instanceof Consumer<Engine> event;
-          taken++) {
-        guarded(event);
-      }
+      events.takeRound(this::guarded);
       guarded(Engine::work);
       now = System.nanoTime();
       if (now - nextTick >= 0) {

@@ -117,6 +117,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     Runnable release = quota.of(node).hold(frame);
     workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame))
         .submit(
+            node,
             engine -> {
               release.run();
               try {
@@ -132,22 +133,22 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void lost(int node) {
-    workers.forEach(worker -> worker.submit(engine -> engine.lost(node)));
+    workers.forEach(worker -> worker.submit(node, engine -> engine.lost(node)));
   }
 
   @Override
   public void restored(int node) {
-    workers.forEach(worker -> worker.submit(engine -> engine.restored(node)));
+    workers.forEach(worker -> worker.submit(node, engine -> engine.restored(node)));
   }
 
   @Override
   public void suspected(int node) {
-    workers.forEach(worker -> worker.submit(engine -> engine.suspected(node)));
+    workers.forEach(worker -> worker.submit(node, engine -> engine.suspected(node)));
   }
 
   @Override
   public void cleared(int node) {
-    workers.forEach(worker -> worker.submit(engine -> engine.cleared(node)));
+    workers.forEach(worker -> worker.submit(node, engine -> engine.cleared(node)));
   }
 
   @Override

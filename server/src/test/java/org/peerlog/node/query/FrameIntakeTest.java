@@ -1,0 +1,26 @@
+package org.peerlog.node.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FrameIntakeTest {
+  @Test
+  void aFloodFromOneNodeKeepsItsOrderAndDoesNotHoldUpAnother() {
+    List<Integer> taken = new ArrayList<>();
+    var intake = new FrameIntake<Integer>(() -> taken.size() * FrameIntake.ROUND_NANOS / 10);
+    IntStream.range(0, 1000).forEach(n -> intake.add(1, n));
+    intake.add(2, -1);
+
+    intake.takeRound(taken::add);
+    assertThat(taken).hasSize(11).endsWith(-1);
+
+    while (!intake.isEmpty()) {
+      intake.takeRound(taken::add);
+    }
+    assertThat(taken).filteredOn(n -> n >= 0).hasSize(1000).isSorted();
+  }
+}
