@@ -1,5 +1,7 @@
 package org.peerlog.plan;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -52,31 +54,13 @@ final class Functions {
         && Arrays.equals(text, 0, prefix.length, prefix, 0, prefix.length);
   }
 
-  /** By Knuth, Morris and Pratt. The JDK's search takes quadratic time on texts chosen for it. */
+  /**
+   * The JDK's search is quick, but may compare the whole piece at each place, and pays for that.
+   */
   private static boolean contains(byte[] text, byte[] piece) {
-    Fuel.spend(text.length / BYTES_PER_STEP, 0);
-    if (piece.length > text.length) {
-      return false;
-    }
-    // For each prefix of the piece, the length of the longest shorter prefix that it ends with.
-    var fallback = new int[piece.length + 1];
-    for (int length = 1; length < piece.length; length++) {
-      fallback[length + 1] = extend(piece, fallback, fallback[length], piece[length]);
-    }
-    int matched = 0;
-    for (int at = 0; at < text.length && matched < piece.length; at++) {
-      matched = extend(piece, fallback, matched, text[at]);
-    }
-    return matched == piece.length;
-  }
-
-  /** How much of the piece is matched after one more byte. */
-  private static int extend(byte[] piece, int[] fallback, int matched, byte next) {
-    int length = matched;
-    while (length > 0 && piece[length] != next) {
-      length = fallback[length];
-    }
-    return piece[length] == next ? length + 1 : 0;
+    long places = Math.max(0, text.length - piece.length + 1);
+    Fuel.spend((text.length + places * piece.length / 64) / BYTES_PER_STEP, 0);
+    return places > 0 && new String(text, ISO_8859_1).contains(new String(piece, ISO_8859_1));
   }
 
   private static int order(Literal.Comparison.Operator operator, Value left, Value right) {

@@ -64,7 +64,7 @@ final class Supplementary {
     agenda.add(
         caller.level(),
         () -> {
-          Row row = answer.get(); // Only now, since it may be a large copy.
+          Row row = answer.get();
           int frame = newest;
           do {
             resume(frame, point, row);

@@ -110,7 +110,7 @@ final class JsonInput {
     expect(JsonToken.VALUE_STRING, "text in quotes");
     String text = parser.getText();
     if (!Utf8.isWhole(text)) {
-      throw halfOfAPair();
+      throw mustBe("Unicode text, but it escapes half of a surrogate pair");
     }
     return text;
   }
@@ -184,11 +184,7 @@ final class JsonInput {
       return date();
     }
     expect(JsonToken.VALUE_STRING, "text, a number, or " + A_DATE);
-    Text text =
-        Utf8.encode(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
-    if (text == null) {
-      throw halfOfAPair();
-    }
+    Text text = Value.of(text());
     if (!SizeLimits.fits(text)) {
       throw tooLong(SizeLimits.LONG_TEXT);
     }
@@ -211,10 +207,6 @@ final class JsonInput {
 
   private InvalidException tooLong(String limit) {
     return new InvalidException(new Diagnostic("too_large", null, path() + " is too long", limit));
-  }
-
-  private InvalidException halfOfAPair() {
-    return mustBe("Unicode text, but it escapes half of a surrogate pair");
   }
 
   private String path() {

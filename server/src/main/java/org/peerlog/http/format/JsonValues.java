@@ -1,7 +1,6 @@
 package org.peerlog.http.format;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
 /** How the API writes a value. A date is an object, so that it can't be mistaken for text. */
@@ -12,16 +11,6 @@ final class JsonValues {
   static final int VALUE_BYTES = 48;
 
   private JsonValues() {}
-
-  /** The most bytes that the text can take between JSON's quotes. */
-  static long quotedLength(Text text) {
-    long length = text.utf8().length;
-    for (byte next : text.utf8()) {
-      // A byte that is not ASCII may be malformed, and is then replaced by three.
-      length += next < 0 ? 2 : next < ' ' ? 5 : next == '"' || next == '\\' ? 1 : 0;
-    }
-    return length;
-  }
 
   static String of(Value value) {
     return switch (value.kind()) {

@@ -1,7 +1,6 @@
 package org.peerlog.http.format;
 
 import java.util.Locale;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import org.peerlog.memory.Fuel;
 import org.peerlog.proof.Proof;
@@ -13,10 +12,6 @@ import org.peerlog.value.Value;
  * library will go.
  */
 public final class ProofJson implements Proof.Visitor {
-  private static final long STEP_CHARACTERS = 64;
-  private static final long NUMBER_CHARACTERS = 40;
-  private static final long ESCAPE_CHARACTERS = 6;
-
   /** The builder doubles, and is then copied to a string and to bytes. */
   private static final long COPIES = 5;
 
@@ -33,12 +28,7 @@ public final class ProofJson implements Proof.Visitor {
 
   @Override
   public void enter(Proof.Claim claim) {
-    long length =
-        STEP_CHARACTERS + ESCAPE_CHARACTERS * claim.relation().length() + length(claim.peer());
-    for (Optional<Value> argument : claim.arguments()) {
-      length += argument.map(ProofJson::length).orElse(NUMBER_CHARACTERS);
-    }
-    Fuel.spend(length / 16, COPIES * length);
+    int before = json.length();
     json.append(followsSibling ? "," : "").append("{\"peer\":").append(JsonValues.of(claim.peer()));
     if (claim.by() != Proof.By.WITHHELD && claim.by() != Proof.By.QUERY) {
       json.append(",\"relation\":").append(JsonValues.of(Value.of(claim.relation())));
@@ -51,17 +41,13 @@ public final class ProofJson implements Proof.Visitor {
         .append(claim.by().name().toLowerCase(Locale.ROOT))
         .append("\",\"from\":[");
     followsSibling = false;
+    int length = json.length() - before;
+    Fuel.spend(length / 16, COPIES * length);
   }
 
   @Override
   public void leave() {
     json.append("]}");
     followsSibling = true;
-  }
-
-  private static long length(Value value) {
-    return value instanceof Text text
-        ? JsonValues.quotedLength(text) + "\"\",".length()
-        : NUMBER_CHARACTERS;
   }
 }

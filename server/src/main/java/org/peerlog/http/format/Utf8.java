@@ -5,12 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.Diagnostic;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.Span;
-import org.peerlog.value.Text;
-import org.peerlog.value.Value;
 
 /** Strict UTF-8. The JDK's defaults put "?" for what is malformed, which would alter a fact. */
 public final class Utf8 {
@@ -30,22 +27,6 @@ public final class Utf8 {
       throw malformed(new Span(line, before.length() - before.lastIndexOf('\n')));
     }
     return text.flip().toString();
-  }
-
-  /** Null if the characters hold half of a surrogate pair, which has no UTF-8 form. */
-  static @Nullable Text encode(char[] chars, int offset, int length) {
-    byte[] ascii = new byte[length];
-    int seen = 0;
-    for (int i = 0; i < length; i++) {
-      char next = chars[offset + i];
-      seen |= next;
-      ascii[i] = (byte) next;
-    }
-    if (seen < 0x80) {
-      return new Text(ascii);
-    }
-    var text = new String(chars, offset, length);
-    return isWhole(text) ? Value.of(text) : null;
   }
 
   static boolean isValid(byte[] bytes) {
