@@ -78,9 +78,11 @@ public final class Settings {
       add(
           bytes(
               "links.backlog",
-              "128MiB",
-              1 << 20,
-              "How much may wait to be sent on one link before the link is given up."));
+              "0",
+              0,
+              "Memory for the frames that wait to be sent, read or handled, for all other nodes"
+                  + " together. One node may take half of what is free, and then loses its link. 0:"
+                  + " a fifth of the heap, and at least 96 MiB."));
 
   public static final Setting<Boolean> LINKS_NATIVE =
       add(

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.config.Settings;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
@@ -49,8 +48,7 @@ final class LaneLinks implements Links, Seals {
     this.flushers = flushers;
     this.metrics = metrics.register(lane, links.values());
     // A node has hundreds of query links but few others, and those carry bulk.
-    long usual = lane == Lane.QUERY ? 1 << 20 : 8 << 20;
-    this.congestionBytes = Math.min(usual, handshaker.folder().get(Settings.LINKS_BACKLOG) / 2);
+    this.congestionBytes = lane == Lane.QUERY ? 1 << 20 : 8 << 20;
   }
 
   @Override

@@ -3,7 +3,6 @@ package org.peerlog.transport.netty;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.NodeFolder;
-import org.peerlog.config.Settings;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
@@ -58,9 +57,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     this.flusher = flusher;
     this.thread = flusher.thread();
     this.redial = new Redial(thread, this::dial);
-    this.sendQueue =
-        new SendQueue(
-            folder.get(Settings.LINKS_BACKLOG), lane.quota().of(node), () -> flusher.enlist(this));
+    this.sendQueue = new SendQueue(lane.quota().of(node), () -> flusher.enlist(this));
   }
 
   /** From any thread. */
@@ -119,7 +116,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     sendQueue.attend();
     Session current = session;
     if (sendQueue.hasOverflowed()) {
-      lose("more waits to be sent than links.backlog allows, or than there is memory for");
+      lose("more waits to be sent than links.backlog allows");
     } else if (current != null) {
       try {
         current.attend();

@@ -64,9 +64,7 @@ public final class Mesh implements Jobs, AutoCloseable {
     handshaker =
         new Handshaker(
             folder, stack, new Gossip(folder, housekeeper), metrics.handshakes(), this::admit);
-    // One node may take half, which must have room for the largest frame and others beside it.
-    long least = 3L * Lane.REPLICATION.mostFrameBytes();
-    var quota = new FrameQuota(Math.max(least, Runtime.getRuntime().maxMemory() / 5));
+    var quota = new FrameQuota(backlogBytes(folder));
     for (Lane lane : Lane.values()) {
       lanes.put(lane, new LaneLinks(lane, handshaker, flushers, quota, metrics));
     }
@@ -147,6 +145,13 @@ public final class Mesh implements Jobs, AutoCloseable {
 
   private LaneLinks lane(Lane lane) {
     return Objects.requireNonNull(lanes.get(lane));
+  }
+
+  /** One node may take half, which must have room for the largest frame and others beside it. */
+  private static long backlogBytes(NodeFolder folder) {
+    long chosen = folder.get(Settings.LINKS_BACKLOG);
+    long least = 3L * Lane.REPLICATION.mostFrameBytes();
+    return chosen != 0 ? chosen : Math.max(least, Runtime.getRuntime().maxMemory() / 5);
   }
 
   private static int threads(NodeFolder folder) {

@@ -10,11 +10,11 @@ import org.peerlog.transport.netty.socket.Frame;
 /**
  * The frames that wait for one link. Any thread adds; the link's thread takes.
  *
- * <p>Invariant: past its limit it drops everything and takes nothing more until it is cleared, so
- * no frame overtakes a dropped one before the link has been reported lost.
+ * <p>Invariant: past its share of the quota it drops everything and takes nothing more until it is
+ * cleared, so no frame overtakes a dropped one before the link has been reported lost.
  */
 final class SendQueue {
-  private final long limitBytes;
+
   private final FrameQuota.Share share;
   private final Runnable enlist;
   private final ArrayDeque<Frame> frames = new ArrayDeque<>();
@@ -28,15 +28,14 @@ final class SendQueue {
   /**
    * @param enlist asks for the link's thread; not called again until {@link #attend}
    */
-  SendQueue(long limitBytes, FrameQuota.Share share, Runnable enlist) {
+  SendQueue(FrameQuota.Share share, Runnable enlist) {
     this.share = share;
-    this.limitBytes = limitBytes;
+
     this.enlist = enlist;
   }
 
   synchronized void add(Frame frame) {
-    boolean isOverLimit = !frames.isEmpty() && heldBytes + weight(frame) > limitBytes;
-    if (overflowed || isOverLimit || !share.tryTake(weight(frame))) {
+    if (overflowed || !share.tryTake(weight(frame))) {
       clear();
       overflowed = true;
     } else {

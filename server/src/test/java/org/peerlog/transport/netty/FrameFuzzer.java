@@ -68,7 +68,7 @@ public final class FrameFuzzer {
   }
 
   private static byte[] encode(List<Frame> frames, int pieceBytes) {
-    var outbox = new SendQueue(Long.MAX_VALUE, FrameQuota.UNLIMITED.of(0), () -> {});
+    var outbox = new SendQueue(FrameQuota.UNLIMITED.of(0), () -> {});
     frames.forEach(outbox::add);
     ByteBuf all = Unpooled.buffer();
     for (ByteBuf piece; (piece = outbox.take(ByteBufAllocator.DEFAULT, pieceBytes)) != null; ) {
