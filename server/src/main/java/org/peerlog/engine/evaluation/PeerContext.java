@@ -34,6 +34,7 @@ public final class PeerContext {
   private final Consumer<PeerContext> onUnreportedWork;
   private final BitSet recipients = new BitSet();
   private boolean isReported = true;
+  private long unreportedEpoch;
   private long factsRead;
   private long tuplesShipped;
 
@@ -52,6 +53,7 @@ public final class PeerContext {
     this.peer = peer;
     this.id = peer.id();
     this.snapshot = snapshot;
+    this.unreportedEpoch = snapshot.epoch();
     this.planner = planner;
     this.onUnreportedWork = onUnreportedWork;
     noteWork();
@@ -95,7 +97,8 @@ public final class PeerContext {
   /** The work since the last report. */
   public Message.PeerWork takeWork() {
     var work =
-        new Message.PeerWork(id, snapshot.version(), snapshot.epoch(), factsRead, tuplesShipped);
+        new Message.PeerWork(id, snapshot.version(), unreportedEpoch, factsRead, tuplesShipped);
+    unreportedEpoch = 0;
     factsRead = 0;
     tuplesShipped = 0;
     isReported = true;

@@ -62,7 +62,7 @@ final class ResultCollector {
       if (share.version != work.version()) {
         return false;
       }
-      if (share.epoch != work.epoch()) {
+      if (work.epoch() != 0 && share.epoch != work.epoch()) {
         restoredPeer = OptionalInt.of(work.peer());
         return false;
       }

@@ -59,6 +59,11 @@ public final class ContinuedSubquery extends QueuedSubquery {
   public void countRequest() {}
 
   @Override
+  int caller() {
+    return address.peer();
+  }
+
+  @Override
   Row bindingOf(Row first) {
     return toBinding.apply(first, first);
   }
@@ -72,8 +77,8 @@ public final class ContinuedSubquery extends QueuedSubquery {
       context.router.deliver(evaluator.peer(), address, address.inbox(), request.tag, first);
       return;
     }
-    if (discloses) {
-      table.takenBy(address.peer()).bindings++;
+    if (request.taken != null) {
+      request.taken.bindings++;
     }
     if (isNegated && outcome == GoalTable.Outcome.EMPTY) {
       send(request, context.keptRow(request.kept));
@@ -88,7 +93,7 @@ public final class ContinuedSubquery extends QueuedSubquery {
   }
 
   private void send(Request request, Row row) {
-    countAnswer(address.peer());
+    request.countAnswer();
     long tag = request.tag ^ header.addressDigest();
     context.router.deliver(evaluator.peer(), address, address.continuationInbox(), tag, row);
   }

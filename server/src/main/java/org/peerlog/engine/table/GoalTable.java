@@ -39,8 +39,13 @@ public class GoalTable implements Subgoal.Owner {
 
   /** What one caller has taken from this table, for the disclosure log. */
   public static final class Taken {
+    final int caller;
     long bindings;
     long tuples;
+
+    private Taken(int caller) {
+      this.caller = caller;
+    }
 
     public long bindings() {
       return bindings;
@@ -59,7 +64,7 @@ public class GoalTable implements Subgoal.Owner {
   final int number;
 
   /** By caller. */
-  private final Int2ObjectMap<Taken> taken = new Int2ObjectOpenHashMap<>(0);
+  private final Int2ObjectMap<Taken> taken = new Int2ObjectOpenHashMap<>(4);
 
   private final LongList negated;
   private @Nullable CallTable @Nullable [] callTables;
@@ -93,7 +98,7 @@ public class GoalTable implements Subgoal.Owner {
     Taken known = taken.get(caller);
     if (known == null) {
       context.memory.reserve(CALLER_BYTES);
-      known = new Taken();
+      known = new Taken(caller);
       taken.put(caller, known);
     }
     return known;

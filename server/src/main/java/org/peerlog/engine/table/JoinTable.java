@@ -133,7 +133,7 @@ final class JoinTable extends CallTable {
   private final class ContinuedAnswers implements Inbox {
     private final Continuation continuation;
     private final Inbox target;
-    private final long digest = header.address().digest();
+    private final long digest = header.addressDigest();
     private final Row view = new Row();
 
     ContinuedAnswers(Continuation continuation, Branch second) {

@@ -31,6 +31,7 @@ public abstract class QueuedSubquery implements Subquery {
   private final long keyBits;
 
   private @Nullable TailCall lastTailCall;
+  private GoalTable.@Nullable Taken lastTaken;
 
   private record TailCall(int callSite, Callee callee, CallHeader header) {}
 
@@ -55,7 +56,7 @@ public abstract class QueuedSubquery implements Subquery {
 
   @Override
   public void countRequest() {
-    table.takenBy(context.caller).bindings++;
+    taken().bindings++;
   }
 
   public final boolean discloses() {
@@ -72,7 +73,7 @@ public abstract class QueuedSubquery implements Subquery {
 
   /** Sends one answer of a request on its way. */
   void reply(Request request, Row answer) {
-    countAnswer(request.caller);
+    request.countAnswer();
     context.router.answer(evaluator.peer(), header, request.tag, answer);
   }
 
@@ -93,10 +94,16 @@ public abstract class QueuedSubquery implements Subquery {
     return table.evaluate(bindingOf(context.keptRow(request.kept)), request.hash, request);
   }
 
-  final void countAnswer(int caller) {
-    if (discloses) {
-      table.takenBy(caller).tuples++;
+  /** The peer that the next binding is logged against. */
+  int caller() {
+    return context.caller;
+  }
+
+  private GoalTable.Taken taken() {
+    if (lastTaken == null || lastTaken.caller != caller()) {
+      lastTaken = table.takenBy(caller());
     }
+    return lastTaken;
   }
 
   private TailCall tailCall(int callSite) {
@@ -115,8 +122,8 @@ public abstract class QueuedSubquery implements Subquery {
     final int kept;
     final long hash;
 
-    /** Is passed on to its tail calls within this peer, whose answers go to the same place. */
-    final int caller = context.caller;
+    /** Null unless its answers are logged. */
+    final GoalTable.@Nullable Taken taken = discloses ? taken() : null;
 
     /** What its answers are tagged with. */
     long tag;
@@ -150,20 +157,32 @@ public abstract class QueuedSubquery implements Subquery {
 
     @Override
     public void forward(int callSite, Arguments arguments) {
-      TailCall call = tailCall(callSite);
-      context.caller = caller;
+      TailCall call = beginTailCall(callSite);
       context.router.call(evaluator, call.callee, call.header, tag, arguments);
     }
 
     @Override
     public void answerAndForward(int callSite, Arguments arguments) {
-      TailCall call = tailCall(callSite);
-      context.caller = caller;
+      TailCall call = beginTailCall(callSite);
       if (context.router.offerAndCall(evaluator, call.callee, call.header, tag, arguments)) {
-        countAnswer(caller);
+        countAnswer();
       } else {
         super.answerAndForward(callSite, arguments);
       }
+    }
+
+    void countAnswer() {
+      if (taken != null) {
+        taken.tuples++;
+      }
+    }
+
+    /** The answers of a tail call within this peer are logged against this request's caller. */
+    private TailCall beginTailCall(int callSite) {
+      if (taken != null) {
+        context.caller = taken.caller;
+      }
+      return tailCall(callSite);
     }
   }
 }

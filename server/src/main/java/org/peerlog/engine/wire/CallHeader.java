@@ -3,6 +3,7 @@ package org.peerlog.engine.wire;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Continuation;
 import org.peerlog.plan.Goal;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
 
 /**
@@ -43,7 +44,6 @@ public final class CallHeader {
   @Nullable CallHeader forward;
   @Nullable CallHeader offer;
   @Nullable CallHeader offerAndForward;
-  @Nullable CallHeader withoutContinuation;
 
   CallHeader(
       int number,
@@ -100,10 +100,14 @@ public final class CallHeader {
     return addressNumber;
   }
 
-  /** See {@link ReturnAddress#digest}. It is worked out when first needed. */
+  /**
+   * Is mixed into the tag of an answer that has been through the continuation. The origin so learns
+   * whether the peer ran the continuation that the origin wrote, or one that was altered on the
+   * way.
+   */
   public long addressDigest() {
     if (addressDigest == 0) {
-      addressDigest = address.digest();
+      addressDigest = Digests.of(new ByteWriter(encodedAddress.length()).putRaw(encodedAddress));
     }
     return addressDigest;
   }

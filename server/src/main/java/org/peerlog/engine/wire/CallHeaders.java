@@ -67,13 +67,9 @@ public final class CallHeaders {
   }
 
   public CallHeader withoutContinuation(CallHeader call) {
-    if (call.withoutContinuation == null) {
-      call.withoutContinuation =
-          call.address().continuation() == null
-              ? call
-              : of(call.kind(), call.goal(), call.address().withoutContinuation());
-    }
-    return call.withoutContinuation;
+    return call.address().continuation() == null
+        ? call
+        : of(call.kind(), call.goal(), call.address().withoutContinuation());
   }
 
   /**

@@ -156,7 +156,7 @@ public final class Codec {
     for (Message.PeerWork work : report.peers()) {
       out.putVarint(work.peer())
           .putVarint(work.version())
-          .putLong(work.epoch())
+          .putVarint(work.epoch())
           .putVarint(work.factsRead())
           .putVarint(work.tuplesShipped());
     }
@@ -202,7 +202,7 @@ public final class Codec {
             in,
             () ->
                 new Message.PeerWork(
-                    in.getInt(), in.getVarint(), in.getLong(), in.getVarint(), in.getVarint()));
+                    in.getInt(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()));
     List<Message.Failure> failures =
         list(
             in,

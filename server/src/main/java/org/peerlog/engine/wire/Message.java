@@ -204,6 +204,9 @@ public sealed interface Message {
 
   record Version(int peer, long version) {}
 
+  /**
+   * @param epoch of the version, in a site's first report of the peer, and afterwards 0
+   */
   record PeerWork(int peer, long version, long epoch, long factsRead, long tuplesShipped) {}
 
   /** Something at this level can never be complete. */

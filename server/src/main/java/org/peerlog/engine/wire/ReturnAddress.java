@@ -48,17 +48,6 @@ public record ReturnAddress(
     return inbox + 1;
   }
 
-  /**
-   * Is mixed into the tag of an answer that has been through the continuation. The origin so learns
-   * whether the peer ran the continuation that the origin wrote, or one that was altered on the
-   * way.
-   */
-  public long digest() {
-    var out = new ByteWriter(64);
-    writeTo(out);
-    return Digests.of(out);
-  }
-
   public ReturnAddress withoutContinuation() {
     return new ReturnAddress(node, peer, inbox, negated, traced, awaits, null);
   }
