@@ -132,7 +132,7 @@ class LyingMemberTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"TOO_BIG", "INTERNAL_ERROR"})
+  @EnumSource(names = {"TOO_BIG", "NODE_FULL", "INTERNAL_ERROR"})
   void aFaultThatItLaysOnAnotherPeerNamesIt(Message.Fault.Cause cause) {
     ask(BOTH);
     inject(ORIGIN, new Message.Fault(workFor(LIAR).query(), workFor(LIAR).attempt(), cause, 2));

@@ -36,7 +36,7 @@ import org.peerlog.value.Value;
 class AnswerStreamTest {
   private static final Verdict CROWDED_OUT =
       new Verdict(
-          List.of(new Missing("smelt", Missing.Reason.BUSY, "")),
+          List.of(new Missing("smelt", Missing.Reason.BUSY, "according to node n2")),
           Map.of(),
           COMPLETE.stats(),
           Map.of());
@@ -143,7 +143,9 @@ class AnswerStreamTest {
       api.isOnProvisionalAdmission = true;
       var answer = api.query(QUERY);
       api.asked().listener().verdict(CROWDED_OUT);
-      assertThat(answer.get().next().at("/error/code").asText()).isEqualTo("busy");
+      JsonNode error = answer.get().next().get("error");
+      assertThat(error.get("code").asText()).isEqualTo("busy");
+      assertThat(error.get("message").asText()).contains("smelt", "according to node n2");
 
       var csv = api.queryForCsv(QUERY);
       api.asked().listener().verdict(CROWDED_OUT);

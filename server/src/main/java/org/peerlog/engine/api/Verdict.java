@@ -30,6 +30,14 @@ public record Verdict(
     return missing.stream().anyMatch(each -> each.reason() == Missing.Reason.BUSY);
   }
 
+  /** Of an incomplete verdict: the entry that makes it busy, or else the first. */
+  public Missing cause() {
+    return missing.stream()
+        .filter(each -> each.reason() == Missing.Reason.BUSY)
+        .findFirst()
+        .orElseGet(missing::getFirst);
+  }
+
   /**
    * @param hops the longest chain of messages between nodes
    * @param attempts more than one if a fault made the query start again

@@ -194,7 +194,7 @@ public final class QueryCoordinator {
       case ORIGIN_UNKNOWN -> retry(routePlanner.lacksOrigin(subject, node));
       case TOO_BIG -> giveUp(blame.attribute(blame.outOfMemory(subject, true), node));
       case INTERNAL_ERROR -> giveUp(blame.attribute(blame.internalError(subject), node));
-      case NODE_FULL -> awaitMemory(subject, now);
+      case NODE_FULL -> awaitMemory(blame.attribute(blame.outOfMemory(subject, false), node), now);
     }
   }
 
@@ -379,8 +379,8 @@ public final class QueryCoordinator {
    * it starts again after a pause. The pause doubles, so that two such queries stop displacing each
    * other.
    */
-  private void awaitMemory(int peer, long now) {
-    lastCrowdedOut = blame.outOfMemory(peer, false);
+  private void awaitMemory(Missing cause, long now) {
+    lastCrowdedOut = cause;
     if (!listener.mayBeRefused() && now + memoryPauseMillis < deadline) {
       become(new Retrying(now + memoryPauseMillis));
       memoryPauseMillis *= 2;

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.access.UnauthenticatedException;
+import org.peerlog.engine.api.Missing;
 import org.peerlog.language.error.Diagnostic;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.language.error.Span;
@@ -79,6 +80,11 @@ public final class Refusal extends RuntimeException {
 
   public static Refusal crowdedOut() {
     return busy("other requests need the memory that this query held", Duration.ofSeconds(1));
+  }
+
+  /** Says where, so that a member can't have queries refused without being named. */
+  public static Refusal crowdedOut(Missing cause) {
+    return busy("at %s, %s".formatted(cause.peer(), cause.detail()), Duration.ofSeconds(1));
   }
 
   public static Refusal busy(Duration retryAfter) {

@@ -198,7 +198,7 @@ final class AnswerStream implements Queries.Client {
       // 503, or no verdict. A verdict would be final, though the other copy may be serving.
       stopThen(() -> refuse(Refusal.unavailable("this copy has stopped serving; ask the other")));
     } else if (reached.isBusy()) {
-      stopThen(() -> refuse(Refusal.crowdedOut()));
+      stopThen(() -> refuse(Refusal.crowdedOut(reached.cause())));
     } else if (!reached.isComplete() && !format.hasVerdict()) {
       stopThen(() -> cutShort(reached));
     } else {

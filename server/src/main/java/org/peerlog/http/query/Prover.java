@@ -264,12 +264,12 @@ final class Prover {
     if (verdict.isComplete()) {
       return notInAnswer();
     }
-    Missing missing = verdict.missing().getFirst();
+    Missing missing = verdict.cause();
     String message =
         "no proof was found, and the answer is incomplete: %s is %s (%s)"
             .formatted(missing.peer(), missing.reason().code(), missing.detail());
-    return switch (verdict.isBusy() ? Missing.Reason.BUSY : missing.reason()) {
-      case BUSY -> Refusal.crowdedOut();
+    return switch (missing.reason()) {
+      case BUSY -> Refusal.crowdedOut(missing);
       case DENIED, NO_MODE -> Refusal.forbidden(message);
       case UNREACHABLE, DEADLINE, LIMIT -> Refusal.unavailable(message);
       case UNKNOWN_PEER, UNKNOWN_RELATION, NOT_STRATIFIED, EVALUATION_ERROR, VERSION_GONE ->
