@@ -27,27 +27,32 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
       return audits.stream().filter(audit -> audit.fate == fate).count();
     }
 
-    /** Those that started, and were then refused or late. */
+    /** Those that were not refused in their first second, whether or not they had started. */
+    long admitted() {
+      return audits.stream().filter(audit -> !audit.isRefused() || audit.seconds() > 1).count();
+    }
+
+    /** Those that were admitted, and then refused or late. */
     long missed() {
-      return count(Fate.WITHDRAWN) + count(Fate.LATE);
+      return admitted() - count(Fate.ON_TIME);
     }
 
     /** The share of the refusals that took over a second. */
     double slowRefusals() {
       return audits.stream()
-          .filter(audit -> audit.fate == Fate.REFUSED || audit.fate == Fate.WITHDRAWN)
+          .filter(LoadedAudit::isRefused)
           .mapToInt(audit -> audit.seconds() > 1 ? 1 : 0)
           .average()
           .orElse(0);
     }
 
-    /** The median wait of those that were refused before they started. */
+    /** The median wait of those that were refused. */
     double refusalSeconds() {
       return audits.stream()
-          .filter(audit -> audit.fate == Fate.REFUSED)
+          .filter(LoadedAudit::isRefused)
           .mapToDouble(LoadedAudit::seconds)
           .sorted()
-          .skip(count(Fate.REFUSED) / 2)
+          .skip((count(Fate.REFUSED) + count(Fate.WITHDRAWN)) / 2)
           .findFirst()
           .orElseThrow();
     }
@@ -72,12 +77,11 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     public String toString() {
       return String.format(
           Locale.ROOT,
-          "%5d on time, %6d refused (%5.2f%% slowly), %3d withdrawn, %3d late; %4.0f a second;"
+          "%6d asked, %5d admitted, %4d missed (%d late); %4.0f a second;"
               + " p50 %.2f, p99 %.2f, most %.2f s",
-          count(Fate.ON_TIME),
-          count(Fate.REFUSED),
-          100 * slowRefusals(),
-          count(Fate.WITHDRAWN),
+          audits.size(),
+          admitted(),
+          missed(),
           count(Fate.LATE),
           goodput(),
           seconds(0.5),
@@ -183,6 +187,18 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
                     cluster.mix.anySubject()));
     cluster.run(USUAL_LOAD * capacity, 20);
     return outcome(cluster, others);
+  }
+
+  /** A hundred of the largest audits at once, from many origins, of which only a few can fit. */
+  Outcome surge() {
+    LoadedCluster cluster = start();
+    List<LoadedAudit> audits =
+        cluster.offer(
+            2000,
+            0.05,
+            () -> cluster.ask(cluster.mix.anyOrigin(), "all", cluster.mix.largestSubject()));
+    cluster.pass(1);
+    return outcome(cluster, audits);
   }
 
   private LoadedCluster start() {

@@ -1,8 +1,14 @@
 package org.peerlog.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -10,117 +16,165 @@ import org.peerlog.simulation.LoadScenarios.Outcome;
 import org.peerlog.simulation.LoadedAudit.Fate;
 import org.peerlog.simulation.LoadedCluster.Conditions;
 
-/** Admission and the engine together, with many origins. All times are virtual. */
+/**
+ * Admission and the engine together, with many origins. All times are virtual. Every case runs on
+ * several seeds, and {@code -Dload.seeds=31,32} names others.
+ */
 class LoadTest {
-  private static final long SEED = 7;
+  private static final List<Long> SEEDS =
+      Stream.of(System.getProperty("load.seeds", "7,8,9").split(",", -1))
+          .map(Long::valueOf)
+          .toList();
 
-  private final LoadScenarios internet = new LoadScenarios(SEED, 40, 100, Conditions.LOSSY);
+  private static final Setting INTERNET = new Setting(40, 100, Conditions.LOSSY);
 
   @Test
   void nothingIsRefusedFromColdOnALossyNetwork() {
-    assertAllOnTime(internet.fromCold());
+    INTERNET.check(LoadScenarios::fromCold, LoadTest::assertAllOnTime);
   }
 
   @Test
   void nothingIsRefusedJustAfterTheNetworkHasBecomeSlowAndLossy() {
-    assertAllOnTime(internet.afterNetworkChange());
+    INTERNET.check(LoadScenarios::afterNetworkChange, LoadTest::assertAllOnTime);
   }
 
   @Test
   void nothingIsRefusedSoonAfterEveryNodeHasRestarted() {
-    assertAllOnTime(internet.fifteenSecondsAfterRestart());
+    INTERNET.check(LoadScenarios::fifteenSecondsAfterRestart, LoadTest::assertAllOnTime);
   }
 
   @Test
   void nothingIsRefusedBecauseTheBusiestNodePauses() {
-    assertAllOnTime(internet.aroundPause());
+    INTERNET.check(LoadScenarios::aroundPause, LoadTest::assertAllOnTime);
   }
 
   @Test
   void nothingIsRefusedBesideALargeAuditAtAnOriginWithOneCore() {
-    assertAllOnTime(internet.besideLargeAudits());
+    INTERNET.check(LoadScenarios::besideLargeAudits, LoadTest::assertAllOnTime);
   }
 
   @Test
   void nothingIsRefusedSoonAfterAnOverload() {
-    assertAllOnTime(internet.afterOverload());
+    INTERNET.check(LoadScenarios::afterOverload, LoadTest::assertAllOnTime);
   }
 
   @ParameterizedTest
   @CsvSource({"400", "12"})
   void aBurstThatFitsIsServed(int nodes) {
-    Outcome burst = new LoadScenarios(SEED, nodes, 300, Conditions.NEAR).burst(2000, 0.2);
-    assertThat(burst.count(Fate.ON_TIME)).as("%s", burst).isGreaterThanOrEqualTo(1900);
-    assertThat(burst.count(Fate.LATE)).isZero();
+    new Setting(nodes, 300, Conditions.NEAR)
+        .check(scenarios -> scenarios.burst(2000, 0.2), LoadTest::assertAllOnTime);
   }
 
   @ParameterizedTest
   @CsvSource({"12, 200, NEAR, 10", "40, 100, LOSSY, 3"})
   void anOverloadIsRefusedPromptlyAndWastesLittleWork(
       int nodes, int capacity, Conditions network, int load) {
-    Outcome overload = new LoadScenarios(SEED, nodes, capacity, network).steady(load, 20);
-    long served = overload.count(Fate.ON_TIME);
-    assertThat(overload.missed()).as("%s", overload).isLessThanOrEqualTo(served / 1000);
-    assertThat(overload.slowRefusals()).as("%s", overload).isLessThan(0.01);
-    assertThat(overload.refusalSeconds()).as("%s", overload).isLessThan(0.5);
-    assertThat(overload.goodput()).as("%s", overload).isGreaterThan(0.9 * capacity);
+    new Setting(nodes, capacity, network)
+        .check(
+            scenarios -> scenarios.steady(load, 30),
+            overload -> assertOverloadIsHandled(overload, capacity));
+  }
+
+  /** With the two cases above, this is every size, network and load of the benchmark's row. */
+  @Tag("long")
+  @ParameterizedTest
+  @CsvSource({
+    "12, 200, NEAR, 3",
+    "12, 200, LOSSY, 3",
+    "12, 200, LOSSY, 10",
+    "40, 100, NEAR, 3",
+    "40, 100, NEAR, 10",
+    "40, 100, LOSSY, 10",
+    "400, 200, NEAR, 3",
+    "400, 200, LOSSY, 3",
+    "400, 200, LOSSY, 10",
+    "400, 400, LOSSY, 10"
+  })
+  void soIsEveryOtherOverload(int nodes, int capacity, Conditions network, int load) {
+    anOverloadIsRefusedPromptlyAndWastesLittleWork(nodes, capacity, network, load);
   }
 
   /** Each origin's share is one audit in two seconds, so it learns of the load very slowly. */
   @Test
   void anOverloadFromTwiceAsManyOriginsAsAuditsASecondIsRefusedToo() {
-    Outcome overload = new LoadScenarios(SEED, 400, 200, Conditions.NEAR).steady(10, 20);
-    long served = overload.count(Fate.ON_TIME);
-    assertThat(overload.count(Fate.LATE)).as("%s", overload).isLessThanOrEqualTo(served / 1000);
-    assertThat(overload.count(Fate.WITHDRAWN)).as("%s", overload).isLessThan(served / 100);
-    assertThat(overload.slowRefusals()).as("%s", overload).isLessThan(0.05);
-    assertThat(overload.refusalSeconds()).as("%s", overload).isLessThan(0.5);
-    assertThat(overload.goodput()).as("%s", overload).isGreaterThan(0.75 * 200);
+    anOverloadIsRefusedPromptlyAndWastesLittleWork(400, 200, Conditions.NEAR, 10);
   }
 
   /** Workers see none of this queue, so the control is coarser, but it must not collapse. */
   @Test
   void anOverloadOfTheNetworkIsRefusedToo() {
-    Outcome overload = new LoadScenarios(SEED, 12, 100, Conditions.NEAR).networkOverload(3, 15);
-    long served = overload.count(Fate.ON_TIME);
-    assertThat(overload.missed()).as("%s", overload).isLessThan(served / 100);
-    assertThat(overload.goodput()).as("%s", overload).isGreaterThan(0.75 * 100);
+    new Setting(12, 100, Conditions.NEAR)
+        .check(
+            scenarios -> scenarios.networkOverload(3, 15),
+            overload -> {
+              assertThat(overload.missed()).isLessThan(overload.count(Fate.ON_TIME) / 100);
+              assertThat(overload.goodput()).isGreaterThan(0.75 * 100);
+            });
   }
 
   @ParameterizedTest
-  @CsvSource({"1", "50"})
-  void oneTokensFloodOfCostlyQueriesIsRefusedBeforeOtherTokensAre(int otherTokens) {
-    Outcome others = internet.besideFlood(otherTokens);
-    assertThat(others.count(Fate.ON_TIME))
-        .as("%s", others)
-        .isGreaterThanOrEqualTo(others.audits().size() * 9L / 10);
+  @CsvSource({"40, 100, 1", "40, 100, 50", "400, 200, 1", "400, 200, 50"})
+  void oneTokensFloodOfCostlyQueriesIsRefusedBeforeOtherTokensAre(
+      int nodes, int capacity, int otherTokens) {
+    new Setting(nodes, capacity, Conditions.LOSSY)
+        .check(
+            scenarios -> scenarios.besideFlood(otherTokens),
+            others ->
+                assertThat(100 * others.count(Fate.ON_TIME))
+                    .isGreaterThanOrEqualTo(95L * others.audits().size()));
   }
 
   @Test
   void aQueryThatOnlyWaitsForItselfIsLeftToItsVerdict() {
-    LoadedCluster cluster = LoadedCluster.withCapacity(SEED, 12, 5);
-    LoadedAudit audit = cluster.ask(cluster.quietPeer, "all", cluster.mix.largestSubject());
-    cluster.finish();
-    assertThat(audit.fate).isEqualTo(Fate.LATE);
+    new Setting(12, 5, Conditions.NEAR)
+        .check(LoadScenarios::largestAlone, alone -> assertThat(alone.count(Fate.LATE)).isOne());
   }
 
-  @Test
-  void aQueryThatASurgeMakesLateIsRefusedAndDoesNotEndWithDeadline() {
-    LoadedCluster cluster = LoadedCluster.withCapacity(SEED, 12, 100);
-    List<LoadedAudit> audits =
-        cluster.offer(
-            2000,
-            0.05,
-            () -> cluster.ask(cluster.mix.anyOrigin(), "all", cluster.mix.largestSubject()));
-    cluster.pass(1);
-    cluster.finish();
-    assertThat(audits)
-        .extracting(audit -> audit.fate)
-        .contains(Fate.WITHDRAWN)
-        .doesNotContain(Fate.LATE);
+  @ParameterizedTest
+  @CsvSource({"100", "50"})
+  void ofASurgeSomeAreAnsweredAndNoneEndsWithDeadline(int capacity) {
+    new Setting(12, capacity, Conditions.NEAR)
+        .check(
+            LoadScenarios::surge,
+            surge ->
+                assertThat(surge.audits())
+                    .extracting(audit -> audit.fate)
+                    .contains(Fate.ON_TIME, Fate.WITHDRAWN)
+                    .doesNotContain(Fate.LATE));
   }
 
   private static void assertAllOnTime(Outcome outcome) {
-    assertThat(outcome.count(Fate.ON_TIME)).as("%s", outcome).isEqualTo(outcome.audits().size());
+    assertThat(outcome.count(Fate.ON_TIME)).isEqualTo(outcome.audits().size());
+  }
+
+  private static void assertOverloadIsHandled(Outcome overload, int capacity) {
+    assertThat(overload.missed()).isLessThanOrEqualTo(overload.count(Fate.ON_TIME) / 1000);
+    assertThat(overload.slowRefusals()).isLessThan(0.01);
+    assertThat(overload.refusalSeconds()).isLessThan(0.5);
+    assertThat(overload.goodput()).isGreaterThan(0.9 * capacity);
+  }
+
+  private record Setting(int nodes, int capacity, Conditions network) {
+    /** Runs the seeds side by side, prints each outcome, and fails with all that fall short. */
+    void check(Function<LoadScenarios, Outcome> scenario, Consumer<Outcome> bounds) {
+      List<Run> runs =
+          SEEDS.parallelStream()
+              .map(seed -> new LoadScenarios(seed, nodes, capacity, network))
+              .map(scenarios -> new Run(scenarios, scenario.apply(scenarios)))
+              .toList();
+      runs.forEach(System.out::println);
+      assertAll(runs.stream().map(run -> () -> run.check(bounds)));
+    }
+  }
+
+  private record Run(LoadScenarios scenarios, Outcome outcome) {
+    void check(Consumer<Outcome> bounds) {
+      assertAll(toString(), () -> bounds.accept(outcome));
+    }
+
+    @Override
+    public String toString() {
+      return scenarios + ": " + outcome;
+    }
   }
 }

@@ -51,6 +51,10 @@ final class LoadedAudit implements Queries.Client {
     return fate == Fate.OPEN;
   }
 
+  boolean isRefused() {
+    return fate == Fate.REFUSED || fate == Fate.WITHDRAWN;
+  }
+
   double seconds() {
     return (double) (endedAt - askedAt) / SECOND;
   }
@@ -86,6 +90,9 @@ final class LoadedAudit implements Queries.Client {
     if (isOpen()) {
       fate = reached;
       endedAt = origin.nowNanos();
+      if (endedAt - askedAt > LoadedCluster.DEADLINE.plusSeconds(1).toNanos()) {
+        throw new AssertionError("a reply came over a second after its deadline");
+      }
     }
   }
 }

@@ -47,15 +47,18 @@ public final class Figures {
   public Figures run(Result result) {
     List<Sample> all = result.samples();
     waits(all);
-    long admitted = all.size() - result.count(Outcome.BUSY);
+    long admitted = all.stream().filter(Sample::isAdmitted).count();
     long onTime = all.stream().filter(s -> s.waitMillis() <= result.deadlineMillis()).count();
     put("seconds", result.seconds());
     put("elapsed_s", result.elapsedSeconds());
     put("goodput", result.goodput());
     put("admitted", (double) admitted / all.size());
+    put("admitted_count", admitted);
+    put("missed", admitted - onTime);
     put("admitted_on_time", (double) onTime / admitted);
     List<Sample> refusals = all.stream().filter(s -> s.outcome() == Outcome.BUSY).toList();
-    put("refused_within_1s", mean(refusals, s -> s.timing().waitMicros() <= 1_000_000 ? 1 : 0));
+    put("refused_late", refusals.stream().filter(Sample::isAdmitted).count());
+    put("refused_within_1s", mean(refusals, s -> s.isAdmitted() ? 0 : 1));
     List<Sample> hits = all.stream().filter(Sample::hit).toList();
     put("complete_p99_ms", quantile(values(hits, Sample::waitMillis), 0.99));
     put("complete_max_ms", quantile(values(hits, Sample::waitMillis), 1));

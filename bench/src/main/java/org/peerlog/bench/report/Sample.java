@@ -27,6 +27,11 @@ public record Sample(
     return outcome == Outcome.COMPLETE;
   }
 
+  /** Whether it was not refused in its first second. A later refusal is a miss. */
+  boolean isAdmitted() {
+    return outcome != Outcome.BUSY || timing.waitMicros > 1_000_000;
+  }
+
   /** The wait for a complete answer, which for a miss never ends. */
   public double waitMillis() {
     return hit() ? timing.waitMicros / 1e3 : Double.POSITIVE_INFINITY;
