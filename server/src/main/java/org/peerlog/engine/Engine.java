@@ -32,6 +32,12 @@ import org.peerlog.transport.Seals;
  * then sleep until the next event or until {@link #wakesAt}, whichever comes first.
  */
 public final class Engine {
+  /**
+   * After events, the host calls {@link #work} for at least their time divided by this. With only
+   * one slice after each batch, a worker that is sent many frames would finish nothing.
+   */
+  public static final int EVENT_TIME_PER_WORK = 3;
+
   private final SiteContext context;
   private final EngineHost host;
   private final CoordinatorContext coordinatorContext = new Context();
@@ -126,6 +132,11 @@ public final class Engine {
     drainLoopback(); // A new attempt pins its own versions before its site reads anything.
     sites.work();
     drainLoopback();
+  }
+
+  /** How long a new query would wait here, unless the queue is only a burst. */
+  public int backlogMillis() {
+    return sites.backlogMillis();
   }
 
   public Footprint footprint() {

@@ -8,6 +8,9 @@ public interface EngineHost {
   /** The engine never flushes them; the host does. */
   Links links();
 
+  /** Sees each frame as it leaves. */
+  default void sending(byte[] frame) {}
+
   /** Never goes back. Shared with no other node. */
   long nowMillis();
 

@@ -26,7 +26,7 @@ final class PiggybackBuffer {
   /** Whatever was held for that node goes too. */
   void send(int node, byte[] frame) {
     release(node);
-    host.links().send(node, frame);
+    sendNow(node, frame);
   }
 
   void sendLater(int node, byte[] frame) {
@@ -40,7 +40,12 @@ final class PiggybackBuffer {
   private void release(int node) {
     if (heldByNode.remove(node) instanceof Held held) {
       held.timer.cancel();
-      held.frames.forEach(frame -> host.links().send(node, frame));
+      held.frames.forEach(frame -> sendNow(node, frame));
     }
+  }
+
+  private void sendNow(int node, byte[] frame) {
+    host.sending(frame);
+    host.links().send(node, frame);
   }
 }

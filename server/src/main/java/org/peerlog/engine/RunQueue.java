@@ -1,98 +1,148 @@
 package org.peerlog.engine;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Load;
+import org.peerlog.fairness.FairQueue;
 import org.peerlog.fairness.Usage;
 
 /**
- * Decides whose turn it is at one worker, and measures how many are waiting.
+ * Decides whose turn it is at one worker, and measures the {@link Backlog}. Sites wait in three
+ * lanes, which share the worker's time while they compete.
  *
- * <p>A site that has just been given work is <em>fresh</em>, and one that has used up a slice is in
- * the <em>backlog</em>. Fresh sites go first, as in fair queueing, so a small audit's sixty hops do
- * not each wait behind a large one. The backlog still gets a third of the fuel.
- *
- * <p>Within each class, a query that is falling behind gets a head start. Among the fresh, that is
- * an older one, which may have waited to be admitted or had to start over. In the backlog, it is
- * one that has waited for far longer than it has worked, as the largest do in an overload. The head
- * start is bounded, so nothing starves and a member gains little by lying.
- *
- * <p>The sites of {@linkplain Usage#isHeavy heavy askers} wait in a queue of their own, which works
- * in the same way. While others are waiting it gets a third of the fuel, however many sites it
- * holds.
+ * <ul>
+ *   <li><em>Small</em> sites go in the order in which their queries reached this node, so a query
+ *       that was admitted does not wait behind newcomers. The order rests on this node's own clock,
+ *       so a member gains nothing by lying about a query's age.
+ *   <li><em>Large</em> sites go in the same order, so that of too many some finish. They have as
+ *       much time as the small ones, whose sixty hops therefore do not each wait behind them.
+ *   <li>The sites of {@linkplain Usage#isHeavy heavy askers} have half as much, however many they
+ *       are, and share it as a {@link FairQueue} says.
+ * </ul>
  */
 final class RunQueue {
-  /** The head start is this fraction of how far a query is behind. */
-  private static final int HEAD_START_DIVISOR = 16;
-
-  private static final long MOST_BEHIND_MILLIS = 4000;
-
-  /** A queue that is gone within about this time is a passing one, and says nothing about load. */
-  private static final long INTERVAL_MILLIS = 100;
-
-  /** A site that has used more slices than this is old because it is large. */
-  private static final int SMALL_SLICES = 4;
-
   private static final long HALF_LIFE_MILLIS = 1500;
 
   /** Recent work that comes to about an eighth of the worker. */
   private static final long HEAVY_MILLIS = 300;
 
-  private final Queues light = new Queues();
-  private final Queues heavy = new Queues();
+  /** A site is large once it has worked for this long. */
+  private static final long LARGE_MILLIS = 20;
+
+  /** A lane that has had the worker to itself owes the others no more than this. */
+  private static final long MOST_DEBT_MILLIS = 200;
+
+  /** Among no more heavy tokens than this, the least served does not wait for long. */
+  private static final int FEW_TOKENS = 8;
+
+  private static final Comparator<SiteSlot> ORDER =
+      Comparator.<SiteSlot>comparingLong(slot -> slot.dueAt)
+          .thenComparingLong(slot -> slot.arrival);
+
+  /** The next turn goes to the lane that has been charged least, as in stride scheduling. */
+  static final class Lane {
+    private final int price;
+    private long charged;
+    private int size;
+
+    private Lane(int price) {
+      this.price = price;
+    }
+  }
+
+  private final Lane small = new Lane(1);
+  private final Lane large = new Lane(1);
+  private final Lane heavy = new Lane(2);
+  private final List<Lane> lanes = List.of(small, large, heavy);
 
   private final Usage usage = new Usage(HALF_LIFE_MILLIS);
-  private final long sliceFuel;
+  private final PriorityQueue<SiteSlot> smallSites = new PriorityQueue<>(ORDER);
+  private final PriorityQueue<SiteSlot> largeSites = new PriorityQueue<>(ORDER);
+  private final FairQueue<SiteSlot> heavySites =
+      new FairQueue<>(usage, () -> new PriorityQueue<>(ORDER));
 
-  /** Where the last site to have a turn came from. */
-  private Queues served = light;
-
-  /** The fuel that the light have had beyond two thirds. It is negative after a long heavy turn. */
-  private long lightLead;
+  private final Backlog backlog = new Backlog();
+  private final Backlog heavyBacklog = new Backlog();
 
   private long arrivals;
   private long turns;
 
-  RunQueue(int sliceFuel) {
-    this.sliceFuel = sliceFuel;
+  /** For a site that has its first work. Returns where it is counted until its first turn. */
+  Backlog open(SiteSlot slot, long now) {
+    slot.openedAt = now;
+    slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
+    slot.backlog.arrive(now);
+    return slot.backlog;
   }
 
-  void add(SiteSlot slot, boolean isFresh, long now) {
-    if (!slot.isQueued) {
-      slot.countedUntil = now;
-      slot.turnsAtArrival = turns;
-      slot.isQueued = true;
-      slot.dueAt =
-          now
-              - Math.clamp(millisBehind(slot, isFresh, now), 0, MOST_BEHIND_MILLIS)
-                  / HEAD_START_DIVISOR;
-      slot.arrival = arrivals++;
-      Queues queues = usage.isHeavy(slot.asker, HEAVY_MILLIS, now) ? heavy : light;
-      (isFresh ? queues.fresh : queues.backlog).add(slot);
-    }
+  /** The lasting wait for a new site, unless its asker is heavy. */
+  int backlogMillis(long now) {
+    return backlog.lastingMillis(Long.MAX_VALUE, now);
   }
 
-  private long millisBehind(SiteSlot slot, boolean isFresh, long now) {
-    if (!isFresh) {
-      Load load = slot.criticalPath.load();
-      return load.queuedMillis() - 2 * load.workedMillis();
+  /** The lasting wait for this new site. A heavy member's modest token would go first. */
+  int waitFor(SiteSlot slot, long now) {
+    if (!isHeavy(slot, now)) {
+      return backlogMillis(now);
     }
-    boolean isLarge = slot.site != null && slot.site.fuelSpent() > SMALL_SLICES * sliceFuel;
-    return isLarge ? 0 : now - slot.askedAt;
+    long tokens = heavySites.tokens();
+    boolean isModest =
+        2 * tokens * usage.of(slot.asker, now) < usage.ofMember(slot.asker.member(), now);
+    long mostAhead = isModest ? 0 : tokens * heavySites.sizeOf(slot.asker);
+    return heavyBacklog.lastingMillis(tokens > FEW_TOKENS ? Long.MAX_VALUE : mostAhead, now);
+  }
+
+  /** The site's query is about to be refused, so others go first, and it is in nobody's way. */
+  void putOff(SiteSlot slot, long now) {
+    slot.leaveBacklog(false, now);
+    slot.openedAt = now + Load.TRIAL_MILLIS;
+  }
+
+  boolean isHeavy(SiteSlot slot, long now) {
+    return usage.isHeavy(slot.asker, HEAVY_MILLIS, now);
+  }
+
+  void add(SiteSlot slot, long now) {
+    if (slot.isQueued) {
+      return;
+    }
+    slot.countedUntil = now;
+    slot.turnsAtArrival = turns;
+    slot.isQueued = true;
+    slot.arrival = arrivals++;
+    slot.dueAt = slot.openedAt;
+    if (isHeavy(slot, now)) {
+      // Work moves a site back, so that a token's large query lets its small ones pass.
+      slot.dueAt += Math.clamp(now + LARGE_MILLIS - slot.openedAt, 0, 2 * slot.workedMillis);
+      slot.lane = heavy;
+      heavySites.add(slot.asker, slot);
+    } else {
+      slot.lane = slot.workedMillis > LARGE_MILLIS ? large : small;
+      (slot.lane == large ? largeSites : smallSites).add(slot);
+    }
+    slot.lane.size++;
   }
 
   @Nullable SiteSlot next(long now) {
-    if (light.size() == 0 || heavy.size() == 0) {
-      lightLead = 0;
+    Lane chosen = null;
+    for (Lane lane : lanes) {
+      chosen = lane.size > 0 && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
     }
-    served = heavy.size() > 0 && (light.size() == 0 || lightLead >= 2 * sliceFuel) ? heavy : light;
-    SiteSlot next = served.poll();
+    if (chosen == null) {
+      return null;
+    }
+    for (Lane lane : lanes) { // A lane saves nothing up while it is empty.
+      long most = small.size == 0 ? chosen.charged + MOST_DEBT_MILLIS : Long.MAX_VALUE;
+      lane.charged = Math.clamp(lane.charged, chosen.charged, most);
+    }
+    chosen.size--;
+    SiteSlot next =
+        chosen == heavy ? heavySites.poll(now) : (chosen == large ? largeSites : smallSites).poll();
     if (next != null) {
       countWait(next, now);
-      // The heavy queue counts as one site to the others, since that is all that it costs them.
-      int ofLight = light.standingLength(now);
-      int ofHeavy = heavy.standingLength(now);
-      next.add(new Load(ofLight + (served == heavy ? ofHeavy : Math.min(1, ofHeavy)), 0, 0));
+      next.leaveBacklog(true, now);
       next.isQueued = false;
       turns++;
     }
@@ -102,67 +152,21 @@ final class RunQueue {
   /** A wait counts only if another query had a turn in it, so a query alone is never queued. */
   void countWait(SiteSlot slot, long now) {
     if (slot.isQueued && turns > slot.turnsAtArrival) {
-      slot.add(new Load(0, now - slot.countedUntil, 0));
+      slot.add(new Load(now - slot.countedUntil, 0));
       slot.countedUntil = now;
     }
   }
 
   void countWork(SiteSlot slot, long millis, long now) {
-    slot.add(new Load(0, 0, millis));
+    slot.add(new Load(0, millis));
+    slot.workedMillis += millis;
     usage.add(slot.asker, millis, now);
-  }
-
-  /** The fuel that the last turn took. */
-  void spent(long fuel) {
-    lightLead += served == heavy ? -2 * fuel : fuel;
-    served.freshFuel += fuel;
+    if (slot.lane != null) {
+      slot.lane.charged += slot.lane.price * millis;
+    }
   }
 
   boolean isEmpty() {
-    return light.size() + heavy.size() == 0;
-  }
-
-  private final class Queues {
-    final PriorityQueue<SiteSlot> fresh = new PriorityQueue<>(RunQueue::compare);
-    final PriorityQueue<SiteSlot> backlog = new PriorityQueue<>(RunQueue::compare);
-    long freshFuel;
-
-    // The shortest that they have been in this interval, and in the one before.
-    private int shortest;
-    private int shortestBefore;
-    private long intervalEndsAt = Long.MIN_VALUE;
-
-    @Nullable SiteSlot poll() {
-      if (!backlog.isEmpty() && (fresh.isEmpty() || freshFuel >= 2 * sliceFuel)) {
-        freshFuel = -sliceFuel;
-        return backlog.poll();
-      }
-      return fresh.poll();
-    }
-
-    int size() {
-      return fresh.size() + backlog.size();
-    }
-
-    /**
-     * The <em>standing queue</em>, as in CoDel (RFC 8289): the fewest that have lately been left
-     * waiting at the start of a turn. One large audit adds at most one to it, and a pause or a
-     * clump of frames adds nothing if the worker soon catches up.
-     */
-    int standingLength(long now) {
-      if (now >= intervalEndsAt) {
-        shortestBefore = shortest;
-        shortest = size();
-        intervalEndsAt = now + INTERVAL_MILLIS;
-      }
-      shortest = Math.min(shortest, size());
-      return Math.min(shortest, shortestBefore);
-    }
-  }
-
-  private static int compare(SiteSlot one, SiteSlot other) {
-    return one.dueAt != other.dueAt
-        ? Long.compare(one.dueAt, other.dueAt)
-        : Long.compare(one.arrival, other.arrival);
+    return small.size + large.size + heavy.size == 0;
   }
 }

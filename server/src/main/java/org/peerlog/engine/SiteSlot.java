@@ -21,8 +21,14 @@ final class SiteSlot {
   /** The query's deadline, by this node's clock. */
   final long deadline;
 
-  /** When the client asked, by this node's clock. */
+  /** When the client asked, by this node's clock and on its origin's word. */
   long askedAt;
+
+  long openedAt;
+  long workedMillis;
+
+  /** Where it is counted until its first turn. */
+  @Nullable Backlog backlog;
 
   @Nullable Site site;
 
@@ -40,6 +46,9 @@ final class SiteSlot {
 
   boolean isQueued;
 
+  /** Whether the origin has been told that this node is too busy for the query. */
+  boolean hasWarned;
+
   /** The longest chain that led here. The load that it meets here is added to it. */
   CriticalPath criticalPath = CriticalPath.START;
 
@@ -54,6 +63,9 @@ final class SiteSlot {
 
   long arrival;
 
+  /** Which part of the run queue pays for its work. Null until it is first queued. */
+  RunQueue.@Nullable Lane lane;
+
   SiteSlot(long query, long attempt, int originNode, Asker asker, long deadline) {
     this.query = query;
     this.attempt = attempt;
@@ -64,6 +76,17 @@ final class SiteSlot {
 
   void add(Load step) {
     criticalPath = criticalPath.then(step);
+  }
+
+  long allowedMillis() {
+    return deadline - askedAt;
+  }
+
+  void leaveBacklog(boolean hasStarted, long now) {
+    if (backlog != null) {
+      backlog.leave(hasStarted, now);
+      backlog = null;
+    }
   }
 
   boolean hasSentTo(int node) {

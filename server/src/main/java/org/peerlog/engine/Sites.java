@@ -12,6 +12,7 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.NodeHealth;
@@ -70,7 +71,7 @@ final class Sites {
   private final Workspace workspace;
   private final BufferPool buffers = new BufferPool();
   private final Tags tags;
-  private final RunQueue runQueue;
+  private final RunQueue runQueue = new RunQueue();
 
   /** By attempt. */
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
@@ -104,7 +105,6 @@ final class Sites {
     this.timers = timers;
     this.workspace = new Workspace(context.expansions());
     this.tags = new Tags(host.randomLong(), host.randomLong());
-    this.runQueue = new RunQueue(context.limits().sliceFuel());
   }
 
   /** Opens the origin's own site, which evaluates the query's text. */
@@ -184,6 +184,11 @@ final class Sites {
             reportSilence(slot, node);
           }
         }
+        // A site that gets no turn sends no report, so its origin would take it for slow in itself.
+        runQueue.countWait(slot, host.nowMillis());
+        if (!slot.hasWarned && 3 * slot.criticalPath.load().queuedMillis() > slot.allowedMillis()) {
+          warn(slot, Cause.BACKLOG, 0);
+        }
       }
       reportFault(slot);
     }
@@ -233,7 +238,6 @@ final class Sites {
     if (slot == null || !(slot.site instanceof Site site) || !site.hasWork()) {
       return;
     }
-    long spent = site.fuelSpent();
     try {
       Fuel.runPaidBy(
           new SliceFuel(requireNonNull(slot.memory), site::spendFuel),
@@ -246,8 +250,8 @@ final class Sites {
       host.crashed(slot.query, e);
       giveUp(slot, Cause.INTERNAL_ERROR, site.busiestPeer());
     }
-    runQueue.countWork(slot, host.nowMillis() - now, now);
-    runQueue.spent(site.fuelSpent() - spent);
+    long millis = host.nowMillis() - now;
+    runQueue.countWork(slot, millis, now);
     if (slot.site != null && site.hasWork()) {
       continueUnlessCongested(slot);
     }
@@ -258,6 +262,10 @@ final class Sites {
     if (millis > 0 && slots.get(attempt) instanceof SiteSlot slot) {
       runQueue.countWork(slot, millis, host.nowMillis());
     }
+  }
+
+  int backlogMillis() {
+    return runQueue.backlogMillis(host.nowMillis());
   }
 
   int size() {
@@ -327,23 +335,47 @@ final class Sites {
           runQueue.countWait(slot, host.nowMillis());
           slot.criticalPath = slot.criticalPath.longest(work.criticalPath().next());
         }
-        schedule(slot, true);
+        if (slot.lane == null) {
+          warnIfBusy(slot);
+        }
+        schedule(slot);
       }
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
     }
   }
 
+  /**
+   * Tells the origin at once of a backlog for which a new query should be refused, since a report
+   * would have to wait in it. An origin that ignores this soon becomes a heavy asker.
+   */
+  private void warnIfBusy(SiteSlot slot) {
+    long now = host.nowMillis();
+    Backlog backlog = runQueue.open(slot, now);
+    long mayTolerate = Load.toleratedMillis(slot.query, slot.allowedMillis());
+    long turnedAwayFor = Math.min(backlog.lastedMillis(now), Load.TRIAL_MILLIS);
+    if (now - slot.askedAt < turnedAwayFor && runQueue.waitFor(slot, now) > mayTolerate) {
+      runQueue.putOff(slot, now);
+      warn(slot, runQueue.isHeavy(slot, now) ? Cause.OVER_SHARE : Cause.BACKLOG, turnedAwayFor);
+    }
+  }
+
+  private void warn(SiteSlot slot, Cause cause, long millis) {
+    slot.hasWarned = true;
+    sink.send(slot.originNode, new Message.Fault(slot.query, slot.attempt, cause, (int) millis));
+  }
+
   private void remove(SiteSlot slot) {
+    slot.leaveBacklog(false, host.nowMillis());
     slots.remove(slot.attempt);
     failed.remove(slot);
     requireNonNull(slot.expiry).cancel();
     slot.closeSite();
   }
 
-  private void schedule(SiteSlot slot, boolean isFresh) {
+  private void schedule(SiteSlot slot) {
     if (!slot.isHeldBack) {
-      runQueue.add(slot, isFresh, host.nowMillis());
+      runQueue.add(slot, host.nowMillis());
     }
   }
 
@@ -357,7 +389,7 @@ final class Sites {
           .newTimer(() -> continueUnlessCongested(slot))
           .runNoLaterThan(host.nowMillis() + CONGESTION_RETRY_MILLIS);
     } else {
-      schedule(slot, false);
+      schedule(slot);
     }
   }
 

@@ -98,6 +98,11 @@ public final class FairQueue<T> {
     return size;
   }
 
+  /** How many tokens have work waiting. */
+  public int tokens() {
+    return members.values().stream().mapToInt(SequencedMap::size).sum();
+  }
+
   public int sizeOf(Asker asker) {
     return queueOf(asker) instanceof Queue<T> queue ? queue.size() : 0;
   }

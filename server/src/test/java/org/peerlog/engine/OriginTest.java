@@ -110,7 +110,7 @@ class OriginTest {
     peers.tamper(
         firstAttempts(
             report ->
-                edited(report, new CriticalPath(1, new Load(0, 10_000_000, 0)), report.peers())));
+                edited(report, new CriticalPath(1, new Load(10_000_000, 0)), report.peers())));
     var stats = peers.asAuditor("?- p@b(X).").verdict().stats();
     assertThat(stats.queuedMillis()).isLessThanOrEqualTo(stats.elapsedMillis());
   }

@@ -3,107 +3,134 @@ package org.peerlog.engine;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
-import org.peerlog.engine.api.Load;
 import org.peerlog.fairness.Asker;
 
 class RunQueueTest {
-  private static final long NOW = 1_000_000;
+  private static final Asker AUDITOR = new Asker(0, "auditor");
 
-  private final RunQueue queue = new RunQueue(4096);
+  private final RunQueue queue = new RunQueue();
+  private long now = 1_000_000;
 
   @Test
-  void queriesOfOneAgeGoInTheOrderTheyCame() {
+  void queriesGoInTheOrderTheyCame() {
     for (int query = 0; query < 10; query++) {
-      queue.add(askedAt(query, NOW), true, NOW);
+      open(query, AUDITOR);
     }
     for (int query = 0; query < 10; query++) {
-      assertNext(query);
+      assertThat(next().query).isEqualTo(query);
     }
   }
 
   @Test
-  void anOlderQueryOvertakesOneThatCameJustBefore() {
-    queue.add(askedAt(1, NOW), true, NOW);
-    queue.add(askedAt(2, NOW - 1000), true, NOW + 20);
-    assertNext(2);
+  void aQueryThatComesBackOvertakesThoseThatCameAfterItsFirstVisit() {
+    SiteSlot first = open(1, AUDITOR);
+    next();
+    now += 20;
+    open(2, AUDITOR);
+    queue.add(first, now + 20);
+    assertThat(next().query).isEqualTo(1);
   }
 
   @Test
-  void noAgeOvertakesOneThatHasWaitedLong() {
-    queue.add(askedAt(1, NOW), true, NOW);
-    queue.add(askedAt(2, 0), true, NOW + 300);
-    assertNext(1);
+  void aClaimOfAgeOvertakesNobody() {
+    open(1, AUDITOR);
+    now++;
+    var liar = new SiteSlot(2, 0, 0, new Asker(1, "liar"), Long.MAX_VALUE);
+    liar.askedAt = 0;
+    queue.open(liar, now);
+    queue.add(liar, now);
+    assertThat(next().query).isEqualTo(1);
+  }
+
+  @Test
+  void aLargeQueryAndTheSmallOnesEachGetHalf() {
+    SiteSlot large = open(0, AUDITOR);
+    queue.countWork(next(), 30, now);
+    queue.add(large, now);
+    for (int query = 1; query <= 100; query++) {
+      open(query, new Asker(query, "auditor"));
+    }
+    int turns = 0;
+    for (int i = 0; i < 100; i++) {
+      SiteSlot next = next();
+      queue.countWork(next, 4, now);
+      if (next == large) {
+        turns++;
+        queue.add(large, now);
+      }
+    }
+    assertThat(turns).isBetween(45, 55);
   }
 
   @Test
   void aHeavyMembersManySitesAndTokensGetOnlyAThirdOfTheTurnsFromAModestOne() {
-    for (int query = 1; query <= 100; query++) {
-      SiteSlot slot = askedBy(query, new Asker(1, "token " + query % 20));
-      queue.countWork(slot, 10, NOW);
-    }
-    for (int query = 1; query <= 100; query++) {
-      SiteSlot slot = askedBy(query, new Asker(1, "token " + query % 20));
-      queue.add(slot, false, NOW);
-    }
-    SiteSlot modest = askedBy(0, new Asker(2, "modest"));
-    queue.add(modest, false, NOW);
-    int turns = 0;
-    for (int i = 0; i < 30; i++) {
-      SiteSlot next = requireNonNull(queue.next(NOW));
-      turns += next.query == 0 ? 1 : 0;
-      queue.spent(4096);
-      queue.add(next, false, NOW);
-    }
-    assertThat(turns).isEqualTo(20);
+    assertModestGetsTwoThirds(query -> new Asker(1, "token " + query % 20));
   }
 
   @Test
-  void aQueueThatLastsIsReportedAndOneThatPassesIsNot() {
-    for (int query = 0; query < 50; query++) {
-      queue.add(askedAt(query, NOW), true, NOW);
+  void aNewNameForEachQueryGainsAMemberNothing() {
+    assertModestGetsTwoThirds(query -> new Asker(1, "token " + query));
+  }
+
+  @Test
+  void aBacklogThatLastsIsReportedAndABurstIsNot() {
+    for (int query = 0; query < 500; query++) {
+      open(query, AUDITOR);
     }
-    assertThat(nextLoad(NOW).queueLength()).isZero();
-    assertThat(nextLoad(NOW + 50).queueLength()).isZero();
-    assertThat(nextLoad(NOW + 150).queueLength()).isEqualTo(47);
+    serve(25);
+    assertThat(queue.backlogMillis(now)).isZero();
+    serve(175);
+    assertThat(queue.backlogMillis(now)).isBetween(2700, 3300);
+    serve(300);
+    assertThat(queue.backlogMillis(now)).isZero();
   }
 
   @Test
   void onlyAWaitBehindAnotherQueryIsCounted() {
-    queue.add(askedAt(1, NOW), true, NOW);
-    queue.add(askedAt(2, NOW), true, NOW);
-    assertThat(nextLoad(NOW + 30).queuedMillis()).isZero();
-    assertThat(nextLoad(NOW + 70).queuedMillis()).isEqualTo(70);
+    open(1, AUDITOR);
+    open(2, AUDITOR);
+    now += 30;
+    assertThat(next().criticalPath.load().queuedMillis()).isZero();
+    now += 40;
+    assertThat(next().criticalPath.load().queuedMillis()).isEqualTo(70);
   }
 
-  @Test
-  void inTheBacklogAQueryThatHasMostlyWaitedOvertakesOneThatHasMostlyWorked() {
-    SiteSlot runaway = askedAt(1, NOW);
-    runaway.add(new Load(0, 20_000, 20_000));
-    SiteSlot starved = askedAt(2, NOW);
-    starved.add(new Load(0, 3000, 300));
-    queue.add(runaway, false, NOW);
-    queue.add(starved, false, NOW + 20);
-    assertNext(2);
+  private void assertModestGetsTwoThirds(IntFunction<Asker> askers) {
+    for (int query = 1; query <= 100; query++) {
+      queue.countWork(new SiteSlot(query, 0, 0, askers.apply(query), Long.MAX_VALUE), 10, now);
+    }
+    for (int query = 101; query <= 200; query++) {
+      open(query, askers.apply(query));
+    }
+    open(0, new Asker(2, "modest"));
+    int turns = 0;
+    for (int i = 0; i < 30; i++) {
+      SiteSlot next = next();
+      turns += next.query == 0 ? 1 : 0;
+      queue.countWork(next, 1, now);
+      queue.add(next, now);
+    }
+    assertThat(turns).isEqualTo(20);
   }
 
-  private Load nextLoad(long now) {
-    return requireNonNull(queue.next(now)).criticalPath.load();
+  /** At 10 ms each. */
+  private void serve(int sites) {
+    for (int i = 0; i < sites; i++) {
+      now += 10;
+      next();
+    }
   }
 
-  private static SiteSlot askedAt(long query, long millis) {
-    SiteSlot slot = askedBy(query, new Asker(0, "auditor"));
-    slot.askedAt = millis;
-    return slot;
-  }
-
-  private static SiteSlot askedBy(long query, Asker asker) {
+  private SiteSlot open(long query, Asker asker) {
     var slot = new SiteSlot(query, 0, 0, asker, Long.MAX_VALUE);
-    slot.askedAt = NOW;
+    queue.open(slot, now);
+    queue.add(slot, now);
     return slot;
   }
 
-  private void assertNext(long query) {
-    assertThat(queue.next(NOW)).extracting(slot -> slot.query).isEqualTo(query);
+  private SiteSlot next() {
+    return requireNonNull(queue.next(now));
   }
 }

@@ -7,6 +7,8 @@ import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.simulation.LoadedAudit.Fate;
 import org.peerlog.simulation.LoadedCluster.Conditions;
 
@@ -189,6 +191,39 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     return outcome(cluster, others);
   }
 
+  /** The usual load, while the busiest origin's two nodes say that they and the hub are full. */
+  Outcome besideLiar() {
+    LoadedCluster cluster = warm(start());
+    int hub = cluster.directory.peers().getFirst().primary();
+    Peer liar =
+        cluster.mix.busiestOrigins(20).stream()
+            .map(cluster.directory.peers()::get)
+            .filter(
+                peer ->
+                    cluster.isSeldomNeeded(peer.primary())
+                        && cluster.isSeldomNeeded(peer.replica()))
+            .findFirst()
+            .orElseThrow();
+    for (int node : List.of(liar.primary(), liar.replica())) {
+      cluster.nodes.get(node).lie = new LoadNote(3000, hub, 3000);
+    }
+    return outcome(cluster, cluster.run(USUAL_LOAD * capacity, 15));
+  }
+
+  /** The audits of a one-core origin that is asked a quarter of what all can take. */
+  Outcome smallOriginOverloaded() {
+    LoadedCluster cluster = warm(start());
+    List<LoadedAudit> audits =
+        cluster.offer(
+            capacity / 4.0,
+            20,
+            () ->
+                cluster.ask(
+                    cluster.quietPeer, "t" + cluster.dice.below(5), cluster.mix.anySubject()));
+    cluster.run(USUAL_LOAD * capacity, 20);
+    return outcome(cluster, audits);
+  }
+
   /** A hundred of the largest audits at once, from many origins, of which only a few can fit. */
   Outcome surge() {
     LoadedCluster cluster = start();
@@ -235,6 +270,9 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
         new Row(shape + "3x", () -> steady(3, 30)),
         new Row(shape + "10x", () -> steady(10, 30)),
         new Row(shape + "network", () -> networkOverload(3, 30)),
+        new Row(shape + "20x", () -> steady(20, 15)),
+        new Row(shape + "small origin", this::smallOriginOverloaded),
+        new Row(shape + "liar", this::besideLiar),
         new Row(shape + "after", this::afterOverload),
         new Row(shape + "burst", () -> burst(5 * capacity, 0.2)),
         new Row(shape + "slow burst", () -> burst(5 * capacity, 1)),

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +121,16 @@ class LoadTest {
             others ->
                 assertThat(100 * others.count(Fate.ON_TIME))
                     .isGreaterThanOrEqualTo(95L * others.audits().size()));
+  }
+
+  @Test
+  void aMemberThatLiesAboutItsOwnLoadAndTheHubsGetsAlmostNothingRefused() {
+    new Setting(400, 200, Conditions.NEAR)
+        .check(
+            LoadScenarios::besideLiar,
+            all ->
+                assertThat(100 * all.count(Fate.ON_TIME))
+                    .isGreaterThanOrEqualTo(99L * all.audits().size()));
   }
 
   @Test

@@ -172,6 +172,11 @@ final class LoadedCluster {
         });
   }
 
+  /** Whether it holds none of the twenty most popular suppliers. */
+  boolean isSeldomNeeded(int node) {
+    return directory.peers().stream().limit(20).noneMatch(peer -> peer.livesOn(node));
+  }
+
   /** Asks about any subject at any origin. Five auditors share each origin. */
   LoadedAudit askAny() {
     return ask(mix.anyOrigin(), "auditor" + dice.below(5), mix.anySubject());

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.ClearSeals;
 import org.peerlog.engine.Engine;
@@ -14,8 +15,10 @@ import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.site.SiteContext;
+import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.admission.Admissions;
+import org.peerlog.node.admission.LoadMonitor;
 import org.peerlog.simulation.workload.AuditMix;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -26,7 +29,7 @@ import org.peerlog.transport.Seals;
 /**
  * A node with one worker, which runs the real engine behind the real admission control. Its work
  * takes virtual time: so much for each turn, lookup, frame and row. Like a real worker, it takes in
- * all the events that have come, and then gives one query one slice.
+ * all the events that have come, and then gives one or more queries a slice.
  */
 final class LoadedNode implements EngineHost, PerfectLinks {
   // Only the proportions matter, since the cluster scales them to the capacity that a test wants.
@@ -47,11 +50,15 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   /** It does nothing before this time. */
   long pausedUntil;
 
+  /** What it says in every frame, whatever the truth. */
+  @Nullable LoadNote lie;
+
   long busyNanos;
 
   private final LoadedCluster cluster;
   private final Scheduler scheduler;
   private final Engine engine;
+  private final LoadMonitor monitor;
   private final Queue<Consumer<Engine>> events = new ArrayDeque<>();
 
   /** When the work that it has done so far will be over. */
@@ -79,10 +86,12 @@ final class LoadedNode implements EngineHost, PerfectLinks {
     admissions =
         new Admissions(
             2,
+            cluster.dice::bits,
             (_, event) -> submit(event),
             this::nowMillis,
             () -> true,
             new CompositeMeterRegistry());
+    monitor = admissions.newMonitor(id);
     scheduler.after(cluster.dice.below(Admissions.TICK_MILLIS * MILLISECOND), this::tick);
   }
 
@@ -108,6 +117,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
         running -> {
           spend(FRAME_NANOS);
           running.receive(sender, frame);
+          monitor.received(sender, frame, nowMillis());
         });
   }
 
@@ -137,12 +147,17 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   }
 
   private void turn() {
+    long began = nowNanos();
     while (events.poll() instanceof Consumer<Engine> event) {
       event.accept(engine);
     }
-    if (engine.hasWork()) {
+    long worksUntil = nowNanos() + (nowNanos() - began) / Engine.EVENT_TIME_PER_WORK;
+    while (engine.hasWork()) {
       spend(TURN_NANOS);
       engine.work();
+      if (nowNanos() >= worksUntil) {
+        break;
+      }
     }
     isTurnPlanned = false;
     if (engine.hasWork() || !events.isEmpty()) {
@@ -157,6 +172,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   private void tick() {
     submit(
         running -> {
+          monitor.measured(running.backlogMillis(), nowMillis());
           admissions.tick(running.footprint().sites());
           scheduler.after(Admissions.TICK_MILLIS * MILLISECOND, this::tick);
         });
@@ -166,6 +182,14 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   public void send(int node, byte[] frame) {
     spend(FRAME_NANOS);
     cluster.carry(this, node, frame);
+  }
+
+  @Override
+  public void sending(byte[] frame) {
+    monitor.sending(frame, engine.backlogMillis(), nowMillis());
+    if (lie != null) {
+      lie.writeTo(frame);
+    }
   }
 
   @Override

@@ -22,7 +22,15 @@ public interface AnswerListener {
   }
 
   /** A site has reported, at the end of a chain of messages that has met this load. */
-  default void progress(Load load) {}
+  default void progress(int node, Load load) {}
+
+  /**
+   * A node has a longer backlog than this query {@linkplain Load#toleratedMillis tolerates}.
+   *
+   * @param sinceMillis for how long. A query that is older was part of a burst, which is let in.
+   * @param isOverShare whether it has that only for this asker, which has had more than its share
+   */
+  default void busy(int node, long sinceMillis, boolean isOverShare) {}
 
   /** The peers that the query now waits for, in place of any earlier list. It may be empty. */
   default void waiting(List<Wait> peers) {}

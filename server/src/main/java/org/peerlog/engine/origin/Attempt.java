@@ -3,6 +3,7 @@ package org.peerlog.engine.origin;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import org.peerlog.directory.Peer;
@@ -20,6 +21,7 @@ final class Attempt {
   private static final long STALL_MILLIS = 250;
 
   private static final long MAX_STALL_MILLIS = 1000;
+  private static final long CHECK_ALL_MILLIS = 2500;
 
   /** Stands for the peer of a release, which is for a whole node. */
   private static final int ANY_PEER = -1;
@@ -45,6 +47,7 @@ final class Attempt {
   private long stallMillis = STALL_MILLIS;
   private long movedAt;
   private long checkAt;
+  private long allCheckedAt = Long.MIN_VALUE;
 
   Attempt(
       CoordinatorContext context, long query, Terms terms, long deadline, ResultCollector results) {
@@ -115,7 +118,7 @@ final class Attempt {
         }
       }
       results.deliver(applied.rows(), listener);
-      listener.progress(applied.criticalPath().load());
+      listener.progress(sender, applied.criticalPath().load());
     }
     for (Ledger.Release release : ledger.takeReleases()) {
       long message = nextId++;
@@ -226,9 +229,16 @@ final class Attempt {
     }
     stallMillis = Math.min(2 * stallMillis, MAX_STALL_MILLIS);
     checkAt = now + stallMillis;
+    // A node that only has yet to answer is probably busy, and checks from all would swamp it.
+    boolean checksAll =
+        now - Math.max(movedAt, allCheckedAt)
+            >= Math.min(CHECK_ALL_MILLIS, (deadline - startedAt) / 4);
+    allCheckedAt = checksAll ? now : allCheckedAt;
+    IntSet senders = new IntOpenHashSet();
     IntSet suspects = new IntLinkedOpenHashSet();
     for (Ledger.Outstanding each : ledger.outstanding()) {
       int node = each.message().node();
+      senders.add(each.sender());
       suspects.add(each.sender());
       // The other copy is probed as well, so that the next attempt need not stall to find that it
       // too is gone.
@@ -238,10 +248,14 @@ final class Attempt {
         context.links().probe(peer.partnerOf(node));
       }
     }
-    suspects.remove(context.node());
+    if (suspects.remove(context.node()) && checksAll) {
+      send(context.node(), new Message.Check(query, id));
+    }
     suspects.forEach(
         node -> {
-          send(node, new Message.Check(query, id));
+          if (checksAll || senders.contains(node)) {
+            send(node, new Message.Check(query, id));
+          }
           context.links().probe(node);
         });
     return true;

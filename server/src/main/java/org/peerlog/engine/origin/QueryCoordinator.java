@@ -195,6 +195,8 @@ public final class QueryCoordinator {
       case TOO_BIG -> giveUp(blame.attribute(blame.outOfMemory(subject, true), node));
       case INTERNAL_ERROR -> giveUp(blame.attribute(blame.internalError(subject), node));
       case NODE_FULL -> awaitMemory(blame.attribute(blame.outOfMemory(subject, false), node), now);
+      case BACKLOG -> listener.busy(node, subject, /* isOverShare= */ false);
+      case OVER_SHARE -> listener.busy(node, subject, /* isOverShare= */ true);
     }
   }
 

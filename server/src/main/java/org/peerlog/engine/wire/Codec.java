@@ -43,13 +43,16 @@ public final class Codec {
   /** For a frame that is known to be well formed. */
   public static boolean isBundle(byte[] frame) {
     var in = new ByteReader(frame);
-    in.skip(2 * Long.BYTES);
+    in.skip(2 * Long.BYTES + LoadNote.BYTES);
     return in.getByte() == BUNDLE;
   }
 
   public byte[] encode(Message message) {
     out.clear();
     out.putLong(message.query()).putLong(message.attempt());
+    for (int i = 0; i < LoadNote.BYTES; i++) {
+      out.putByte(0);
+    }
     switch (message) {
       case Message.Work work -> {
         out.putByte(WORK).putLong(work.id()).putBytes(work.terms());
@@ -92,6 +95,7 @@ public final class Codec {
     var in = new ByteReader(frame);
     long query = in.getLong();
     long attempt = in.getLong();
+    in.skip(LoadNote.BYTES);
     return switch (in.getByte()) {
       case WORK ->
           new Message.Work(
@@ -246,13 +250,11 @@ public final class Codec {
 
   private ByteWriter put(CriticalPath path) {
     return out.putVarint(path.hops())
-        .putVarint(path.load().queueLength())
         .putVarint(Math.min(Integer.MAX_VALUE, path.load().queuedMillis()))
         .putVarint(Math.min(Integer.MAX_VALUE, path.load().workedMillis()));
   }
 
   private static CriticalPath criticalPath(ByteReader in) {
-    return new CriticalPath(
-        in.getInt(Integer.MAX_VALUE / 2), new Load(in.getInt(), in.getInt(), in.getInt()));
+    return new CriticalPath(in.getInt(Integer.MAX_VALUE / 2), new Load(in.getInt(), in.getInt()));
   }
 }

@@ -130,7 +130,9 @@ public sealed interface Message {
     }
   }
 
-  /** To the origin: the site has met a fault. But for a silent link, it has dropped its tables. */
+  /**
+   * To the origin: the site has met a fault. It has dropped its tables, unless the cause says not.
+   */
   record Fault(long query, long attempt, Cause cause, int subject) implements Message {
     public enum Cause {
       /** Frames to or from the subject, a node, were lost or garbled. */
@@ -148,7 +150,11 @@ public sealed interface Message {
       /** The directory of the subject, a node, does not list the origin. It has opened no site. */
       ORIGIN_UNKNOWN,
       /** A sealed batch from the subject, a node, could not be opened. */
-      STALE_KEY;
+      STALE_KEY,
+      /** This node has been too busy for the subject's milliseconds. The site is kept. */
+      BACKLOG,
+      /** The same, but only for this asker, which has had more than its share. */
+      OVER_SHARE;
 
       boolean isAboutNode() {
         return this == LINK_LOST

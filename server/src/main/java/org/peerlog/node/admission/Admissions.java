@@ -6,7 +6,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.security.SecureRandom;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class Admissions implements Queries {
     void submit(long query, Consumer<Engine> event);
   }
 
+  private final Forecast forecast = new Forecast();
   private final AdmissionQueue admissionQueue;
   private final Engines engines;
   private final LongSupplier clockMillis;
@@ -51,21 +53,25 @@ public final class Admissions implements Queries {
   private final Counter withdrawn;
   private final Timer queued;
 
-  /** Whoever knows a query's id can send it answers, so ids must not be guessable. */
-  private final SecureRandom ids = new SecureRandom();
+  private final LongSupplier ids;
 
   private volatile long tickUntil = Long.MIN_VALUE;
 
   /** Decisions are announced outside the lock. */
   private List<Runnable> decided = new ArrayList<>();
 
+  /**
+   * @param ids for queries. Whoever knows one can send answers, so they must not be guessable.
+   */
   public Admissions(
       int initialWindow,
+      LongSupplier ids,
       Engines engines,
       LongSupplier clockMillis,
       BooleanSupplier hasMemory,
       MeterRegistry metrics) {
-    this.admissionQueue = new AdmissionQueue(initialWindow, clockMillis.getAsLong());
+    this.admissionQueue = new AdmissionQueue(forecast, initialWindow, clockMillis.getAsLong());
+    this.ids = ids;
     this.engines = engines;
     this.clockMillis = clockMillis;
     this.hasMemory = hasMemory;
@@ -84,18 +90,17 @@ public final class Admissions implements Queries {
     Gauge.builder("peerlog.query.waiting", admissionQueue::waiting)
         .description("Queries not yet admitted or refused")
         .register(metrics);
-    Gauge.builder("peerlog.query.window", admissionQueue::windowSize)
-        .description("How many queries this origin lets run at once")
+    Gauge.builder("peerlog.query.backlog", () -> forecast.millis(clockMillis.getAsLong()) / 1e3)
+        .baseUnit("seconds")
+        .description("The longest lasting wait at a node that this origin's queries often need")
         .register(metrics);
   }
 
   @Override
   public CompletionStage<Admission> admit(Question question) {
     var admission = new CompletableFuture<Admission>();
-    var decision = new Run(question, admission);
-    update(
-        now ->
-            admissionQueue.arrive(question.asker(), question.timeLeft().toMillis(), decision, now));
+    Ticket ticket = new Run(question, admission).ticket;
+    update(now -> admissionQueue.arrive(ticket, now));
     return admission;
   }
 
@@ -104,6 +109,11 @@ public final class Admissions implements Queries {
    */
   public void tick(long sites) {
     update(now -> admissionQueue.tick(sites, now));
+  }
+
+  /** For one of that node's workers. */
+  public LoadMonitor newMonitor(int node) {
+    return new LoadMonitor(node, forecast);
   }
 
   /** False on a node that has been asked nothing for a while. Only {@link #admit} ends that. */
@@ -132,11 +142,17 @@ public final class Admissions implements Queries {
 
   /** One query, from its arrival to its end. */
   private final class Run implements Ticket.Decision, Admitted, AnswerListener {
-    private final long query = ids.nextLong();
+    private final long query = ids.getAsLong();
     private final long arrivedAt = clockMillis.getAsLong();
     private final Question question;
     private final CompletableFuture<Admission> admission;
-    private volatile @Nullable Ticket ticket;
+    private final Ticket ticket;
+    private boolean hasBegun;
+
+    // Confined to the query's worker.
+    private final IntSet nodes = new IntOpenHashSet();
+    private boolean areNodesNoted;
+
     private volatile @Nullable Client client;
 
     /** How provisional admission ended, which may be before there is a client to tell. */
@@ -145,11 +161,18 @@ public final class Admissions implements Queries {
     Run(Question question, CompletableFuture<Admission> admission) {
       this.question = question;
       this.admission = admission;
+      ticket =
+          new Ticket(
+              query,
+              question.asker(),
+              arrivedAt - question.waited().toMillis(),
+              arrivedAt + question.timeLeft().toMillis(),
+              this);
     }
 
     @Override
-    public void admit(Ticket given) {
-      ticket = given;
+    public void admit() {
+      hasBegun = true;
       decided.add(() -> admission.complete(this));
     }
 
@@ -161,7 +184,7 @@ public final class Admissions implements Queries {
     @Override
     public void refuse() {
       refused.increment();
-      if (ticket == null) {
+      if (!hasBegun) {
         decided.add(() -> admission.complete(Busy.FOR_A_SECOND));
       } else {
         withdrawn.increment();
@@ -208,8 +231,23 @@ public final class Admissions implements Queries {
     }
 
     @Override
-    public void progress(Load load) {
-      requireNonNull(ticket).progress(load);
+    public void progress(int node, Load load) {
+      nodes.add(node);
+      ticket.progress(load);
+    }
+
+    @Override
+    public void busy(int node, long sinceMillis, boolean isOverShare) {
+      nodes.add(node);
+      noteNodes();
+      update(now -> admissionQueue.busy(ticket, sinceMillis, isOverShare, now));
+    }
+
+    private void noteNodes() {
+      if (!areNodesNoted) {
+        areNodesNoted = true;
+        forecast.needed(new IntOpenHashSet(nodes));
+      }
     }
 
     @Override
@@ -231,24 +269,25 @@ public final class Admissions implements Queries {
 
     @Override
     public void verdict(Verdict verdict) {
-      if (!verdict.isComplete()) {
+      if (!verdict.isComplete() || clockMillis.getAsLong() >= ticket.deadline) {
         // The tick that would have refused it may itself be late.
-        update(now -> admissionQueue.review(requireNonNull(ticket), now));
+        update(now -> admissionQueue.review(ticket, now));
       }
       requireNonNull(client).verdict(verdict);
+      noteNodes();
       queued.record(verdict.stats().queuedMillis(), TimeUnit.MILLISECONDS);
       update(
           now -> {
             if (verdict.stats().attempts() == 1) {
-              admissionQueue.finish(requireNonNull(ticket), verdict.stats().hops(), now);
+              admissionQueue.finish(ticket, now);
             } else { // Its time went on a fault, which says nothing about load.
-              admissionQueue.leave(requireNonNull(ticket));
+              admissionQueue.leave(ticket);
             }
           });
     }
 
     private void leave() {
-      update(_ -> admissionQueue.leave(requireNonNull(ticket)));
+      update(_ -> admissionQueue.leave(ticket));
     }
   }
 }

@@ -1,37 +1,21 @@
 package org.peerlog.node.admission;
 
 import org.peerlog.engine.api.Load;
+import org.peerlog.fairness.Asker;
 
 /**
- * One query's way through the {@link AdmissionQueue}, and the pressure that it has met. Guarded as
- * that queue is, but for {@link #progress}.
+ * One query's way through the {@link AdmissionQueue}, and the load that it has met. Guarded as that
+ * queue is, but for {@link #progress}.
  */
 final class Ticket {
-  /** A standing queue of this length at a worker keeps it busy, and delays nobody for long. */
-  private static final double TARGET_QUEUE_LENGTH = 12;
-
-  /** Nor should a query spend more than this share of its time in queues. */
-  private static final int QUEUED_SHARE = 4;
-
-  /** For a query that load has made late, whatever it has reported. */
-  static final double LATE_PRESSURE = QUEUED_SHARE;
-
-  /** One query's word for a queue, which another member may have made up, counts no more. */
-  private static final double MOST_NODE_PRESSURE = 8;
-
-  /** How long one query may compete with others for workers before its token pays for it. */
-  private static final double TARGET_COMPETING_MILLIS = 100;
-
-  /**
-   * An audit may take some 60 hops, so it can't afford more than this share of its time for one.
-   */
-  private static final int HOP_SHARE = 100;
-
-  private static final long LEAST_HOP_MILLIS = 100;
+  /** A query is costly once its longest chain has worked for this long. */
+  private static final long COSTLY_MILLIS = 100;
 
   private static final long SHORT_TRIAL_MILLIS = 100;
   private static final long LONG_TRIAL_MILLIS = 1000;
 
+  final Asker asker;
+  final long toleratedMillis;
   final long arrivedAt;
   final long deadline;
   final Decision decision;
@@ -39,12 +23,18 @@ final class Ticket {
   long startedAt;
   boolean isConfirmed;
 
+  /** Whether a node has said that it is too busy for this query. */
+  boolean wasWarned;
+
+  /** Whether it has shrunk its token's window. */
+  boolean isCharged;
+
   private volatile Load load = Load.NONE;
 
   /** A query hears {@code refuse}, or else {@code admit} and then at most one of the two. */
   interface Decision {
     /** It may run, but its client must be told nothing yet. */
-    void admit(Ticket ticket);
+    void admit();
 
     /** It will not be refused now. */
     void confirm();
@@ -52,10 +42,12 @@ final class Ticket {
     void refuse();
   }
 
-  Ticket(long millisLeft, Decision decision, long now) {
-    this.arrivedAt = now;
-    this.deadline = now + millisLeft;
+  Ticket(long query, Asker asker, long arrivedAt, long deadline, Decision decision) {
+    this.asker = asker;
+    this.arrivedAt = arrivedAt;
+    this.deadline = deadline;
     this.decision = decision;
+    toleratedMillis = Load.toleratedMillis(query, allowedMillis());
   }
 
   /** A site has reported. For the query's worker alone, which need not hold the lock. */
@@ -63,44 +55,31 @@ final class Ticket {
     load = load.worst(reported);
   }
 
-  /**
-   * For the node's window: how short of capacity the nodes that it needs have been. The length of a
-   * queue usually shows that first, but a short queue of very slow work can make a query late too.
-   */
-  double nodePressure(long now) {
-    double byLength = load.queueLength() / TARGET_QUEUE_LENGTH;
-    double byTime = (double) queuedMillis(now) * QUEUED_SHARE / Math.max(1000, allowedMillis());
-    return Math.min(MOST_NODE_PRESSURE, Math.max(byLength, byTime));
+  /** Whether it may still be refused without that being a miss. */
+  boolean isOnTrial(long now) {
+    return !isConfirmed && now - arrivedAt <= Load.TRIAL_MILLIS;
   }
 
-  /**
-   * For its token's window. A costly query on an idle node works but does not wait, and a cheap one
-   * on a busy node waits but hardly works. Only one that does both is holding others up.
-   */
-  double tokenPressure(long now) {
-    return Math.min(queuedMillis(now), load.workedMillis()) / TARGET_COMPETING_MILLIS;
+  boolean isCostly() {
+    return load.workedMillis() > COSTLY_MILLIS;
   }
 
-  /**
-   * For the node's window, once it has finished: a last resort for a queue in the network, which no
-   * worker sees. It is zero until the mean hop takes half of what can be afforded.
-   */
-  double networkPressure(int hops, long now) {
-    double inTransit = now - startedAt - load.queuedMillis() - load.workedMillis();
-    long affordable = (hops + 1L) * Math.max(LEAST_HOP_MILLIS, allowedMillis() / HOP_SHARE);
-    return Math.clamp(2 * inTransit / affordable - 1, 0, MOST_NODE_PRESSURE);
+  /** A costly query on an idle node works but does not wait, and so holds up nobody. */
+  boolean holdsOthersUp(long now) {
+    return isCostly() && 2 * queuedMillis(now) > COSTLY_MILLIS;
   }
 
   /**
    * Whether it has shown that it is not stuck in a queue that it has yet to report. A large query
    * that is being worked on shows that soon, and gains from streaming its rows. Silence shows it
-   * only if few other queries are about.
+   * only if no other queries are about.
    */
-  boolean hasShownItself(boolean isQuiet, long now) {
+  boolean hasShownItself(boolean isAlone, long now) {
     long ran = now - startedAt;
-    return load.workedMillis() > ran / 3
+    boolean isWorking = load.workedMillis() > ran / 3;
+    return (isWorking && isAlone)
         ? ran >= SHORT_TRIAL_MILLIS
-        : ran >= LONG_TRIAL_MILLIS && isQuiet;
+        : (isWorking || isAlone) && ran >= LONG_TRIAL_MILLIS;
   }
 
   /** The time that it has spent waiting for other queries, before and after its start. */

@@ -1,104 +1,124 @@
 package org.peerlog.node.admission;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * How many queries may run at once: a congestion window, as in TCP.
- *
- * <p>Each running query holds a {@link Place}, and reports the <em>pressure</em> that it has met,
- * where 0 is none and 1 is the most that is wanted. It changes the size of the window by about one
- * minus that pressure. So the window doubles in each round while all is well, and settles where the
- * mean pressure is about 1.
- *
- * <p>With hundreds of origins, even one query each may be too many. So the size may fall below
- * zero, and nothing starts until it has grown back. It grows by one each second in any case.
+ * How many of one token's queries may run at once: a congestion window, as in TCP. Each query that
+ * ends cheaply adds a place, so it doubles in each round while all is well. Each that holds others
+ * up takes two away, but one such query at a time is ordinary use, and is free.
  */
 final class Window {
-  private static final double SMALLEST = -2;
   private static final long CONGESTED_MILLIS = 3000;
 
-  /** A part of the window that is no longer used fades away in about this time. */
-  private static final double MEMORY_MILLIS = 5000;
+  /** Queries that come within this time of the first that had to wait are a burst. */
+  private static final long BURST_MILLIS = 300;
 
-  /**
-   * Among more queries than this, each takes away less, so that a round of them divides the window
-   * by their pressure and does not shut it.
-   */
-  private static final double SMALL_COMPANY = 6;
+  /** So a window stays open until a third of its queries are costly, or are falsely said to be. */
+  private static final int PLACES_LOST = 2;
+
+  private static final int FEW_WAITING = 8;
+
+  /** How long a cheap query is remembered, and the longest pause after a costly one. */
+  static final long RECENT_MILLIS = 5000;
 
   private final int initial;
   private double size;
   private int running;
+  private int waiting;
+  private long waitingSince;
+  private long lastArrivedAt;
   private long congestedUntil = Long.MIN_VALUE;
-
-  final class Place {
-    /** How many were running once this one had started. */
-    private final int company = running;
-
-    private double pressure;
-    private double taken;
-
-    /** Takes effect at once, since a query under pressure may not end for a long time. */
-    void report(double latest, long now) {
-      pressure = Math.max(pressure, latest);
-      double owed =
-          pressure > 1 ? (pressure - 1) / Math.clamp(company / SMALL_COMPANY, 1, pressure) : 0;
-      if (owed > taken) {
-        size = Math.max(SMALLEST, size - (owed - taken));
-        taken = owed;
-        congestedUntil = hasRoom() ? congestedUntil : now + CONGESTED_MILLIS;
-      }
-    }
-
-    /**
-     * @param hasFinished false for a query that was cut short, which shows no spare capacity
-     */
-    void release(boolean hasFinished) {
-      grow(hasFinished ? Math.max(0, 1 - pressure) : 0, usable());
-      running--;
-    }
-  }
+  private long cheapUntil = Long.MIN_VALUE;
+  private @Nullable Ticket free;
 
   Window(int initial) {
     this.initial = initial;
     this.size = initial;
   }
 
+  void arrive(long now) {
+    waitingSince = waiting == 0 && !isCongested(now) ? now : waitingSince;
+    lastArrivedAt = now;
+    waiting++;
+  }
+
+  void giveUp() {
+    waiting--;
+  }
+
   boolean hasRoom() {
-    return running < size;
+    return running + 1 <= size;
   }
 
-  Place take() {
+  void start() {
+    waiting--;
     running++;
-    return new Place();
   }
 
-  void pass(long millis) {
-    grow(millis / 1000.0, initial + running);
-    size -= Math.max(0, size - usable()) * Math.min(1, millis / MEMORY_MILLIS);
+  /** Takes effect at once, since a query that holds others up may not end for a long time. */
+  void review(Ticket ticket, long now) {
+    if (isOutgrown() ? ticket.isCostly() : ticket.holdsOthersUp(now)) {
+      free = free == null ? ticket : free;
+      if (isOutgrown() || !ticket.equals(free)) {
+        charge(ticket, now);
+      }
+    }
+  }
+
+  void charge(Ticket ticket, long now) {
+    if (!ticket.isCharged) {
+      ticket.isCharged = true;
+      size = Math.max(Math.min(1, size), size - PLACES_LOST);
+    }
+    congestedUntil = Math.max(congestedUntil, now + CONGESTED_MILLIS);
   }
 
   /**
-   * Whether pressure has lately left it without room. A window that is merely full, as it may be
-   * after a start or when the network has become slower, is not congested.
+   * Follow this with {@link #leave}. Even one costly query at a time can fill a small origin, so a
+   * flood of nothing else pauses after each, for twice as long as it ran.
+   *
+   * @param hasNeighbours whether any token here has had a cheap query of late
    */
+  void finish(Ticket ticket, boolean hasNeighbours, long now) {
+    if (!ticket.isCostly()) {
+      cheapUntil = now + RECENT_MILLIS;
+      // It stays near what is in use, since success with a few queries says nothing about many.
+      size = Math.min(size + 1, initial + 2 * running);
+    } else if (isOutgrown() && now > cheapUntil && hasNeighbours) {
+      size = 0;
+      congestedUntil = now + Math.min(2 * (now - ticket.startedAt), RECENT_MILLIS);
+    }
+  }
+
+  void leave(Ticket ticket) {
+    running--;
+    free = ticket.equals(free) ? null : free;
+  }
+
+  /** Queries that only wait, as for a distant peer, must not keep the next out for long. */
+  void pass(long millis, long now) {
+    if (!isCongested(now) && size < running + 1 + (running == 0 ? initial : 0)) {
+      size += Math.min(initial, size + 0.5) * millis / 1000.0;
+    }
+  }
+
+  /** A window that is merely full, as it may be after a start, is not congested. */
   boolean isCongested(long now) {
     return now < congestedUntil;
   }
 
-  /** Whether a new window would be no different. */
+  /** Whether a waiting query came too late to be part of a burst. */
+  boolean isAfterBurst(Ticket ticket) {
+    return ticket.arrivedAt > waitingSince + BURST_MILLIS;
+  }
+
+  /** Whether many queries wait, and more have kept coming. */
+  boolean isOutgrown() {
+    return waiting > FEW_WAITING && lastArrivedAt > waitingSince + BURST_MILLIS;
+  }
+
+  /** Whether a new window would be no worse. */
   boolean isAtRest() {
-    return running == 0 && size >= initial;
-  }
-
-  double size() {
-    return size;
-  }
-
-  private void grow(double places, int most) {
-    size = Math.max(size, Math.min(size + places, most));
-  }
-
-  /** It stays near what is in use, since success with a few queries says nothing about many. */
-  private int usable() {
-    return initial + 2 * running;
+    return running + waiting == 0 && size >= initial;
   }
 }

@@ -3,13 +3,15 @@ package org.peerlog.node.query;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.node.admission.Admissions;
+import org.peerlog.node.admission.LoadMonitor;
 import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Links;
 import org.slf4j.Logger;
@@ -36,7 +38,9 @@ final class Worker implements EngineHost, Jobs.Job {
 
   private final Links links;
   private final Engine engine;
-  private final Ticked ticked;
+  private final LoadMonitor monitor;
+  private final Admissions admissions;
+  private final @Nullable LongSupplier sites;
   private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(System::nanoTime);
   private final Jobs.Waker waker;
   private volatile boolean running = true;
@@ -45,14 +49,21 @@ final class Worker implements EngineHost, Jobs.Job {
 
   private volatile boolean isTicking;
 
-  /** Something that must be told, during this worker's turns, that time has passed. */
-  record Ticked(Runnable tick, BooleanSupplier needsTicks) {
-    static final Ticked NOTHING = new Ticked(() -> {}, () -> false);
-  }
-
-  Worker(int number, SiteContext context, Links links, Jobs jobs, Ticked ticked) {
+  /**
+   * @param sites for the one worker that tells admission that time has passed: how many queries
+   *     have tables on this node
+   */
+  Worker(
+      int number,
+      SiteContext context,
+      Links links,
+      Jobs jobs,
+      Admissions admissions,
+      @Nullable LongSupplier sites) {
+    this.monitor = admissions.newMonitor(context.node());
     this.links = links;
-    this.ticked = ticked;
+    this.admissions = admissions;
+    this.sites = sites;
     this.engine = new Engine(context, this);
     this.waker = jobs.add("query-" + number, this);
   }
@@ -76,6 +87,11 @@ final class Worker implements EngineHost, Jobs.Job {
   void submit(int node, Consumer<Engine> event) {
     events.add(node, event);
     waker.wake();
+  }
+
+  /** Only for this worker's events. */
+  LoadMonitor monitor() {
+    return monitor;
   }
 
   /** As of the last turn. */
@@ -105,15 +121,23 @@ final class Worker implements EngineHost, Jobs.Job {
 
   private long work() {
     long start = System.nanoTime();
-    long now;
+    long now = start;
     boolean isIdle;
     do {
+      long began = now;
       events.takeRound(this::guarded);
-      guarded(Engine::work);
       now = System.nanoTime();
+      long worksUntil = now + (now - began) / Engine.EVENT_TIME_PER_WORK;
+      do {
+        guarded(Engine::work);
+        now = System.nanoTime();
+      } while (now - worksUntil < 0 && engine.hasWork());
       if (now - nextTick >= 0) {
         nextTick = now + TICK_NANOS;
-        ticked.tick.run();
+        monitor.measured(engine.backlogMillis(), nowMillis());
+        if (sites != null) {
+          admissions.tick(sites.getAsLong());
+        }
       }
       isIdle = !engine.hasWork() && events.isEmpty();
     } while (!isIdle && now - start < TURN_NANOS);
@@ -123,7 +147,7 @@ final class Worker implements EngineHost, Jobs.Job {
       return now;
     }
     isTicking = false; // Set first, so that a query that arrives during the check wakes us.
-    isTicking = ticked.needsTicks.getAsBoolean();
+    isTicking = sites != null && admissions.needsTicks();
     long wakesAt = TimeUnit.MILLISECONDS.toNanos(engine.wakesAt());
     return Math.min(wakesAt, isTicking ? nextTick : now + LONGEST_SLEEP_NANOS);
   }
@@ -139,6 +163,11 @@ final class Worker implements EngineHost, Jobs.Job {
   @Override
   public Links links() {
     return links;
+  }
+
+  @Override
+  public void sending(byte[] frame) {
+    monitor.sending(frame, engine.backlogMillis(), nowMillis());
   }
 
   @Override
@@ -179,6 +208,7 @@ final class Worker implements EngineHost, Jobs.Job {
           case ORIGIN_UNKNOWN -> "its origin is not in the directory of node";
           case TOO_BIG -> "it ran out of memory at peer";
           case NODE_FULL -> "other requests needed its memory at peer";
+          case BACKLOG, OVER_SHARE -> "its queue has been long for this many ms:";
           case INTERNAL_ERROR -> "it met a bug at peer";
         },
         fault.subject());

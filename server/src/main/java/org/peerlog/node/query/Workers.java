@@ -3,9 +3,11 @@ package org.peerlog.node.query;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.peerlog.directory.Directory;
@@ -72,24 +74,18 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             EngineLimits.usual(settings.fewNodes()),
             memory,
             new ExpansionCache(settings.cacheBytes(), SecretSeed.VALUE));
-    for (int i = 0; i < settings.threads(); i++) {
-      workers.add(
-          new Worker(
-              i,
-              context,
-              links,
-              jobs,
-              i == 0
-                  ? new Worker.Ticked(this::tickAdmissions, this::admissionsNeedTicks)
-                  : Worker.Ticked.NOTHING));
-    }
     admissions =
         new Admissions(
             FIRST_QUERIES_PER_THREAD * settings.threads(),
+            new SecureRandom()::nextLong,
             (query, event) -> workerOf(query).submit(event),
             Worker::clockMillis,
             () -> !memory.isCrowded(),
             metrics);
+    LongSupplier sites = () -> total(Engine.Footprint::sites);
+    for (int i = 0; i < settings.threads(); i++) {
+      workers.add(new Worker(i, context, links, jobs, admissions, i == 0 ? sites : null));
+    }
     malformed = Counter.builder("peerlog.query.frames.malformed").register(metrics);
     bundles =
         Counter.builder("peerlog.query.bundles")
@@ -115,25 +111,33 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   @Override
   public void received(int node, byte[] frame) {
     Runnable release = quota.of(node).hold(frame);
-    workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame))
-        .submit(
-            node,
-            engine -> {
-              release.run();
-              try {
-                engine.receive(node, frame);
-                if (Codec.isBundle(frame)) {
-                  bundles.increment();
-                }
-              } catch (MalformedException e) {
-                drop(node, e);
-              }
-            });
+    Worker worker = workerOf(frame.length < Long.BYTES ? 0 : Codec.queryOf(frame));
+    worker.submit(
+        node,
+        engine -> {
+          release.run();
+          try {
+            engine.receive(node, frame);
+            worker.monitor().received(node, frame, worker.nowMillis());
+            if (Codec.isBundle(frame)) {
+              bundles.increment();
+            }
+          } catch (MalformedException e) {
+            drop(node, e);
+          }
+        });
   }
 
   @Override
   public void lost(int node) {
-    workers.forEach(worker -> worker.submit(node, engine -> engine.lost(node)));
+    for (Worker worker : workers) {
+      worker.submit(
+          node,
+          engine -> {
+            worker.monitor().lost(node);
+            engine.lost(node);
+          });
+    }
   }
 
   @Override
@@ -163,14 +167,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   private Worker workerOf(long query) {
     return workers.get(Math.floorMod(query, workers.size()));
-  }
-
-  private void tickAdmissions() {
-    admissions.tick(total(Engine.Footprint::sites));
-  }
-
-  private boolean admissionsNeedTicks() {
-    return admissions.needsTicks();
   }
 
   private long total(ToLongFunction<Engine.Footprint> measure) {

@@ -1,0 +1,166 @@
+package org.peerlog.node.admission;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.peerlog.engine.wire.LoadNote;
+
+/**
+ * The backlog that this origin's next query will probably meet: the longest at any node that a
+ * third of its recent queries needed. Most origins ask too seldom to hear from those nodes in time,
+ * so each passes on what it has heard at first hand, in the {@link LoadNote} of every frame.
+ *
+ * <p>Invariant: a node's backlog is believed only from that node, or from three others that each
+ * say that they heard it there. So a member can't speak for another's node, and a lie about its own
+ * keeps queries from starting only if they are likely to need it.
+ */
+final class Forecast {
+  private static final int RECENT_QUERIES = 48;
+
+  /** A node is often needed if a quarter of the recent queries needed it, and this many more. */
+  private static final int BY_CHANCE = 4;
+
+  /** An origin that has had fewer queries takes the witnesses' word that a node is often needed. */
+  private static final int FEW_QUERIES = 12;
+
+  private static final int WITNESSES = 3;
+  private static final int MOST_WITNESSES = 9;
+
+  /** A node's own word overrules the witnesses, and is passed on, for this long. */
+  private static final long FRESH_MILLIS = 500;
+
+  private static final long LAPSE_MILLIS = 1500;
+
+  /** What was heard is taken to fall by so many milliseconds in each. */
+  private static final double FALL = 0.2;
+
+  private static final long UPDATE_MILLIS = 10;
+
+  private record Word(int node, int backlogMillis, long heardAt) {
+    int millis(long now) {
+      return backlogMillis == 0 ? 0 : (int) Math.max(0, backlogMillis - FALL * (now - heardAt));
+    }
+
+    boolean isFresh(long now) {
+      return now - heardAt <= FRESH_MILLIS;
+    }
+
+    boolean hasLapsed(long now) {
+      return now - heardAt > (backlogMillis > 0 ? LAPSE_MILLIS : FRESH_MILLIS);
+    }
+  }
+
+  private static final Word NOTHING = new Word(0, 0, 0);
+
+  private final Deque<IntSet> recent = new ArrayDeque<>();
+  private final Int2IntOpenHashMap queriesByNode = new Int2IntOpenHashMap();
+
+  /** Both by the node that spoke. */
+  private final Int2ObjectMap<Word> ownWords = new Int2ObjectLinkedOpenHashMap<>();
+
+  private final Int2ObjectLinkedOpenHashMap<Word> hearsay = new Int2ObjectLinkedOpenHashMap<>();
+
+  private volatile boolean isSilent = true;
+  private volatile Word toTell = NOTHING;
+  private volatile long expectedMillis;
+  private volatile long updatedAt = Long.MIN_VALUE;
+  private volatile long calmAt;
+
+  /** One of this origin's queries has ended, after it had needed these nodes. */
+  synchronized void needed(IntSet nodes) {
+    recent.add(nodes);
+    nodes.forEach(node -> queriesByNode.addTo(node, 1));
+    if (recent.size() > RECENT_QUERIES) {
+      recent.remove().forEach(node -> queriesByNode.addTo(node, -1));
+    }
+  }
+
+  /** Takes no lock while no node has a backlog. */
+  void hear(int sender, LoadNote note, long now) {
+    if (isSilent && note.ownMillis() + note.heardMillis() == 0) {
+      return;
+    }
+    synchronized (this) {
+      isSilent = false;
+      if (note.ownMillis() > 0 || isSaidToBeFull(sender)) {
+        ownWords.put(sender, new Word(sender, note.ownMillis(), now));
+      }
+      if (note.heardMillis() > 0 && note.heardOf() != sender) {
+        hearsay.putAndMoveToLast(sender, new Word(note.heardOf(), note.heardMillis(), now));
+        if (hearsay.size() > MOST_WITNESSES) {
+          hearsay.removeFirst();
+        }
+      }
+      update(now);
+    }
+  }
+
+  /** What to say in a frame, from a worker that has this backlog. */
+  LoadNote note(int ownMillis, long now) {
+    Word word = toTell;
+    return new LoadNote(ownMillis, word.node, word.isFresh(now) ? word.millis(now) : 0);
+  }
+
+  long millis(long now) {
+    if (!isSilent && now >= updatedAt + UPDATE_MILLIS) {
+      update(now);
+    }
+    return expectedMillis;
+  }
+
+  /** The last time that no backlog was expected, if one is now. */
+  long calmAt() {
+    return calmAt;
+  }
+
+  private synchronized void update(long now) {
+    if (now < updatedAt + UPDATE_MILLIS) {
+      return;
+    }
+    updatedAt = now;
+    ownWords.values().removeIf(word -> word.hasLapsed(now));
+    hearsay.values().removeIf(word -> word.hasLapsed(now));
+    long longest = 0;
+    Word fullest = NOTHING;
+    for (Word word : ownWords.values()) {
+      if (isOftenNeeded(word.node)) {
+        longest = Math.max(longest, word.millis(now));
+        fullest = word.isFresh(now) && word.millis(now) > fullest.millis(now) ? word : fullest;
+      }
+    }
+    for (Word word : hearsay.values()) {
+      boolean isOverruled = ownWords.get(word.node) instanceof Word own && own.isFresh(now);
+      if (!isOverruled && (recent.size() < FEW_QUERIES || isOftenNeeded(word.node))) {
+        longest = Math.max(longest, witnessedMillis(word.node, now));
+      }
+    }
+    calmAt = expectedMillis == 0 ? now : calmAt;
+    expectedMillis = longest;
+    toTell = fullest;
+    isSilent = ownWords.isEmpty() && hearsay.isEmpty();
+  }
+
+  private boolean isSaidToBeFull(int node) {
+    return (ownWords.get(node) instanceof Word last && last.backlogMillis > 0)
+        || hearsay.values().stream().anyMatch(word -> word.node == node);
+  }
+
+  private boolean isOftenNeeded(int node) {
+    return queriesByNode.get(node) >= BY_CHANCE + recent.size() / 4;
+  }
+
+  /** The most that a majority of the witnesses, and at least three, agree on. */
+  private long witnessedMillis(int node, long now) {
+    long[] said =
+        hearsay.values().stream()
+            .filter(word -> word.node == node)
+            .mapToLong(word -> word.millis(now))
+            .sorted()
+            .toArray();
+    int agreeing = Math.max(WITNESSES, said.length / 2 + 1);
+    return agreeing > said.length ? 0 : said[said.length - agreeing];
+  }
+}

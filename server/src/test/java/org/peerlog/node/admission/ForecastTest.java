@@ -1,0 +1,65 @@
+package org.peerlog.node.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.peerlog.engine.wire.LoadNote;
+
+class ForecastTest {
+  private static final int HUB = 1;
+  private static final int SELDOM_NEEDED = 2;
+  private static final int FULL = 3000;
+
+  private final Forecast forecast = new Forecast();
+  private long now = 1000;
+
+  @BeforeEach
+  void askSome() {
+    for (int query = 0; query < 40; query++) {
+      forecast.needed(query % 4 == 0 ? IntSet.of(SELDOM_NEEDED) : IntSet.of(HUB));
+    }
+  }
+
+  @Test
+  void aHubIsBelievedAboutItselfAndThatIsPassedOnUntilItLapses() {
+    assertThat(hear(HUB, new LoadNote(FULL, 0, 0))).isEqualTo(FULL);
+    assertThat(forecast.note(0, now)).isEqualTo(new LoadNote(0, HUB, FULL));
+    now += 2000;
+    assertThat(forecast.note(0, now).heardMillis()).isZero();
+    assertThat(forecast.millis(now)).isZero();
+  }
+
+  @Test
+  void aNodeThatFewQueriesNeedKeepsNoneFromStarting() {
+    assertThat(hear(SELDOM_NEEDED, new LoadNote(FULL, 0, 0))).isZero();
+    for (int witness = 10; witness < 15; witness++) {
+      assertThat(hear(witness, new LoadNote(0, SELDOM_NEEDED, FULL))).isZero();
+    }
+    assertThat(forecast.note(0, now).heardMillis()).isZero();
+  }
+
+  @Test
+  void twoNodesCannotSpeakForAHubHoweverOftenTheyDoButThreeAreBelieved() {
+    for (int frame = 0; frame < 20; frame++) {
+      assertThat(hear(10 + frame % 2, new LoadNote(0, HUB, FULL))).isZero();
+    }
+    assertThat(hear(12, new LoadNote(0, HUB, 500))).isEqualTo(500);
+    assertThat(forecast.note(0, now).heardMillis()).as("hearsay is not passed on").isZero();
+  }
+
+  @Test
+  void aHubsOwnWordOverrulesWitnesses() {
+    for (int witness = 10; witness < 15; witness++) {
+      hear(witness, new LoadNote(0, HUB, FULL));
+    }
+    assertThat(hear(HUB, new LoadNote(0, 0, 0))).isZero();
+  }
+
+  private long hear(int sender, LoadNote note) {
+    now += 20;
+    forecast.hear(sender, note, now);
+    return forecast.millis(now);
+  }
+}

@@ -1,0 +1,47 @@
+package org.peerlog.node.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LinkDelayTest {
+  private final LinkDelay link = new LinkDelay();
+
+  /** By the sender's clock, which wraps around during each test. */
+  private long sentAt = 62_000;
+
+  @BeforeEach
+  void learnTheUsualDelay() {
+    assertThat(longestBacklog(3000, _ -> 1)).isZero();
+  }
+
+  @Test
+  void aQueueThatLastsIsABacklogUntilItDrains() {
+    assertThat(longestBacklog(1000, _ -> 150)).isGreaterThan(500);
+    assertThat(longestBacklog(1000, _ -> 1)).isZero();
+  }
+
+  @Test
+  void framesThatWaitForALostPacketAreNot() {
+    long resentAt = sentAt + 1500;
+    assertThat(longestBacklog(3000, sent -> Math.max(1, resentAt - sent))).isZero();
+  }
+
+  @Test
+  void aSlightlyLongerRouteIsNotAndAMuchLongerOneIsSoonUsual() {
+    assertThat(longestBacklog(1000, _ -> 45)).isZero();
+    longestBacklog(20_000, _ -> 300);
+    assertThat(longestBacklog(1000, _ -> 300)).isZero();
+  }
+
+  private int longestBacklog(long millis, LongUnaryOperator delay) {
+    int longest = 0;
+    for (long end = sentAt + millis; sentAt < end; sentAt += 10) {
+      long arrivedAt = sentAt + delay.applyAsLong(sentAt) - 777_777;
+      longest = Math.max(longest, link.backlogMillis((short) sentAt, arrivedAt));
+    }
+    return longest;
+  }
+}
