@@ -38,6 +38,8 @@ public final class Engine {
    */
   public static final int EVENT_TIME_PER_WORK = 3;
 
+  private static final long DEFERRED_WAKE_MILLIS = 50;
+
   private final SiteContext context;
   private final EngineHost host;
   private final CoordinatorContext coordinatorContext = new Context();
@@ -69,9 +71,7 @@ public final class Engine {
    */
   public void ask(long query, Question question, AnswerListener listener) {
     var coordinator = new QueryCoordinator(coordinatorContext, query, question, listener);
-    ownQueries.put(
-        query,
-        new OwnQuery(coordinator, timers.newTimer(() -> advance(query, QueryCoordinator::wake))));
+    ownQueries.put(query, new OwnQuery(coordinator, timers.newTimer(() -> wake(query))));
     advance(query, QueryCoordinator::startAttempt);
     drainLoopback();
   }
@@ -170,8 +170,13 @@ public final class Engine {
       case Message.Poll poll -> answer(node, poll);
       case Message.Serving serving ->
           advance(serving.query(), coordinator -> coordinator.receive(serving));
-      case Message.Report report ->
-          toCoordinator(node, report, coordinator -> coordinator.receive(node, report, bytes));
+      case Message.Report report -> {
+        Runnable apply =
+            () -> toCoordinator(node, report, origin -> origin.receive(node, report, bytes));
+        if (node == context.node() || !sites.defer(report, bytes, apply)) {
+          apply.run();
+        }
+      }
       case Message.Fault fault -> {
         if (ownQueries.containsKey(fault.query()) || !sites.passOn(node, fault)) {
           toCoordinator(node, fault, coordinator -> coordinator.receive(node, fault));
@@ -196,6 +201,16 @@ public final class Engine {
     } else {
       // That attempt is over, and the sender may not have been told.
       coordinatorContext.send(node, new Message.Finish(message.query(), message.attempt()));
+    }
+  }
+
+  /** While reports wait, a round of the relay would be part empty, and a stall is no fault. */
+  private void wake(long query) {
+    if (ownQueries.get(query) instanceof OwnQuery own
+        && sites.hasDeferredReports(own.coordinator.attemptId())) {
+      own.timer.runNoLaterThan(host.nowMillis() + DEFERRED_WAKE_MILLIS);
+    } else {
+      advance(query, QueryCoordinator::wake);
     }
   }
 

@@ -18,8 +18,8 @@ import org.peerlog.fairness.Usage;
  *       so a member gains nothing by lying about a query's age.
  *   <li><em>Large</em> sites go in the same order, so that of too many some finish. They have as
  *       much time as the small ones, whose sixty hops therefore do not each wait behind them.
- *   <li>The sites of {@linkplain Usage#isHeavy heavy askers} have half as much, however many they
- *       are, and share it as a {@link FairQueue} says.
+ *   <li>The sites of {@linkplain Usage#isHeavy heavy askers} have a quarter as much, however many
+ *       they are, and share it as a {@link FairQueue} says.
  * </ul>
  */
 final class RunQueue {
@@ -27,6 +27,9 @@ final class RunQueue {
 
   /** Recent work that comes to about an eighth of the worker. */
   private static final long HEAVY_MILLIS = 300;
+
+  /** A heavy asker's frames take about as long again, and that time is charged to no lane. */
+  private static final int HEAVY_PRICE = 4;
 
   /** A site is large once it has worked for this long. */
   private static final long LARGE_MILLIS = 20;
@@ -54,7 +57,7 @@ final class RunQueue {
 
   private final Lane small = new Lane(1);
   private final Lane large = new Lane(1);
-  private final Lane heavy = new Lane(2);
+  private final Lane heavy = new Lane(HEAVY_PRICE);
   private final List<Lane> lanes = List.of(small, large, heavy);
 
   private final Usage usage = new Usage(HALF_LIFE_MILLIS);

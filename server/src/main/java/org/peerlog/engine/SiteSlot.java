@@ -1,5 +1,7 @@
 package org.peerlog.engine;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Load;
 import org.peerlog.engine.site.Site;
@@ -66,6 +68,9 @@ final class SiteSlot {
   /** Which part of the run queue pays for its work. Null until it is first queued. */
   RunQueue.@Nullable Lane lane;
 
+  /** At the origin: each applies a report, and waits for the site's turn. */
+  final Queue<Runnable> reports = new ArrayDeque<>(0);
+
   SiteSlot(long query, long attempt, int originNode, Asker asker, long deadline) {
     this.query = query;
     this.attempt = attempt;
@@ -94,6 +99,7 @@ final class SiteSlot {
   }
 
   void closeSite() {
+    reports.clear();
     if (site != null) {
       site.close();
       site = null;

@@ -54,6 +54,12 @@ final class Sites {
   /** Terms are kept both as they came and decoded. */
   private static final long TERMS_EXPANSION = 8;
 
+  /** The most that a report takes once it is decoded, for each byte. */
+  private static final long DECODED_EXPANSION = 4;
+
+  /** How long a turn may spend on the reports that have waited for it. */
+  private static final long REPORTS_MILLIS = 2;
+
   /** What an idle site takes, besides its terms. */
   private static final long SITE_BYTES = 2048;
 
@@ -233,11 +239,24 @@ final class Sites {
   /** Gives one site one slice. */
   void work() {
     long now = host.nowMillis();
-    SiteSlot slot = runQueue.next(now);
-    // A site that was sent only a duplicate has no work, and its report could outlive the query.
-    if (slot == null || !(slot.site instanceof Site site) || !site.hasWork()) {
+    if (!(runQueue.next(now) instanceof SiteSlot slot)) {
       return;
     }
+    while (host.nowMillis() - now < REPORTS_MILLIS
+        && slot.reports.poll() instanceof Runnable report) {
+      report.run();
+    }
+    // A site that was sent only a duplicate has no work, and its report could outlive the query.
+    if (slot.site instanceof Site site && site.hasWork() && !slot.isHeldBack) {
+      work(slot, site);
+    }
+    if (!slot.reports.isEmpty()) {
+      runQueue.add(slot, host.nowMillis());
+    }
+  }
+
+  private void work(SiteSlot slot, Site site) {
+    long now = host.nowMillis();
     try {
       Fuel.runPaidBy(
           new SliceFuel(requireNonNull(slot.memory), site::spendFuel),
@@ -255,6 +274,41 @@ final class Sites {
     if (slot.site != null && site.hasWork()) {
       continueUnlessCongested(slot);
     }
+  }
+
+  /**
+   * Reports are most of an origin's work, so a heavy asker's wait for their turn like any other.
+   *
+   * @return false if the caller should apply this one now
+   */
+  boolean defer(Message.Report report, int bytes, Runnable apply) {
+    long now = host.nowMillis();
+    if (!(find(context.node(), report) instanceof SiteSlot slot
+        && slot.site != null
+        && slot.memory instanceof MemoryAccount memory
+        && runQueue.isHeavy(slot, now))) {
+      return false;
+    }
+    long held = DECODED_EXPANSION * bytes;
+    try {
+      memory.reserve(held);
+      slot.reports.add(
+          () -> {
+            memory.release(held);
+            apply.run();
+          });
+      runQueue.add(slot, now);
+    } catch (MemoryLimitException e) {
+      outOfMemory(slot, e);
+    }
+    return true;
+  }
+
+  /** False once the deadline has come, since the verdict must not wait for them. */
+  boolean hasDeferredReports(long attempt) {
+    return slots.get(attempt) instanceof SiteSlot slot
+        && !slot.reports.isEmpty()
+        && host.nowMillis() < slot.deadline;
   }
 
   /** The origin has spent this long on a query outside its site: on reports, relays and rows. */

@@ -65,13 +65,13 @@ class RunQueueTest {
   }
 
   @Test
-  void aHeavyMembersManySitesAndTokensGetOnlyAThirdOfTheTurnsFromAModestOne() {
-    assertModestGetsTwoThirds(query -> new Asker(1, "token " + query % 20));
+  void aHeavyMembersManySitesAndTokensGetOnlyAFifthOfTheTurnsFromAModestOne() {
+    assertModestGetsFourFifths(query -> new Asker(1, "token " + query % 20));
   }
 
   @Test
   void aNewNameForEachQueryGainsAMemberNothing() {
-    assertModestGetsTwoThirds(query -> new Asker(1, "token " + query));
+    assertModestGetsFourFifths(query -> new Asker(1, "token " + query));
   }
 
   @Test
@@ -97,7 +97,7 @@ class RunQueueTest {
     assertThat(next().criticalPath.load().queuedMillis()).isEqualTo(70);
   }
 
-  private void assertModestGetsTwoThirds(IntFunction<Asker> askers) {
+  private void assertModestGetsFourFifths(IntFunction<Asker> askers) {
     for (int query = 1; query <= 100; query++) {
       queue.countWork(new SiteSlot(query, 0, 0, askers.apply(query), Long.MAX_VALUE), 10, now);
     }
@@ -112,7 +112,7 @@ class RunQueueTest {
       queue.countWork(next, 1, now);
       queue.add(next, now);
     }
-    assertThat(turns).isEqualTo(20);
+    assertThat(turns).isEqualTo(24);
   }
 
   /** At 10 ms each. */

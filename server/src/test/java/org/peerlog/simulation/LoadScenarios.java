@@ -191,6 +191,20 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     return outcome(cluster, others);
   }
 
+  /** The usual load elsewhere, while a member floods the largest audit under ever new names. */
+  Outcome besideFloodOfNames() {
+    LoadedCluster cluster = warm(start());
+    cluster.offer(
+        100,
+        20,
+        () ->
+            cluster.ask(
+                cluster.quietPeer, "name" + cluster.dice.bits(), cluster.mix.largestSubject()));
+    int flooded = cluster.directory.peers().get(cluster.quietPeer).primary();
+    List<LoadedAudit> all = cluster.run(USUAL_LOAD * capacity, 20);
+    return outcome(cluster, all.stream().filter(audit -> !audit.isAt(flooded)).toList());
+  }
+
   /** The usual load, while the busiest origin's two nodes say that they and the hub are full. */
   Outcome besideLiar() {
     LoadedCluster cluster = warm(start());

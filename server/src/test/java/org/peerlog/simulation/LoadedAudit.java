@@ -47,6 +47,10 @@ final class LoadedAudit implements Queries.Client {
                 });
   }
 
+  boolean isAt(int node) {
+    return origin.id == node;
+  }
+
   boolean isOpen() {
     return fate == Fate.OPEN;
   }

@@ -148,6 +148,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
 
   private void turn() {
     long began = nowNanos();
+    monitor.beginTurn(nowMillis());
     while (events.poll() instanceof Consumer<Engine> event) {
       event.accept(engine);
     }
@@ -159,6 +160,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
         break;
       }
     }
+    monitor.endTurn(nowMillis());
     isTurnPlanned = false;
     if (engine.hasWork() || !events.isEmpty()) {
       planTurn();

@@ -12,9 +12,9 @@ final class LinkDelay {
   /** The least difference is kept for once or twice this long, so a longer route is soon usual. */
   private static final long PERIOD_MILLIS = 10_000;
 
-  private static final int JITTER_MILLIS = 50;
+  private static final int JITTER_MILLIS = 100;
   private static final long SAMPLE_MILLIS = 100;
-  private static final int LASTING_SAMPLES = 4;
+  private static final int LASTING_SAMPLES = 3;
 
   /** A query waits in a link's queue at every visit, and in a run queue only at its first. */
   private static final int VISITS = 10;
@@ -28,8 +28,12 @@ final class LinkDelay {
   private long sampledAt;
   private int sampledMillis;
 
-  /** For each frame. Returns the backlog of a run queue that would hold a query up as much. */
-  int backlogMillis(short sentAt, long now) {
+  /**
+   * For each frame. Returns the backlog of a run queue that would hold a query up as much.
+   *
+   * @param unreadMillis how long the frame may have waited only because the worker was in a turn
+   */
+  int backlogMillis(short sentAt, long unreadMillis, long now) {
     short difference = (short) (now - sentAt);
     if (now >= periodEndsAt) {
       least = now - PERIOD_MILLIS >= periodEndsAt ? difference : leastOfPeriod;
@@ -38,7 +42,7 @@ final class LinkDelay {
     }
     least = lesser(least, difference);
     leastOfPeriod = lesser(leastOfPeriod, difference);
-    int millis = (short) (difference - least) - JITTER_MILLIS;
+    int millis = (int) ((short) (difference - least) - unreadMillis - JITTER_MILLIS);
     if (millis <= 0) {
       lateSamples = 0;
     } else if (lateSamples == 0 || now - sampledAt >= SAMPLE_MILLIS) {

@@ -12,10 +12,20 @@ public final class LoadMonitor {
   private final int node;
   private final Forecast forecast;
   private final Int2ObjectMap<LinkDelay> links = new Int2ObjectOpenHashMap<>();
+  private long turnBeganAt;
+  private long lastTurnMillis;
 
   LoadMonitor(int node, Forecast forecast) {
     this.node = node;
     this.forecast = forecast;
+  }
+
+  public void beginTurn(long now) {
+    turnBeganAt = now;
+  }
+
+  public void endTurn(long now) {
+    lastTurnMillis = now - turnBeganAt;
   }
 
   public void sending(byte[] frame, int backlogMillis, long now) {
@@ -26,7 +36,8 @@ public final class LoadMonitor {
   /** For a frame that is known to be well formed. A slow link counts as its sender's backlog. */
   public void received(int sender, byte[] frame, long now) {
     LinkDelay link = links.computeIfAbsent(sender, _ -> new LinkDelay());
-    int linkMillis = link.backlogMillis(LoadNote.clockOf(frame), now);
+    int linkMillis =
+        link.backlogMillis(LoadNote.clockOf(frame), lastTurnMillis + now - turnBeganAt, now);
     forecast.hear(sender, LoadNote.of(frame).plus(linkMillis), now);
   }
 

@@ -123,6 +123,7 @@ final class Worker implements EngineHost, Jobs.Job {
     long start = System.nanoTime();
     long now = start;
     boolean isIdle;
+    monitor.beginTurn(nowMillis());
     do {
       long began = now;
       events.takeRound(this::guarded);
@@ -142,6 +143,7 @@ final class Worker implements EngineHost, Jobs.Job {
       isIdle = !engine.hasWork() && events.isEmpty();
     } while (!isIdle && now - start < TURN_NANOS);
     links.flush();
+    monitor.endTurn(nowMillis());
     footprint = engine.footprint();
     if (!isIdle) {
       return now;

@@ -74,6 +74,14 @@ class AdmissionQueueTest {
     public void refuse() {
       refusals++;
       decidedAt = now;
+      if (running.contains(this) && endsAt - distance - worked > now) {
+        // As at a real node, a query that is withdrawn before its turn costs nothing.
+        busyUntil -= worked;
+        running.remove(this);
+        running.stream()
+            .filter(other -> other.endsAt - other.distance > endsAt - distance)
+            .forEach(other -> other.endsAt -= worked);
+      }
     }
 
     @Override

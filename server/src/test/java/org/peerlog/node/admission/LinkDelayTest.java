@@ -19,7 +19,7 @@ class LinkDelayTest {
 
   @Test
   void aQueueThatLastsIsABacklogUntilItDrains() {
-    assertThat(longestBacklog(1000, _ -> 150)).isGreaterThan(500);
+    assertThat(longestBacklog(1000, _ -> 200)).isGreaterThan(500);
     assertThat(longestBacklog(1000, _ -> 1)).isZero();
   }
 
@@ -40,7 +40,7 @@ class LinkDelayTest {
     int longest = 0;
     for (long end = sentAt + millis; sentAt < end; sentAt += 10) {
       long arrivedAt = sentAt + delay.applyAsLong(sentAt) - 777_777;
-      longest = Math.max(longest, link.backlogMillis((short) sentAt, arrivedAt));
+      longest = Math.max(longest, link.backlogMillis((short) sentAt, 0, arrivedAt));
     }
     return longest;
   }
