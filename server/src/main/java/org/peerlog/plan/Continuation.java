@@ -15,12 +15,14 @@ import org.peerlog.value.Value;
  * in that answer: {@code source(K, Part, Maker), status@Maker(Part, Status)}. The answer can then
  * go to that peer by itself, and need not make a round trip by way of the origin.
  *
+ * @param optional whether the first call's answers also make rows by themselves. Then one that the
+ *     peer has no answer for must still go to the origin.
  * @param width of the first call's answers, whose columns the operands' slots stand for
  * @param binding from such an answer to the second call's binding
  * @param peerColumn the one that names the peer
  */
 public record Continuation(
-    Goal goal, boolean negated, int width, Projection binding, int peerColumn) {
+    Goal goal, boolean negated, boolean optional, int width, Projection binding, int peerColumn) {
   /** Null unless the plan is a query's body that begins with two such calls. */
   public static @Nullable Continuation in(Plan plan) {
     if (!plan.isQueryBody()
@@ -30,7 +32,16 @@ public record Continuation(
         || first.match().comparedColumns().findAny().isPresent()) {
       return null;
     }
-    Step step = plan.roots()[0].next()[0].step();
+    Branch[] next = plan.roots()[0].next();
+    Branch last = next[next.length - 1];
+    Step step = last.step();
+    boolean optional =
+        next.length == 2
+            && step instanceof Step.Call
+            && Projection.toEmit(first.match(), new Branch[] {next[0]}) != null;
+    if ((next.length > 1 && !optional) || last.refuted().length > 0) {
+      return null;
+    }
     Target second =
         step instanceof Step.Call call && call.refinement() == null
             ? call.target()
@@ -55,9 +66,18 @@ public record Continuation(
     return new Continuation(
         goal,
         step instanceof Step.Await,
+        optional,
         first.match().width(),
         new Projection(arguments),
         peerSlot - Plan.BINDING_SLOT);
+  }
+
+  /**
+   * Whether an answer of this peer may be offered to that one. The origin keeps those of its own
+   * that are rows by themselves, so that a peer that has stalled can't hold them back.
+   */
+  public boolean mayOffer(int from, int to, int origin) {
+    return !optional || from != origin || to == origin;
   }
 
   /** The name of the peer to ask about one of the first call's answers. */
@@ -68,7 +88,7 @@ public record Continuation(
   public void writeTo(ByteWriter out) {
     out.putString(goal.relation());
     goal.adornment().writeTo(out);
-    out.putByte(negated ? 1 : 0).putVarint(width).putVarint(peerColumn);
+    out.putByte(negated ? 1 : optional ? 2 : 0).putVarint(width).putVarint(peerColumn);
     for (Operand argument : binding.operands()) {
       if (argument instanceof Operand.Slot(int column)) {
         out.putVarint(column);
@@ -80,7 +100,7 @@ public record Continuation(
 
   public static Continuation readFrom(ByteReader in) {
     var goal = new Goal(in.getName(), Adornment.readFrom(in), Evidence.NONE);
-    boolean negated = in.getByte() != 0;
+    int kind = in.getByte();
     int width = in.getInt(Byte.MAX_VALUE);
     int peerColumn = in.getInt(width - 1);
     List<Operand> arguments = new ArrayList<>();
@@ -88,7 +108,7 @@ public record Continuation(
       int column = in.getInt(width);
       arguments.add(column < width ? new Operand.Slot(column) : new Operand.Constant(constant(in)));
     }
-    return new Continuation(goal, negated, width, new Projection(arguments), peerColumn);
+    return new Continuation(goal, kind == 1, kind == 2, width, new Projection(arguments), peerColumn);
   }
 
   private static Value constant(ByteReader in) {

@@ -92,7 +92,7 @@ public final class Forgeries {
 
   public static Continuation negationOf(Continuation next) {
     return new Continuation(
-        next.goal(), !next.negated(), next.width(), next.binding(), next.peerColumn());
+        next.goal(), !next.negated(), false, next.width(), next.binding(), next.peerColumn());
   }
 
   public static Terms on(Date today, byte[] honest) {

@@ -121,6 +121,8 @@ final class CallRouter implements Router {
     return header.canCarryOffers()
         && !caller.isQueryText()
         && calleeOf(arguments) instanceof Peer to
+        && header.address().continuation() instanceof Continuation continuation
+        && continuation.mayOffer(caller.peer().id(), to.id(), header.address().peer())
         && call(caller, callee, tables.headers().offerAndForward(header), to, tag, arguments.all());
   }
 
@@ -128,7 +130,8 @@ final class CallRouter implements Router {
   public void answer(PeerContext from, CallHeader call, long tag, Row answer) {
     ReturnAddress address = call.address();
     if (address.continuation() instanceof Continuation continuation
-        && directory.peer(continuation.peerIn(answer, peerName)) instanceof Peer to) {
+        && directory.peer(continuation.peerIn(answer, peerName)) instanceof Peer to
+ && continuation.mayOffer(from.id(), to.id(), address.peer())) {
       CallHeader offer = tables.headers().offer(call);
       if (to.id() == from.id()) {
         requireNonNull(subqueries.ofCall(offer, to, to.id())).add(tag, answer);

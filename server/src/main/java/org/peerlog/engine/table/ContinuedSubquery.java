@@ -18,6 +18,7 @@ import org.peerlog.value.Row;
 public final class ContinuedSubquery extends QueuedSubquery {
   private final ReturnAddress address;
   private final boolean isNegated;
+  private final boolean isOptional;
   private final Projection toBinding;
   private final Continuation continuation;
   private final Row ownName;
@@ -29,6 +30,7 @@ public final class ContinuedSubquery extends QueuedSubquery {
     continuation = requireNonNull(address.continuation());
     ownName = Row.of(evaluator.peer().name());
     isNegated = continuation.negated();
+    isOptional = continuation.optional();
     toBinding = continuation.binding();
   }
 
@@ -71,8 +73,9 @@ public final class ContinuedSubquery extends QueuedSubquery {
   @Override
   void run(Request request) {
     GoalTable.Outcome outcome = evaluate(request);
-    if (isNegated && outcome == GoalTable.Outcome.OPEN) {
-      // It could not be decided at once, so the origin makes the call in the ordinary way.
+    boolean isAnswered = outcome == GoalTable.Outcome.COMPLETE;
+    if ((isNegated && outcome == GoalTable.Outcome.OPEN) || (isOptional && !isAnswered)) {
+      // It could not be decided or answered at once, so the origin goes on in the ordinary way.
       Row first = context.keptRow(request.kept);
       context.router.deliver(evaluator.peer(), address, address.inbox(), request.tag, first);
       return;

@@ -1,5 +1,6 @@
 package org.peerlog.engine.table;
 
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.evaluation.Arguments;
@@ -54,7 +55,7 @@ final class JoinTable extends CallTable {
             step.target().traced(),
             continuation);
     if (continuation != null) {
-      context.router.register(plan, new ContinuedAnswers(continuation, branch.next()[0]));
+      context.router.register(plan, new ContinuedAnswers(continuation, branch.next()));
     }
   }
 
@@ -133,12 +134,17 @@ final class JoinTable extends CallTable {
   private final class ContinuedAnswers implements Inbox {
     private final Continuation continuation;
     private final Inbox target;
+
+    /** To the row that the first step's answer makes by itself, if it makes one. */
+    private final @Nullable Projection alone;
+
     private final long digest = header.addressDigest();
     private final Row view = new Row();
 
-    ContinuedAnswers(Continuation continuation, Branch second) {
+    ContinuedAnswers(Continuation continuation, Branch[] next) {
       this.continuation = continuation;
-      this.target = continuationInbox(second);
+      this.target = continuationInbox(next[next.length - 1]);
+      this.alone = next.length > 1 ? Projection.toEmit(onward.match(), new Branch[] {next[0]}) : null;
     }
 
     @Override
@@ -154,6 +160,9 @@ final class JoinTable extends CallTable {
     @Override
     public void answer(long tag, Row answer) {
       seedOf(tag ^ digest);
+      if (alone != null) {
+        context.router.row(alone.apply(answer, view));
+      }
       target.answer(tag ^ digest, answer);
     }
   }

@@ -209,10 +209,39 @@ public final class Planner {
     var context =
         new RuleCompiler.Context(scope, Plan.QUERY, new Plan.Source(0, true), evidence, false);
     Plan plan =
-        anonymous(context, List.of(), List.of(), List.copyOf(query.columns()), query.body());
+        anonymous(context, List.of(), evidence == Evidence.NONE ? alternatives(query) : asIs(query));
     body = plan;
     return plan;
   }
+
+  /**
+   * A body that only names a union of the query's rules is planned as those rules, so that their
+   * rows need no table and their second calls can be continuations. A recursive one needs its table.
+   */
+  private List<Alternative> alternatives(Query query) {
+    if (query.body().size() == 1
+        && query.body().getFirst() instanceof Literal.Atom atom
+        && Scope.isLocal(atom)
+        && atom.arguments().size() == query.columns().size()
+        && scope.own(atom.relation()) instanceof Relation union
+        && union.rules().size() > 1
+        && query.relations().stream()
+            .flatMap(relation -> relation.rules().stream())
+            .flatMap(rule -> rule.body().stream())
+            .noneMatch(each -> each instanceof Literal.Atom used && used.relation().equals(union.name()))) {
+      return union.rules().stream()
+          .map(rule -> new Alternative(rule.head().arguments(), rule.body()))
+          .toList();
+    }
+    return asIs(query);
+  }
+
+  private static List<Alternative> asIs(Query query) {
+    return List.of(new Alternative(List.copyOf(query.columns()), query.body()));
+  }
+
+  /** A rule without a name, whose head is the inputs and then the outputs. */
+  record Alternative(List<Term> head, List<Literal> body) {}
 
   /** Null if there is no such relation of that arity, or if the goal fits none of its modes. */
   public @Nullable Plan plan(Goal goal) {
@@ -295,28 +324,29 @@ public final class Planner {
     return false;
   }
 
-  /** The plan of a rule without a name, whose head is the inputs and then the outputs. */
-  static Plan anonymous(
-      RuleCompiler.Context context,
-      List<? extends Term> inputs,
-      List<Byte> given,
-      List<Term> outputs,
-      List<Literal> body) {
-    List<Term> head = Stream.concat(inputs.stream(), outputs.stream()).toList();
-    check(outputs.size() <= Adornment.MOST_WANTED, "a plan with %s columns", outputs.size());
-    Fuel.spend((long) COLUMN_STEPS * head.size(), PLAN_BYTES);
-    var columns = new byte[head.size()];
+  /**
+   * @param given how each of the inputs is given
+   */
+  static Plan anonymous(RuleCompiler.Context context, List<Byte> given, List<Alternative> rules) {
+    var columns = new byte[rules.getFirst().head.size()];
+    int outputs = columns.length - given.size();
+    check(outputs <= Adornment.MOST_WANTED, "a plan with %s columns", outputs);
+    Fuel.spend((long) COLUMN_STEPS * columns.length, PLAN_BYTES);
     for (int i = 0; i < columns.length; i++) {
-      columns[i] = i < inputs.size() ? given.get(i) : (byte) (i - inputs.size());
+      columns[i] = i < given.size() ? given.get(i) : (byte) (i - given.size());
     }
     var adornment = new Adornment(columns);
-    var steps = new RuleCompiler(context, head, adornment).body(body);
+    List<List<StepTree.Placed>> steps =
+        rules.stream()
+            .map(rule -> new RuleCompiler(context, rule.head, adornment).body(rule.body))
+            .toList();
+    boolean isSelfContained = rules.stream().allMatch(rule -> context.scope().isSelfContained(rule.body));
     return new Plan(
         StepInterner.of(new Goal(context.relation(), adornment, context.evidence())),
         context.source(),
-        context.scope().isSelfContained(body),
+        isSelfContained,
         false,
-        !context.scope().isSelfContained(body),
-        StepTree.of(List.of(steps), inputs.size()));
+        !isSelfContained,
+        StepTree.of(steps, given.size()));
   }
 }

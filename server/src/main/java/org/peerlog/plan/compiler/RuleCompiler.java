@@ -374,10 +374,8 @@ final class RuleCompiler {
       List<Literal> body) {
     return Planner.anonymous(
         new Context(context.scope(), context.relation(), source, Evidence.NONE, true),
-        inputs,
         given,
-        outputs,
-        body);
+        List.of(new Planner.Alternative(Stream.concat(inputs.stream(), outputs.stream()).toList(), body)));
   }
 
   private void add(Step step) {
