@@ -4,8 +4,6 @@ import { parse, stringify } from "../api/json.js";
 import { Day, Decimal } from "../api/values.js";
 
 const FORMAT = "peerlog-audit-record/2";
-/** It has neither `today` nor `parameters`. */
-const FIRST_FORMAT = "peerlog-audit-record/1";
 const UTF_8 = new TextEncoder();
 
 export async function toRecord({ peer, question, askedAt, verdict, columns, rows }) {
@@ -42,8 +40,7 @@ export async function readRecord(text) {
   let actual;
   try {
     record = parse(text);
-    if (record.format === FIRST_FORMAT) record = { ...record, today: null, parameters: {} };
-    if ([FORMAT, FIRST_FORMAT].includes(record.format)) actual = await digest(record);
+    if (record.format === FORMAT) actual = await digest(record);
   } catch (cause) {
     throw new Error("It is not an audit record, or it is damaged.", { cause });
   }
@@ -57,7 +54,7 @@ async function digest(record) {
   const { format, peer, query, asked_at, status, missing, versions, columns, rows } = record;
   const lines = [
     line([format, peer, query, asked_at, status, ...(record.form ? [record.form] : [])]),
-    ...(format === FORMAT ? [line([new Day(record.today), ...byName(record.parameters)])] : []),
+    line([new Day(record.today), ...byName(record.parameters)]),
     line(missing.flatMap((each) => [each.peer, each.reason])),
     line(byName(versions)),
     line(columns),

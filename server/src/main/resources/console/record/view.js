@@ -94,8 +94,7 @@ function describe(record, isLive) {
     status === "complete"
       ? notice("good", "Complete.", facts)
       : notice("warning", "Incomplete.", facts, missingList(missing)),
-    today &&
-      !asked_at.startsWith(today) &&
+    !asked_at.startsWith(today) &&
       notice("warning", "Asked for another day.", `Its rules took today to be ${visible(today)}.`),
     h("pre.query", {}, query.split("\n").map(visible).join("\n")),
   ];

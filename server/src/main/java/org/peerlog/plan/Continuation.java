@@ -108,7 +108,8 @@ public record Continuation(
       int column = in.getInt(width);
       arguments.add(column < width ? new Operand.Slot(column) : new Operand.Constant(constant(in)));
     }
-    return new Continuation(goal, kind == 1, kind == 2, width, new Projection(arguments), peerColumn);
+    return new Continuation(
+        goal, kind == 1, kind == 2, width, new Projection(arguments), peerColumn);
   }
 
   private static Value constant(ByteReader in) {

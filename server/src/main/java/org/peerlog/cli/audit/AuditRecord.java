@@ -33,7 +33,6 @@ import org.peerlog.config.TextFiles;
  * signature: only asking again shows that the rows are true.
  *
  * @param form null for a query. For a form, the query is empty.
- * @param today null in a record of the first format, which is older than dates and parameters
  */
 public record AuditRecord(
     String peer,
@@ -41,13 +40,12 @@ public record AuditRecord(
     @Nullable String form,
     Map<String, Object> parameters,
     String askedAt,
-    @Nullable LocalDate today,
+    LocalDate today,
     String status,
     List<Verdict.Missing> missing,
     Map<String, Long> versions,
     List<String> columns,
     List<List<Object>> rows) {
-  static final String FIRST_FORMAT = "peerlog-audit-record/1";
   static final String FORMAT = "peerlog-audit-record/2";
 
   public static AuditRecord of(String peer, Query query, Instant askedAt, Answer answer) {
@@ -58,7 +56,7 @@ public record AuditRecord(
         query.form(),
         query.parameters(),
         askedAt.truncatedTo(ChronoUnit.MILLIS).toString(),
-        verdict.today(),
+        Objects.requireNonNull(verdict.today()),
         verdict.isComplete() ? "complete" : "incomplete",
         verdict.missing(),
         verdict.versions(),
@@ -73,10 +71,6 @@ public record AuditRecord(
 
   public void write(Path file) throws IOException {
     TextFiles.replace(file, RecordJson.print(this));
-  }
-
-  String format() {
-    return today == null ? FIRST_FORMAT : FORMAT;
   }
 
   /** The query that gives this answer again. */
@@ -96,7 +90,7 @@ public record AuditRecord(
 
   /** An asker chooses {@code today} freely, and an earlier one makes expired certificates valid. */
   String warningOfDate() {
-    return today == null || askedAt.startsWith(today.toString())
+    return askedAt.startsWith(today.toString())
         ? ""
         : "\nWARNING: it was asked at %s, but as if the date were %s."
             .formatted(Screen.harmless(askedAt), today);
@@ -113,10 +107,8 @@ public record AuditRecord(
   String digest() {
     MessageDigest sha = sha256();
     sha.update(
-        line(Stream.of(format(), peer, query, askedAt, status, form).filter(Objects::nonNull)));
-    if (today != null) {
-      sha.update(line(Stream.concat(Stream.of(today), byName(parameters))));
-    }
+        line(Stream.of(FORMAT, peer, query, askedAt, status, form).filter(Objects::nonNull)));
+    sha.update(line(Stream.concat(Stream.of(today), byName(parameters))));
     sha.update(line(missing.stream().flatMap(m -> Stream.of(m.peer(), m.reason()))));
     sha.update(line(byName(versions)));
     sha.update(line(columns.stream()));

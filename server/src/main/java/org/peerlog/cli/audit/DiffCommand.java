@@ -45,7 +45,7 @@ public final class DiffCommand implements Callable<Integer> {
                 Screen.count(difference.added().size(), "row"),
                 difference.removed().size(),
                 changedPeers(before, after)));
-    if (before.today() != null && after.today() != null && !before.today().equals(after.today())) {
+    if (!before.today().equals(after.today())) {
       Screen.note("`today` was %s, and then %s.".formatted(before.today(), after.today()));
     }
     if (!before.question().equals(after.question())

@@ -26,17 +26,15 @@ final class RecordJson {
 
   static String print(AuditRecord record) throws JsonProcessingException {
     var fields = new LinkedHashMap<String, Object>();
-    fields.put("format", record.format());
+    fields.put("format", AuditRecord.FORMAT);
     fields.put("peer", record.peer());
     fields.put("query", record.query());
     if (record.form() != null) {
       fields.put("form", record.form());
     }
     fields.put("asked_at", record.askedAt());
-    if (record.today() != null) {
-      fields.put("today", record.today().toString());
-      fields.put("parameters", new TreeMap<>(record.parameters()));
-    }
+    fields.put("today", record.today().toString());
+    fields.put("parameters", new TreeMap<>(record.parameters()));
     fields.put("status", record.status());
     fields.put("missing", record.missing());
     fields.put("versions", record.versions());
@@ -61,19 +59,15 @@ final class RecordJson {
     } catch (JsonProcessingException e) {
       throw Failure.badInput(name + " is not valid JSON: " + e.getOriginalMessage());
     }
-    String format = json.path("format").asText();
-    if (!format.equals(AuditRecord.FORMAT) && !format.equals(AuditRecord.FIRST_FORMAT)) {
+    if (!json.path("format").asText().equals(AuditRecord.FORMAT)) {
       throw Failure.badInput(
           name + " is not an audit record; `peerlog query --record FILE` makes one");
     }
     var versions = new TreeMap<String, Long>();
     json.path("versions").forEachEntry((peer, version) -> versions.put(peer, version.asLong()));
     var parameters = new TreeMap<String, Object>();
-    LocalDate today = null;
-    if (format.equals(AuditRecord.FORMAT)) {
-      json.path("parameters").forEachEntry((key, value) -> parameters.put(key, value(name, value)));
-      today = (LocalDate) value(name, JSON.createObjectNode().set("date", json.path("today")));
-    }
+    json.path("parameters").forEachEntry((key, value) -> parameters.put(key, value(name, value)));
+    var today = (LocalDate) value(name, JSON.createObjectNode().set("date", json.path("today")));
     var record =
         new AuditRecord(
             json.path("peer").asText(),

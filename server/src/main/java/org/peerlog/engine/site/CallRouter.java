@@ -131,7 +131,7 @@ final class CallRouter implements Router {
     ReturnAddress address = call.address();
     if (address.continuation() instanceof Continuation continuation
         && directory.peer(continuation.peerIn(answer, peerName)) instanceof Peer to
- && continuation.mayOffer(from.id(), to.id(), address.peer())) {
+        && continuation.mayOffer(from.id(), to.id(), address.peer())) {
       CallHeader offer = tables.headers().offer(call);
       if (to.id() == from.id()) {
         requireNonNull(subqueries.ofCall(offer, to, to.id())).add(tag, answer);

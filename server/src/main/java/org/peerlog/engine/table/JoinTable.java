@@ -144,7 +144,8 @@ final class JoinTable extends CallTable {
     ContinuedAnswers(Continuation continuation, Branch[] next) {
       this.continuation = continuation;
       this.target = continuationInbox(next[next.length - 1]);
-      this.alone = next.length > 1 ? Projection.toEmit(onward.match(), new Branch[] {next[0]}) : null;
+      this.alone =
+          next.length > 1 ? Projection.toEmit(onward.match(), new Branch[] {next[0]}) : null;
     }
 
     @Override

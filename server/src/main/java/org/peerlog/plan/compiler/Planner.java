@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
@@ -209,14 +208,16 @@ public final class Planner {
     var context =
         new RuleCompiler.Context(scope, Plan.QUERY, new Plan.Source(0, true), evidence, false);
     Plan plan =
-        anonymous(context, List.of(), evidence == Evidence.NONE ? alternatives(query) : asIs(query));
+        anonymous(
+            context, List.of(), evidence == Evidence.NONE ? alternatives(query) : asIs(query));
     body = plan;
     return plan;
   }
 
   /**
    * A body that only names a union of the query's rules is planned as those rules, so that their
-   * rows need no table and their second calls can be continuations. A recursive one needs its table.
+   * rows need no table and their second calls can be continuations. A recursive one needs its
+   * table.
    */
   private List<Alternative> alternatives(Query query) {
     if (query.body().size() == 1
@@ -228,7 +229,9 @@ public final class Planner {
         && query.relations().stream()
             .flatMap(relation -> relation.rules().stream())
             .flatMap(rule -> rule.body().stream())
-            .noneMatch(each -> each instanceof Literal.Atom used && used.relation().equals(union.name()))) {
+            .noneMatch(
+                each ->
+                    each instanceof Literal.Atom used && used.relation().equals(union.name()))) {
       return union.rules().stream()
           .map(rule -> new Alternative(rule.head().arguments(), rule.body()))
           .toList();
@@ -340,7 +343,8 @@ public final class Planner {
         rules.stream()
             .map(rule -> new RuleCompiler(context, rule.head, adornment).body(rule.body))
             .toList();
-    boolean isSelfContained = rules.stream().allMatch(rule -> context.scope().isSelfContained(rule.body));
+    boolean isSelfContained =
+        rules.stream().allMatch(rule -> context.scope().isSelfContained(rule.body));
     return new Plan(
         StepInterner.of(new Goal(context.relation(), adornment, context.evidence())),
         context.source(),

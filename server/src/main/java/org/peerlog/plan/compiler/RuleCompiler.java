@@ -375,7 +375,9 @@ final class RuleCompiler {
     return Planner.anonymous(
         new Context(context.scope(), context.relation(), source, Evidence.NONE, true),
         given,
-        List.of(new Planner.Alternative(Stream.concat(inputs.stream(), outputs.stream()).toList(), body)));
+        List.of(
+            new Planner.Alternative(
+                Stream.concat(inputs.stream(), outputs.stream()).toList(), body)));
   }
 
   private void add(Step step) {

@@ -22,7 +22,7 @@ class AuditRecordTest {
           null,
           Map.of(),
           "2027-01-04T00:00:00.000Z",
-          null,
+          LocalDate.of(2027, 1, 4),
           "complete",
           List.of(),
           Map.of("a", 1L),
@@ -44,7 +44,7 @@ class AuditRecordTest {
           List.of(List.of(new BigDecimal("0.00000001")), List.of(LocalDate.of(2027, 3, 1))));
 
   @Test
-  void theSecondFormatCoversTheDateAndTheParameters() throws Exception {
+  void theDigestCoversTheDateAndTheParameters() throws Exception {
     String lines =
         """
         t22:peerlog-audit-record/2t1:at12:?- p(X, $n).t24:2027-01-04T00:00:00.000Zt8:complete
@@ -72,7 +72,8 @@ class AuditRecordTest {
   void theDigestIsOverTheDocumentedLines() throws Exception {
     String lines =
         """
-        t22:peerlog-audit-record/1t1:at11:?- p(X, Y).t24:2027-01-04T00:00:00.000Zt8:complete
+        t22:peerlog-audit-record/2t1:at11:?- p(X, Y).t24:2027-01-04T00:00:00.000Zt8:complete
+        d2027-01-04;
 
         t1:ai1;
         t1:Xt1:Y
