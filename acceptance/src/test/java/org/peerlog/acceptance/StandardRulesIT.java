@@ -68,6 +68,7 @@ class StandardRulesIT {
         maker
             .add("part", "hollow")
             .add("certificate", "hollow", "AS9100", "2099-01-01")
+            .add("bom", "hollow", "hollow", "b", 1)
             .add("bom", "HOLLOW", "bare", "b", 1)
             .add("certificate", "revoked", "AS9100", "2099-01-01", "2026-01-01")
             .add("revoked", "revoked", "AS9100", "2026-06-01")

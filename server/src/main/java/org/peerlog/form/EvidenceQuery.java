@@ -7,7 +7,7 @@ import org.peerlog.value.Value;
  * Extends a query whose rows are parts and their makers, so that it also fetches each one's
  * evidence and the standards that the origin accepts. The first column says which a row is.
  *
- * <p>A part is reported by its buyer, apart from its evidence. So a maker can't hide a part by
+ * <p>A part has a row of its own, apart from its evidence. So a maker's rules can't hide a part by
  * saying nothing, and no negation across peers is needed to notice the silence.
  *
  * @param part the variable of {@code body} that names a part, as {@code maker} names its maker

@@ -6,6 +6,8 @@ import static org.peerlog.form.Evidence.CERTIFIED;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +52,7 @@ public final class Judgement implements Summary {
   /**
    * @param basis the row of evidence that decided the status
    * @param lastDay of the accepted certificates that hold today or follow on without a gap; or of
-   *     the last one, if it has run out
+   *     the last one, if it has run out. It is worked out only for a form with days.
    */
   private record Outcome(Value status, Evidence basis, Value lastDay) {}
 
@@ -188,19 +190,20 @@ public final class Judgement implements Summary {
       String why = all.isEmpty() ? NO_EVIDENCE : "too much evidence to judge";
       return new Outcome(Value.of(why), Evidence.NONE, BLANK);
     }
-    // A maker's own finding comes first, and then the certificate that is nearest to a pass.
-    Evidence best =
-        all.stream()
-            .max(
-                comparing((Evidence each) -> !each.status().equals(CERTIFIED))
-                    .thenComparing(this::isAccepted)
-                    .thenComparing(each -> each.startsBy(today))
-                    .thenComparing(Evidence::until)
-                    .thenComparing(Evidence.STEADY_ORDER))
-            .orElseThrow();
-    Value lastDay = isAccepted(best) && best.startsBy(today) ? lastDay(best, all) : BLANK;
+    Evidence best = all.size() == 1 ? all.getFirst() : Collections.max(all, precedence());
+    boolean hasLastDay = withinDays != null && isAccepted(best) && best.startsBy(today);
+    Value lastDay = hasLastDay ? lastDay(best, all) : BLANK;
     return new Outcome(
         finding(best, all) instanceof String why ? Value.of(why) : CERTIFIED, best, lastDay);
+  }
+
+  /** A maker's own finding counts most, and then the certificate that is nearest to a pass. */
+  private Comparator<Evidence> precedence() {
+    return comparing((Evidence each) -> !each.status().equals(CERTIFIED))
+        .thenComparing(this::isAccepted)
+        .thenComparing(each -> each.startsBy(today))
+        .thenComparing(Evidence::until)
+        .thenComparing(Evidence.STEADY_ORDER);
   }
 
   /** The first thing that is wrong, or null for a pass. */
@@ -212,8 +215,10 @@ public final class Judgement implements Summary {
       return "its maker shows no certificate";
     }
     Value count = Value.of(all.size());
-    if (!all.stream().allMatch(e -> e.count().equals(count) && e.basis().equals(best.basis()))) {
-      return "the evidence conflicts, or only some of it came";
+    for (Evidence each : all) {
+      if (!each.count().equals(count) || !each.basis().equals(best.basis())) {
+        return "the evidence conflicts, or only some of it came";
+      }
     }
     if (!isAccepted(best)) {
       return "standard not accepted by %s: %.200s".formatted(origin, best.standard());

@@ -112,6 +112,9 @@ final class QuantityTotals implements Summary {
     if (soFar == null || times == null || !(each instanceof Numeric quantity)) {
       return null;
     }
+    if (quantity.toBigDecimal().signum() < 0) {
+      return null; // Or one supplier could cancel what another's bill needs.
+    }
     BigDecimal more = times.toBigDecimal().multiply(quantity.toBigDecimal());
     return Numeric.exactly(
         soFar.toBigDecimal().add(more.setScale(Numeric.MAX_PLACES, RoundingMode.HALF_EVEN)));
@@ -121,7 +124,9 @@ final class QuantityTotals implements Summary {
     if (item.unfinishedLines > 0) {
       return Value.of("no total: %.200s contains itself".formatted(loopAbove(item).part));
     }
-    return item.total == null ? Value.of("no total: too large, or not a number") : item.total;
+    return item.total == null
+        ? Value.of("no total: a quantity is negative or too large")
+        : item.total;
   }
 
   /** An unfinished part always has an unfinished assembly, so going up must come round. */

@@ -44,9 +44,15 @@ class QuantityTotalsTest {
   void aTotalThatNoNumberCanHoldIsNotGiven() {
     assertThat(totals("K wing 9000000000000", "wing rib 9000000000000", "rib glue 1"))
         .containsExactly(
-            "glue no total: too large, or not a number",
-            "rib no total: too large, or not a number",
+            "glue no total: a quantity is negative or too large",
+            "rib no total: a quantity is negative or too large",
             "wing 9000000000000");
+  }
+
+  @Test
+  void aNegativeLineCannotCancelAnother() {
+    assertThat(totals("K bolt 10", "K pump 1", "pump bolt -10"))
+        .containsExactly("bolt no total: a quantity is negative or too large", "pump 1");
   }
 
   /** Each line is an assembly, a part and a quantity. */
