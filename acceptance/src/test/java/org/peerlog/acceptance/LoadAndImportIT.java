@@ -94,6 +94,23 @@ class LoadAndImportIT {
   }
 
   @Test
+  void aBillThatCallsItselfIncompleteIsRefusedUnlessForced() throws Exception {
+    Path partial =
+        Files.writeString(
+            folder.resolve("partial.json"),
+            """
+            {"bomFormat": "CycloneDX", "specVersion": "1.6",
+             "metadata": {"component": {"name": "crane", "bom-ref": "c"}},
+             "components": [{"name": "hook"}],
+             "compositions": [{"aggregate": "incomplete", "assemblies": ["c"]}]}
+            """);
+    assertThat(run("a", "import", partial).expect(2).err()).contains("crane", "--force");
+    assertThat(rows("?- bom(crane, P, _, _).")).isEmpty();
+    run("a", "import", partial, "--force").expect(0);
+    assertThat(rows("?- bom(crane, P, _, _).")).containsOnly("[hook]");
+  }
+
+  @Test
   void aNumberThatIsBothMadeAndBoughtKeepsTwoBillsApart() throws Exception {
     importProduct("hinge", "\"components\": [{\"name\": \"steel\"}]");
     String door =

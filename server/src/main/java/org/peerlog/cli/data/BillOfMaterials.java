@@ -2,6 +2,8 @@ package org.peerlog.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toCollection;
+import static org.cyclonedx.model.Composition.Aggregate.COMPLETE;
+import static org.cyclonedx.model.Composition.Aggregate.NOT_SPECIFIED;
 
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
@@ -20,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.cyclonedx.exception.ParseException;
 import org.cyclonedx.model.Bom;
+import org.cyclonedx.model.BomReference;
 import org.cyclonedx.model.Component;
 import org.cyclonedx.model.Composition;
 import org.cyclonedx.model.Dependency;
@@ -47,6 +50,7 @@ final class BillOfMaterials {
   private final Map<String, Item> itemsByReference = new HashMap<>();
   private final Set<List<String>> parts = new LinkedHashSet<>();
   private final Set<String> raw = new LinkedHashSet<>();
+  private final Set<String> partial = new LinkedHashSet<>();
   private final Set<List<String>> outside = new LinkedHashSet<>();
   private final Predicate<String> isMember;
   private final Set<List<Item>> foreignLinks = new LinkedHashSet<>();
@@ -100,7 +104,13 @@ final class BillOfMaterials {
     listed.stream()
         .filter(item -> !reached.contains(item) && inside(item).contains(item))
         .forEach(onLoop -> link(root, onLoop));
-    addUpLinks(name, root, statedEmpty(bom));
+    Set<Item> doubted =
+        composedAs(bom, aggregate -> aggregate != COMPLETE && aggregate != NOT_SPECIFIED);
+    doubted.stream()
+        .filter(
+            item -> item.equals(root) || (item.maker.equals(owner) && contents.containsKey(item)))
+        .forEach(item -> partial.add(item.id));
+    addUpLinks(name, root, statedEmpty(bom, doubted));
   }
 
   /** All that goes into a component, at any depth. */
@@ -118,19 +128,29 @@ final class BillOfMaterials {
    * "unknown". "None" takes an entry in {@code dependencies} or a complete composition, and no
    * composition that casts doubt on it.
    */
-  private Set<Item> statedEmpty(Bom bom) {
-    Set<String> stated = new LinkedHashSet<>();
-    Set<String> doubted = new HashSet<>();
-    orEmpty(bom.getDependencies()).forEach(entry -> stated.add(entry.getRef()));
-    for (Composition each : orEmpty(bom.getCompositions())) {
-      Set<String> verdict =
-          each.getAggregate() == Composition.Aggregate.COMPLETE ? stated : doubted;
-      orEmpty(each.getAssemblies()).forEach(assembly -> verdict.add(assembly.getRef()));
-      orEmpty(each.getDependencies()).forEach(user -> verdict.add(user.getRef()));
-    }
+  private Set<Item> statedEmpty(Bom bom, Set<Item> doubted) {
+    Set<Item> stated = items(orEmpty(bom.getDependencies()));
+    stated.addAll(composedAs(bom, aggregate -> aggregate == COMPLETE));
     stated.removeAll(doubted);
-    stated.retainAll(itemsByReference.keySet());
-    return stated.stream().map(itemsByReference::get).collect(toCollection(LinkedHashSet::new));
+    return stated;
+  }
+
+  private Set<Item> composedAs(Bom bom, Predicate<Composition.Aggregate> isWanted) {
+    List<BomReference> references = new ArrayList<>();
+    for (Composition each : orEmpty(bom.getCompositions())) {
+      if (each.getAggregate() != null && isWanted.test(each.getAggregate())) {
+        references.addAll(orEmpty(each.getAssemblies()));
+        references.addAll(orEmpty(each.getDependencies()));
+      }
+    }
+    return items(references);
+  }
+
+  private Set<Item> items(List<? extends BomReference> references) {
+    return references.stream()
+        .map(reference -> itemsByReference.get(reference.getRef()))
+        .filter(Objects::nonNull)
+        .collect(toCollection(LinkedHashSet::new));
   }
 
   /** Rows of {@code (id)}. */
@@ -180,6 +200,11 @@ final class BillOfMaterials {
 
   int foreignLinks() {
     return foreignLinks.size();
+  }
+
+  /** The peer's own assemblies whose bills a document gives, and calls incomplete or unknown. */
+  Set<String> partial() {
+    return partial;
   }
 
   private Item add(Component component, String usualMaker) {

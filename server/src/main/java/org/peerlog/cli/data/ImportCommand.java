@@ -77,6 +77,9 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--dry-run", order = 5, description = "Show the links, and save nothing.")
   boolean dryRun;
 
+  @Option(names = "--force", order = 6, description = "Save a bill that calls itself incomplete.")
+  boolean force;
+
   @Mixin Target target = new Target();
 
   @Override
@@ -90,6 +93,12 @@ public final class ImportCommand implements Callable<Integer> {
     for (Path file : files) {
       Source document = Source.read(file);
       bill.read(document.name(), document.text());
+    }
+    note(
+        "The document calls these bills incomplete, but an audit would take them for whole: %s.",
+        bill.partial().stream());
+    if (!bill.partial().isEmpty() && !force) {
+      throw Failure.badInput("nothing was imported. Complete the bills, or use --force.");
     }
     if (!dryRun) {
       NewPeer.prepare(peer, List.of(partRelation, linkRelation));
