@@ -157,9 +157,10 @@ final class RandomPrograms implements Workload {
   @Override
   public String query() {
     var writer = new RuleWriter(this);
-    return switch (dice.below(6)) {
+    return switch (dice.below(7)) {
       case 0 -> writer.closureQuery();
       case 1, 2 -> writer.joinQuery();
+      case 3 -> writer.unionQuery();
       default -> writer.atomQuery();
     };
   }

@@ -106,6 +106,23 @@ final class RuleWriter {
             "?- item(X), N = count { Y : own(X, Y) }.");
   }
 
+  /** A union whose first call makes rows by itself, and with a call at the peer that it names. */
+  String unionQuery() {
+    var head = new Signature("own", List.of(INT, INT, TEXT), ABOVE_ALL);
+    Signature relation =
+        dice.pick(programs.signatures.stream().filter(s -> s.types().contains(TEXT)).toList());
+    String first =
+        call(relation.name() + place(), relation.types().stream().map(this::fresh).toList());
+    String alone = clause(head, List.of(first));
+    String joined = clause(head, List.of(first, atom(upTo(ABOVE_ALL))));
+    List<String> rules = new ArrayList<>(List.of(alone, joined));
+    if (dice.chance(0.4)) {
+      var another = new RuleWriter(programs);
+      rules.add(dice.chance(0.3) ? "own(1, 2, m0)." : another.rule(head));
+    }
+    return String.join("\n", dice.shuffled(rules)) + "\n?- own(X, Y, S).";
+  }
+
   private List<String> body(int stratum) {
     List<String> body = new ArrayList<>();
     for (int left = dice.pick(1, 1, 2, 2, 3); left > 0; left--) {
