@@ -34,3 +34,20 @@ No hostile member's frames were sent to a real node. Reading showed no way to a 
 count for any number of made-up peers, which falls under "A member can exhaust a node" in [SECURITY.md](../SECURITY.md#limits).
 
 Rules that are parsed for an `as_of` query are not charged to it. A hundred queries at a hundred versions of the largest allowed program stopped no node, because admission refused most of them.
+
+## A careless or dishonest supplier
+
+Later, someone who wrote none of [the audit](evidence.md) spent about 15 minutes as a supplier, trying to get a complete audit with no findings for a bad product. That too is a short trial.
+
+| what worked | what we did |
+|---|---|
+| A middle supplier changed its `source` rule to drop an expired part from an honest, deeper maker's bill. The audit was complete and had no findings. | It is stated, with a query that asks every maker directly and finds the part. `StandardRulesIT` runs that query. The audit itself does not, since it walks the bills again from every part. |
+| A bill that named only its own part, or only led round a loop, counted as a bill. | The first is mended. A longer loop is stated, and `quantities` names it. |
+| A negative quantity cancelled another member's demand in `quantities`. | Mended: such a part has no total. |
+| `import` took a bill that called itself incomplete for a whole one. | Mended: it is refused unless forced. |
+| A buyer's rules hid its assemblies from `where-used`. | Stated. |
+| `load` only adds, so a corrected file left the wrong certificate in force. | Stated. |
+| `expiring` counted a renewal to a standard that the buyer accepts and the maker does not. | Stated. |
+| A name with terminal escapes, in CSV that was piped to a terminal, hid the lines after it. | Stated. A table shows them as escapes. |
+
+What is stated is in [the standard rules](../docs/standard-rules.md#what-a-dishonest-supplier-can-still-do). The first is the worst, because it puts an honest member's name on a pass that hides a finding.

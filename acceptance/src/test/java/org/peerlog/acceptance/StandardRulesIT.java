@@ -85,7 +85,8 @@ class StandardRulesIT {
     cluster
         .owner("b")
         .installRules(
-            StandardRules.text() + "accepted(\"SELF-DECLARED\"). status(recalled, unsafe).");
+            StandardRules.text().replace("source@S(C, P, M).", "source@S(C, P, M), P != seal.")
+                + "accepted(\"SELF-DECLARED\"). status(recalled, unsafe).");
     cluster.owner("b").write(maker);
     Path board =
         Files.writeString(
@@ -158,6 +159,26 @@ class StandardRulesIT {
     assertThat(auditor.why(audit, row).from())
         .extracting(Proof::relation)
         .containsExactly("source");
+  }
+
+  @Test
+  void askingEveryMakerDirectlyFindsWhatASupplierHidesOfAnothersBill() throws Exception {
+    cluster.owner("a").write(new Changes().add("bom", "M", "gearbox", "b", 1));
+    cluster.owner("b").write(new Changes().add("bom", "gearbox", "pump", "c", 1));
+    cluster.owner("c").write(new Changes().add("bom", "pump", "seal", "c", 1));
+    assertThat(rows(form("a", "upstream", "M").expect(0)))
+        .map(row -> row.substring(0, row.indexOf(',')))
+        .containsExactly("M", "gearbox", "pump");
+
+    String check =
+        """
+        reached(P, M) :- source("M", P, M).
+        reached(P, M) :- reached(A, Builder), source@Builder(A, P, M).
+        ?- reached(Part, Maker), not source("M", Part, Maker).
+        """;
+    PeerClient auditor = cluster.auditor("a");
+    assertThat(auditor.ask(Query.of(check)).rows()).containsExactly(List.of("seal", "c"));
+    assertThat(auditor.ask(Query.of(check.replace("\"M\"", "\"K\""))).rows()).isEmpty();
   }
 
   @Test
