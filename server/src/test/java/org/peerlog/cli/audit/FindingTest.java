@@ -29,7 +29,7 @@ class FindingTest {
             isComplete ? List.of() : List.of(new Verdict.Missing("smelt", "unreachable", "")),
             Map.of("acme", 1L),
             new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0),
-            JsonNodeFactory.instance.objectNode());
+            JsonNodeFactory.instance.objectNode().put("today", "2027-01-04"));
     return new Answer(
         List.of("X"),
         letters
