@@ -40,13 +40,14 @@ public final class ChangeFeed {
    * how far above the base the last write of that key is. An empty slot is 0.
    *
    * @param floors by {@link KeyHashes#groupOf}; none is below the base
+   * @param newest by group too: neither its floor nor any of its slots has a later version
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Table(long base, long[] floors, long[] slots) {
+  private record Table(long base, long[] floors, long[] newest, long[] slots) {
     static Table empty(long version) {
       var floors = new long[KeyHashes.GROUPS];
       Arrays.fill(floors, version);
-      return new Table(version, floors, new long[FEWEST_SLOTS]);
+      return new Table(version, floors, floors.clone(), new long[FEWEST_SLOTS]);
     }
 
     /** The slot that has the hash, or else the empty one where it belongs. */
@@ -77,6 +78,8 @@ public final class ChangeFeed {
       if (version <= Math.max(floor(keyHash), version(old))) {
         return false;
       }
+      int group = KeyHashes.groupOf(keyHash);
+      SLOTS.setOpaque(newest, group, Math.max(newest[group], version));
       SLOTS.setOpaque(slots, at, (long) keyHash << Integer.SIZE | (version - base));
       return old == 0;
     }
@@ -130,6 +133,11 @@ public final class ChangeFeed {
       return false;
     }
     Table known = table;
+    // Most relations are seldom written, and then the slots need not be fetched from memory.
+    if ((long) SLOTS.getOpaque(known.newest(), KeyHashes.groupOf(keyHash))
+        <= Math.min(one, other)) {
+      return true;
+    }
     // If the key is absent and the writer fills that slot meanwhile, this errs on the safe side.
     long written = Math.max(known.floor(keyHash), known.version(known.get(known.find(keyHash))));
     return written <= Math.min(one, other);
@@ -237,7 +245,7 @@ public final class ChangeFeed {
   private void rebuild(long[] floors, int keysKept) {
     Table old = table;
     int slots = Math.max(FEWEST_SLOTS, 4 * Integer.highestOneBit(keysKept));
-    var next = new Table(old.base(), floors, new long[slots]);
+    var next = new Table(old.base(), floors, floors.clone(), new long[slots]);
     for (long slot : old.slots()) {
       next.put(Table.keyHash(slot), old.version(slot));
     }
