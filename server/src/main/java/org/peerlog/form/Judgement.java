@@ -98,9 +98,13 @@ public final class Judgement implements Summary {
       acceptedCount = Math.min(acceptedCount, claimed);
       return;
     }
-    int part = RowSet.numberOf(parts.add(0, row.columns(1, 2)));
+    // A part's evidence mostly comes right after its own row.
+    Row key = row.columns(1, 2);
+    int last = parts.size() - 1;
+    int part = last >= 0 && parts.row(last).equals(key) ? last : RowSet.numberOf(parts.add(0, key));
     if (kind == EvidenceQuery.EVIDENCE) {
-      evidence.addUnindexed(row.columns(3, 6));
+      evidence.addUnindexed(
+          new Row().wrap(row.bytes(), key.from() + key.length(), row.from() + row.length()));
       evidenceByPart.add(part);
     }
   }

@@ -40,7 +40,7 @@ public final class Row {
   }
 
   public static Row of(Value... values) {
-    var out = new ByteWriter(32);
+    var out = new ByteWriter(16 + 12 * values.length);
     for (Value value : values) {
       out.putValue(value);
     }
