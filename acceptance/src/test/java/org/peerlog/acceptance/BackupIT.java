@@ -31,6 +31,9 @@ class BackupIT {
       LocalNode replica = cluster.replicaOf("acme");
       assertThat(Launcher.run("restore", file, replica.folder()).expect(1).err())
           .contains("in use");
+      replica.kill();
+      assertThat(Launcher.run("restore", file, replica.folder()).expect(2).err())
+          .contains("already holds version", "the backup has version 2");
       cluster.primaryOf("acme").wipe();
       replica.wipe();
       Path junk = Files.writeString(scratch.resolve("junk.zip"), "no backup");

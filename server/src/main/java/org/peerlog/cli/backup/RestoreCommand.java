@@ -59,7 +59,7 @@ public final class RestoreCommand implements Callable<Integer> {
     try {
       Backup.Label label = Backup.inspect(file);
       checkHosted(label.peer());
-      restore(Copies.folderOf(dataFolder(), label.peer()));
+      restore(Copies.folderOf(dataFolder(), label.peer()), label.version());
       Screen.say(
           "Restored %s at version %d. Start both its nodes; it serves once they have met."
               .formatted(label.peer(), label.version()));
@@ -90,13 +90,14 @@ public final class RestoreCommand implements Callable<Integer> {
     return folder;
   }
 
-  private void restore(Path folder) throws IOException {
+  private void restore(Path folder, long version) throws IOException {
     try (Stores stores = new RocksStores(StoreSettings.defaults());
         Store store = stores.open(folder)) {
       if (store.lastVersion() > 0) {
         throw Failure.badInput(
-            "%s already holds version %d; to replace it, move that folder away first"
-                .formatted(folder, store.lastVersion()));
+            ("%s already holds version %d, and the backup has version %d. To give up the writes"
+                    + " that the backup lacks, move that folder away first, and keep it")
+                .formatted(folder, store.lastVersion(), version));
       }
       Backup.restore(file, store);
     }
