@@ -270,6 +270,10 @@ To see whether the test would notice a stale answer, we planted five bugs at e38
 | A hash index file ignores later writes. | `EXACT` 320 |
 | After a restart, the change feed lacks the writes since a file was built. | `EXACT` 171, `TRUE_ROWS` 7 |
 
+**One failure is unexplained.** Apart from the runs in the table, `WideFaultsIT` failed once in this period, with five "can't connect" errors before any fault had been made.
+It had four cores of an overloaded machine. The client uses those words both for a refused connection and for one that takes over 5 s, so starved nodes are a possible cause, but nobody showed that.
+The test was not changed for it, and the failure has not been seen again.
+
 ### Tests that the code's authors had changed, again
 
 Every change since 49bacc8 to the fault test and to the tests of the engine, the simulation, admission, the transport and the store was compared with what it replaced.
@@ -282,3 +286,13 @@ Every change since 49bacc8 to the fault test and to the tests of the engine, the
 | `LoadTest` replaced `ConsortiumTest`. | It had lost the bound of 0.5 s on the median refusal. Restored, and it passes. |
 | The tests of the old caches went with them. | Two checks had no successor: a full cache stays within its budget, and a build that is cut short leaves no file. They are in `ReadLimitsTest`. |
 | The fuzzer of costly requests no longer counts a 429 for its well-behaved client as a failure. | Looser. The client asks again, and the wait counts in its time. The list of promises now says so. |
+
+### Changes that came with rebuilding damaged copies
+
+Someone who had written none of them compared these with what they replaced.
+
+| change | finding |
+|---|---|
+| `WideFaultsIT` no longer demands shared syncs around each fault, and `BadDiskIT` no longer damages the commit log. | Both mechanisms are gone. The faults, the load and the checks of promises are the same. |
+| `BadDiskIT` expects a copy with a damaged table to be rebuilt, where it expected it to stop. | Stricter. It then wipes the other copy, so every write must be in the rebuilt one. |
+| The replication simulation allows `conflict` when a damaged disk has lost its metadata, or when both copies are empty and no write was ever seen. | The first still demands a true fork, so it excuses only the new kind of damage. The second also excused a disk that was merely emptied, and now demands a store that was set aside. |

@@ -236,6 +236,9 @@ final class Simulation {
           nodes.stream().anyMatch(node -> node.disk().lostVersion() > 0),
           "two empty copies are in conflict, though neither store was unreadable");
       check(witness.newestSeen() == 0, "both copies are empty, though a write was seen");
+      check(
+          nodes.stream().anyMatch(node -> node.disk().lostVersion() > 0),
+          "two empty copies are in conflict, though no store was set aside");
       requireNonNull(tampered, "two sound disks are in conflict").replaceDisk(Image.EMPTY);
       return;
     }
