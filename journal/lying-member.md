@@ -7,7 +7,7 @@ hide what an audit reached through honest peers. On real processes, a node that 
 audit a `complete` verdict without a third peer's uncertified part in 17 tries of 20. Three more lies were known: arriving first at a site with another
 date or version, sending `Finish`, and writing into another peer's entry in `missing`.
 
-Reading the protocol for others of the kind found these. Each has a test in `LyingMemberTest`.
+Reading the protocol for others of the kind found these. Each has a test in `LyingMemberTest`. With their helpers adapted to the old messages, those tests fail at f03994f.
 
 | the lie | what it did |
 |---|---|
@@ -62,12 +62,28 @@ both. Reports now carry the epoch in which the version was written. The origin r
 Pins did not need the epoch, because the origin's check suffices. The `ExpansionCache` needed nothing: its entries name the store's generation, which changes whenever a store is reopened or replaced.
 A client's `as_of` still names numbers only.
 
+## The cost
+
+`EngineBenchmark` ran the main job's audits, of 3,364 rows on average, through the engine alone: 400 peers, 20 million facts, 12 nodes. We compared 9d7b3f7 with add73cb plus 8a103e0. The machine was busy, so the two builds ran
+at the same time, three times over. A time is the median of a run's rounds after the tenth; single rounds ranged from 3.7 to 7.9 ms.
+
+| for one audit | before | with the defences |
+|---|---|---|
+| CPU, ms | 5.2, 4.9, 5.0 | 6.2, 5.8, 5.4 |
+| MB allocated | 2.96 | 3.22 |
+| kB sent | 183 | 192 |
+| frames, and tuples shipped | 198 and 5,997 | the same |
+
+**The defences cost 7 to 19% of the engine's CPU, and 5% more bytes.** We did not measure whole nodes, which also pay for TLS, sockets and HTTP.
+No hash or cipher is among the 25 hottest methods. The new ones there count disclosures for each caller (4%, and more in hash maps) and look up a version's epoch (1.6%), so those are where to look next.
+
 ## Knowing that it works
 
 `tools/simulate --liar` adds a node that tells ten kinds of lies. Its engine answers truthfully for its own peers, so a complete answer must be exactly the fixpoint and the usual oracle can judge it.
 The first plan was an oracle that treats the liar's relations as unknown. That needs three-valued evaluation, and would have noticed less. The liar reads every frame and its own take no time, so it wins every race.
 
 At f03994f, 84 of the first 300 seeds fail: 30 with a complete answer that lacks rows, 19 with false rows, 12 with a wrong version, and 23 with unjust blame.
+At 4334e79, 5,688 seeds with a liar pass (from 500000 and from 700000). `tools/plant-bugs "With a liar"` undoes 16 checks, one at a time, and the simulation notices each within 410 seeds.
 
 One wrong guess: the first test of an early `complete` used `count`, and passed on the old code, so it tested nothing. It now uses a negation.
 

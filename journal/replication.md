@@ -111,7 +111,7 @@ Small writes need grouping and loads need pipelining, so we keep both.
 
 A lone write is dear. Spread over 30 peers, at about 1,450 a second, each cost 1.2 ms of CPU over both nodes once warm: two thirds
 on the replication threads, half of that in the kernel. Each copy had its own log, so different peers' writes shared no sync.
-[Small writes](small-writes.md) tells how they came to.
+[Small writes](small-writes.md) tells how they came to, and why they no longer do.
 
 At 200 a second on fresh nodes, a write cost 5.0, 4.3 and 2.4 ms in successive quarter-minutes: a rarely used path stays uncompiled
 for long. We guessed that taking the 16 threads in turn kept their caches cold, and tried a pool that wakes the last one used (a3f062a).

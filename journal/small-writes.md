@@ -1,5 +1,7 @@
 # What a small write costs
 
+The commit log, the convoys and the commit delay that this entry describes [have since been removed](#why-it-was-removed).
+
 ## The problem
 
 The main job runs beside 1,000 writes a second, each of a fact or two, spread over 400 peers on 12 nodes. They took 1.6 cores, against
@@ -63,3 +65,30 @@ about two thirds of the delay in latency; we did not measure that apart from the
 through Vert.x, and five or so RocksDB inserts at each copy, all from cold caches. Next we would keep the newest entries in memory, in front of
 RocksDB, and apply them by the hundred; and match routes without regular expressions, which is about a seventh of the HTTP column.
 A node that hosts one or two peers gains only the cheaper sync.
+
+## Why it was removed
+
+All of that served a benchmark with 33 peers to a process. A member's node has two copies, and the commit log was a third log that could be damaged. The rule, set
+beforehand, was to remove it unless it gained over 5% with two copies to a node. It went in b828846, with about 950 lines.
+
+We compared f03994f, which has it, with 4334e79. Two nodes held two peers, and they and the clients shared 3 cores of a busy machine. Each write added one fact over HTTP, each writer awaited
+its reply, and the writers were divided between the peers. Every run had a fresh cluster, and the two builds took turns. Each figure is one measurement.
+
+| | with the commit log | RocksDB's log alone |
+|---|---|---|
+| one writer: median wait, ms | 1.06, 1.04, 0.78 | 1.15, 1.07, 1.13 |
+| 4 writers who pause at random, 40 writes a second in all: mean wait, ms | 6.2, 5.8, 4.0 | 2.1, 2.1, 2.2 |
+| the same: p99, ms | 29, 30, 30 | 3.4, 3.6, 4.6 |
+| 8 writers: thousands of writes a second | 5.1, 4.0 | 4.8, 4.6 |
+| 64 writers, after 23 s of lighter load: the same | 28.3, 25.7, 24.9 | 19.2, 21.1, 19.7 |
+| 64 writers, from a cold start, over 28 s | 21.4, 21.1 | 19.9, 20.1 |
+| 64 writers, after those 28 s | 18.9, 21.5, 25.9, 21.4 | 24.4, 21.8, 16.4, 20.2 |
+
+**At a member's ordinary rate the commit log did harm.** Its delay more than doubled the mean wait, and made the p99 seven times as long.
+
+**When the node is saturated it did gain, by more than the 5%:** about 6% in the two longer series, which is within their noise, and 31% in the short one, which is not. We do not know why the series
+differ. A lone writer who never pauses also waited less, by 3% in the closest pair of runs and by 31% in the widest. The sync alone, above, predicts a gain of that kind, since overwriting zeros is cheaper than appending. The two commits
+also differ in other ways, such as the checks on sizes, and these runs do not tell those apart.
+
+So the rule's letter is not met at saturation, and the figures were taken after the removal. We left it out all the same. The main job has 2.5 writes a second to a peer, a node still takes 20,000,
+and a large load comes as CSV, which never used the commit log.
