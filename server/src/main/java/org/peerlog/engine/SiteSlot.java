@@ -43,6 +43,11 @@ final class SiteSlot {
   /** Removes the slot, should the origin never say that the query is over. */
   TimerQueue.@Nullable Timer expiry;
 
+  /**
+   * Set if pins came before any work, since they may be a late copy from an attempt that is over.
+   */
+  TimerQueue.@Nullable Timer reminder;
+
   /** The site has work, but gets no turn until a congested link has drained. */
   boolean isHeldBack;
 

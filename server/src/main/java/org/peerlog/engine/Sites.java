@@ -48,6 +48,9 @@ final class Sites {
    */
   private static final long TOMBSTONE_MILLIS = 5000;
 
+  /** A site that has had only pins sends no report, so after this long it speaks up by itself. */
+  private static final int UNUSED_MILLIS = 500;
+
   /** Links do not say when they have drained, so a site that is held back looks this often. */
   private static final long CONGESTION_RETRY_MILLIS = 10;
 
@@ -162,6 +165,10 @@ final class Sites {
         && slot.originNode == origin
         && slot.site != null) {
       slot.site.pin(pins.versions());
+      if (slot.lane == null && slot.reminder == null) {
+        slot.reminder = timers.newTimer(() -> remindIfUnused(slot));
+        slot.reminder.runNoLaterThan(host.nowMillis() + UNUSED_MILLIS);
+      }
     }
   }
 
@@ -419,11 +426,22 @@ final class Sites {
     sink.send(slot.originNode, new Message.Fault(slot.query, slot.attempt, cause, (int) millis));
   }
 
+  private void remindIfUnused(SiteSlot slot) {
+    if (slot.lane == null) {
+      sink.send(
+          slot.originNode,
+          new Message.Fault(slot.query, slot.attempt, Cause.UNUSED, UNUSED_MILLIS));
+    }
+  }
+
   private void remove(SiteSlot slot) {
     slot.leaveBacklog(false, host.nowMillis());
     slots.remove(slot.attempt);
     failed.remove(slot);
     requireNonNull(slot.expiry).cancel();
+    if (slot.reminder != null) {
+      slot.reminder.cancel();
+    }
     slot.closeSite();
   }
 

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
 
@@ -54,6 +55,26 @@ class PinningTest {
   void aVersionPinsThatIsOvertakenCostsAnAttemptAndChangesNoVersion() {
     peers.hold((from, to) -> to == LAST_NODE || (from == 0 && to == 10));
     assertThat(failOver().stats().attempts()).isEqualTo(3);
+  }
+
+  @Test
+  void pinsThatArriveAgainAfterTheAttemptIsForgottenDoNotHoldASiteUntilTheDeadline() {
+    List<Message.VersionPins> sent = new ArrayList<>();
+    peers.tamper(
+        message -> {
+          if (message instanceof Message.VersionPins pins) {
+            sent.add(pins);
+          }
+          return message;
+        });
+    var _ = failOver();
+    peers.pass(6000);
+
+    peers.node(2).receive(0, new Codec().encode(sent.getFirst()));
+    assertThat(peers.node(2).footprint().sites()).isEqualTo(1);
+    peers.pass(600);
+
+    assertThat(peers.node(2).footprint().sites()).isZero();
   }
 
   private Verdict failOver() {

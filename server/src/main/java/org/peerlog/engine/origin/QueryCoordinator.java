@@ -197,6 +197,7 @@ public final class QueryCoordinator {
       case NODE_FULL -> awaitMemory(blame.attribute(blame.outOfMemory(subject, false), node), now);
       case BACKLOG -> listener.busy(node, subject, /* isOverShare= */ false);
       case OVER_SHARE -> listener.busy(node, subject, /* isOverShare= */ true);
+      case UNUSED -> {} // Work may yet reach it.
     }
   }
 

@@ -154,7 +154,9 @@ public sealed interface Message {
       /** This node has been too busy for the subject's milliseconds. The site is kept. */
       BACKLOG,
       /** The same, but only for this asker, which has had more than its share. */
-      OVER_SHARE;
+      OVER_SHARE,
+      /** The site has had pins and no work for that many milliseconds. Is the attempt over? */
+      UNUSED;
 
       boolean isAboutNode() {
         return this == LINK_LOST

@@ -202,7 +202,7 @@ final class Worker implements EngineHost, Jobs.Job {
         "query {} from node {}: gave up attempt {} here, since {} {}",
         HexFormat.of().toHexDigits(fault.query()),
         originNode,
-        fault.attempt() + 1,
+        HexFormat.of().toHexDigits(fault.attempt()),
         switch (fault.cause()) {
           case STALE_KEY -> "a sealed batch could not be opened, which came from node";
           case LINK_LOST, LINK_SILENT -> "frames were lost between this node and node";
@@ -212,6 +212,7 @@ final class Worker implements EngineHost, Jobs.Job {
           case NODE_FULL -> "other requests needed its memory at peer";
           case BACKLOG, OVER_SHARE -> "its queue has been long for this many ms:";
           case INTERNAL_ERROR -> "it met a bug at peer";
+          case UNUSED -> "it has had no work for this many ms:";
         },
         fault.subject());
   }
