@@ -8,7 +8,8 @@
  * <ol>
  *   <li>The {@link org.peerlog.engine.site.Site} takes its message from the queue.
  *   <li>The {@code CallRouter} reads it from the batch. {@code LocalPeers} pins the callee's
- *       version, checks its exports, and finds the {@code table.Subquery} for the call.
+ *       version, and {@code Subqueries} checks its exports and finds the {@code table.Subquery} for
+ *       the call.
  *   <li>The subquery queues it. When its turn comes, its {@code table.GoalTable} has the {@code
  *       evaluation.Evaluator} expand it into answers and further calls.
  *   <li>The {@code CallRouter} writes each of those into the {@code exchange.Outbox}, or gives it
