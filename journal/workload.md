@@ -62,9 +62,36 @@ function of k, sent with `if_version`, and the load ends by recording its own ve
 down from subjects as audits draw them, so they hit the popular facts that a cache would keep. Each makes a certificate expire (or renews
 it) or adds a sub-assembly to a bill, and undoes the write eight before: plain toggling would leave half of the popular parts uncertified.
 
+## The variant with many loops
+
+At 20 million facts the main job has 236 loops. They are thin, and no write touches them, so anything that remembers a loop would look better there
+than it is. `--many-loops` adds what such a design would find hard, and leaves the rest of the graph alone. `FactsTest` holds checksums of the main job's
+facts, writes and audits, taken before the variant existed.
+
+- There are about 3,150 loops for each 20 million facts. The same tier-2 parts lead to them, so the same audits meet one, but they seldom share it.
+- A quarter of a loop's parts carry a sub-assembly, made in house or bought. So a part of a loop may call two or three other peers, and nothing marks the call that goes on round.
+- Loops come in groups of three, and each leads into the next of its group with a chance of one half. Letting any loop lead to any other was rejected on paper: either the
+  depth has a geometric tail, which then decides p99, or one audit reaches every loop.
+- About two parts of each loop can be broken. The loops that audits reach are found by searching from drawn subjects, since a random walk down a bill
+  seldom meets one. A break takes the next part off a bill, and the write eight later mends it. The part that loses a line always carries a sub-assembly, so it never looks like raw material.
+
+5,000 audits, 400 peers, with the writes running. The first row is the main job:
+
+| seed, facts | rows p50 | p99 | hops p50 | p90 | p99 | meet a loop | meet a broken link | writes that break a loop which these audits reach |
+|---|---|---|---|---|---|---|---|---|
+| 1, 20 million, main job | 943 | 59,283 | 8 | 62 | 66 | 43% | 0 | 0 |
+| 1, 20 million | 1,097 | 68,917 | 8 | 125 | 177 | 43% | 25% | 3.6% |
+| 2, 20 million | 1,151 | 58,699 | 9 | 108 | 152 | 46% | 21% | 3.8% |
+| 3, 20 million | 1,081 | 63,462 | 9 | 125 | 159 | 46% | 26% | 4.0% |
+| 4, 8 billion | 1,130 | 59,250 | 9 | 112 | 168 | 47% | 5% | 4.1% |
+
+On real processes (seed 2, 3 nodes, 40 audits and 1,000 writes a second), the checker found all of 2,361 audits right, and every guard.
+At 1,000 writes a second, about 40 loops break each second, and each stays broken for about 3 s. A peer breaks at most 32 different links, so at 8 billion facts
+most loops are never written. Writes only remove a link and put it back: none leads a loop somewhere new. The simulation does that.
+
 ## Where it is kind, and what it leaves out
 
-- The loops that ordinary audits meet are thin: one part at each peer, with nothing hanging from it. They cost hops, but textbook dQSQ
+- In the main job, the loops that ordinary audits meet are thin: one part at each peer, with nothing hanging from it. They cost hops, but textbook dQSQ
   ships only about 3 times the facts needed on the main job, against hundreds on loops that carry sub-assemblies. `ring` and `braid`
   are what show the quadratic case.
 - A part has one certificate at most, and names are all 12 bytes.

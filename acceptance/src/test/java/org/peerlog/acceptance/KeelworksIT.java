@@ -8,6 +8,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.acceptance.harness.KeelworksCluster;
 import org.peerlog.bench.drive.Driver;
 import org.peerlog.bench.drive.Schedule;
@@ -21,9 +23,11 @@ import org.peerlog.keelworks.graph.Scale;
 
 /** The benchmark's questions on small consortia, judged by its independent checker. */
 class KeelworksIT {
-  @Test
-  void auditsAndGuardsAreExactWhileMembersWrite(@TempDir Path scratch) throws Exception {
-    var world = new Keelworks(11, new Scale(12, 6_000));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void auditsAndGuardsAreExactWhileMembersWrite(boolean manyLoops, @TempDir Path scratch)
+      throws Exception {
+    var world = new Keelworks(11, new Scale(12, 6_000, 0, manyLoops));
     try (var cluster = KeelworksCluster.start(scratch, world, 2)) {
       var audits = new Audits(world, Audits.Subjects.ZIPF, 0);
       Schedule schedule = Schedule.steady(audits::next, 15, Duration.ofSeconds(3), 0);

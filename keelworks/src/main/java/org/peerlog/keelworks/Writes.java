@@ -2,11 +2,14 @@ package org.peerlog.keelworks;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.keelworks.graph.Dice;
 import org.peerlog.keelworks.graph.Parts;
+import org.peerlog.keelworks.graph.SupplyGraph;
 
 /**
  * What members write while auditors ask. A peer's k-th write is a pure function of k, so the number
@@ -14,12 +17,24 @@ import org.peerlog.keelworks.graph.Parts;
  *
  * <p>Each peer has a cycle of amendments to parts that audits reach, found by walking down from
  * subjects as audits draw them. A write makes the next amendment and undoes the one made eight
- * writes before, so the data keeps changing without drifting from its shape. Immutable.
+ * writes before, so the data keeps changing without drifting from its shape. In the variant with
+ * many loops, some amendments break a loop that audits reach, and undoing one mends it. Immutable.
  */
 public final class Writes {
   private static final int IN_FORCE = 8;
   private static final int MAX_AMENDMENTS = 512;
   private static final int WALKS_PER_PEER = 256;
+  private static final int MAX_BREAKS = 32;
+  private static final int SEARCHES_PER_PEER = 4;
+
+  /** What an amendment does to its part. */
+  public enum Change {
+    /** Makes its certificate expire, or renews it. */
+    CERTIFICATE,
+    ADD_COMPONENT,
+    /** Takes the next part of a loop off its bill. */
+    REMOVE_COMPONENT
+  }
 
   /** A stored fact; its values are strings and integers. */
   public record Fact(Relation relation, List<Object> values) {}
@@ -30,10 +45,10 @@ public final class Writes {
   /**
    * One change, at position {@code slot} in the cycle of {@code peer}.
    *
-   * @param component the part that it adds to the bill of {@code part}; or {@link Parts#NONE}, if
-   *     it instead makes that part's certificate expire, or renews it
+   * @param component the part that it adds to the bill of {@code part} or removes from it; or
+   *     {@link Parts#NONE}
    */
-  public record Amendment(int peer, int slot, long part, long component) {}
+  public record Amendment(int peer, int slot, Change change, long part, long component) {}
 
   private final Keelworks world;
   private final List<List<Amendment>> cycles = new ArrayList<>();
@@ -46,6 +61,9 @@ public final class Writes {
     int peers = world.scale().peers();
     world.peers().forEach(_ -> cycles.add(new ArrayList<>()));
     Dice dice = world.dice("writes");
+    if (world.scale().manyLoops()) {
+      breakLoops();
+    }
     var audits = new Audits(world, Audits.Subjects.ZIPF, Long.MIN_VALUE);
     var bill = new LongArrayList();
     for (int walk = 0; walk < WALKS_PER_PEER * peers; walk++) {
@@ -60,6 +78,19 @@ public final class Writes {
       List<Amendment> cycle = cycles.get(peer);
       if (cycle.size() < 2) {
         world.graph().parts(peer, 0, part -> amend(cycle.size() < 2 ? part : Parts.NONE, dice));
+      }
+      if (world.scale().manyLoops()) {
+        shuffle(cycle, dice);
+      }
+    }
+    for (List<Amendment> cycle : cycles) {
+      for (Amendment amendment : cycle) {
+        byPart.put(amendment.part, amendment);
+        if (amendment.change == Change.ADD_COMPONENT) {
+          byComponent
+              .computeIfAbsent(amendment.component, (long _) -> new ArrayList<>())
+              .add(amendment);
+        }
       }
     }
   }
@@ -97,6 +128,38 @@ public final class Writes {
     return Math.min(IN_FORCE, cycle.size() / 2);
   }
 
+  /** Searches audits for the loops that they reach, so popular loops are the first to be found. */
+  private void breakLoops() {
+    var audits = new Audits(world, Audits.Subjects.ZIPF, Long.MIN_VALUE + 1);
+    var seen = new LongOpenHashSet();
+    var open = new LongArrayList();
+    var bill = new LongArrayList();
+    for (int search = 0; search < SEARCHES_PER_PEER * cycles.size(); search++) {
+      open.add(audits.next().subject());
+      while (!open.isEmpty()) {
+        long part = open.popLong();
+        if (Parts.kind(part) < SupplyGraph.LOOP_ENTRY_TIER || !seen.add(part)) {
+          continue;
+        }
+        long next = world.graph().breakableLink(part);
+        if (next != Parts.NONE && cycles.get(Parts.maker(part)).size() < MAX_BREAKS) {
+          append(Parts.maker(part), Change.REMOVE_COMPONENT, part, next);
+        }
+        world.graph().components(part, bill);
+        open.addAll(bill);
+      }
+    }
+  }
+
+  /** Spreads the breaks over the cycle, so that a run sees as many in any of its minutes. */
+  private static void shuffle(List<Amendment> cycle, Dice dice) {
+    cycle.sort(Comparator.comparingLong(each -> dice.bits(each.part, -3)));
+    for (int slot = 0; slot < cycle.size(); slot++) {
+      Amendment each = cycle.get(slot);
+      cycle.set(slot, new Amendment(each.peer, slot, each.change, each.part, each.component));
+    }
+  }
+
   private void amend(long part, Dice dice) {
     if (part == Parts.NONE || Parts.kind(part) > Parts.TOP_TIER || byPart.containsKey(part)) {
       return;
@@ -117,36 +180,49 @@ public final class Writes {
     List<Amendment> cycle = cycles.get(peer);
     boolean possible = component != Parts.NONE || world.paperwork().standard(part) != null;
     if (possible && cycle.size() < MAX_AMENDMENTS) {
-      var amendment = new Amendment(peer, cycle.size(), part, component);
-      cycle.add(amendment);
-      byPart.put(part, amendment);
-      if (component != Parts.NONE) {
-        byComponent.computeIfAbsent(component, (long _) -> new ArrayList<>()).add(amendment);
-      }
+      append(
+          peer,
+          component == Parts.NONE ? Change.CERTIFICATE : Change.ADD_COMPONENT,
+          part,
+          component);
     }
+  }
+
+  private void append(int peer, Change change, long part, long component) {
+    var amendment = new Amendment(peer, cycles.get(peer).size(), change, part, component);
+    cycles.get(peer).add(amendment);
+    byPart.put(part, amendment);
   }
 
   private List<Fact> before(Amendment amendment) {
-    return amendment.component == Parts.NONE
-        ? List.of(certificate(amendment, world.paperwork().expires(amendment.part)))
-        : List.of();
+    return switch (amendment.change) {
+      case CERTIFICATE ->
+          List.of(certificate(amendment, world.paperwork().expires(amendment.part)));
+      case ADD_COMPONENT -> List.of();
+      case REMOVE_COMPONENT -> List.of(billLine(amendment));
+    };
   }
 
   private List<Fact> after(Amendment amendment) {
-    if (amendment.component == Parts.NONE) {
-      return List.of(certificate(amendment, world.paperwork().amendedExpiry(amendment.part)));
-    }
+    return switch (amendment.change) {
+      case CERTIFICATE ->
+          List.of(certificate(amendment, world.paperwork().amendedExpiry(amendment.part)));
+      case ADD_COMPONENT -> List.of(billLine(amendment));
+      case REMOVE_COMPONENT -> List.of();
+    };
+  }
+
+  private Fact billLine(Amendment amendment) {
     String assembly = Parts.name(amendment.part);
     String component = Parts.name(amendment.component);
+    int maker = Parts.maker(amendment.component);
+    String supplier = world.peers().get(maker);
     if (world.hasStandardRules()) {
-      String maker = world.peers().get(amendment.peer);
-      return List.of(new Fact(Relation.BOM, List.of(assembly, component, maker, 1)));
+      return new Fact(Relation.BOM, List.of(assembly, component, supplier, 1));
     }
-    return List.of(
-        world.practice(amendment.peer).routing()
-            ? new Fact(Relation.ROUTING, List.of(assembly, component))
-            : new Fact(
-                Relation.BOM, List.of(assembly, component, world.peers().get(amendment.peer))));
+    return world.practice(amendment.peer).routing() && maker == amendment.peer
+        ? new Fact(Relation.ROUTING, List.of(assembly, component))
+        : new Fact(Relation.BOM, List.of(assembly, component, supplier));
   }
 
   private Fact certificate(Amendment amendment, int expires) {

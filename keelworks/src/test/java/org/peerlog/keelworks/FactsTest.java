@@ -7,22 +7,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.keelworks.demo.Demo;
 import org.peerlog.keelworks.graph.Scale;
 
 /** What peers generate separately fits together. */
 class FactsTest {
   @ParameterizedTest
-  @CsvSource({"2, 200", "10, 5000", "60, 100000"})
-  void everyEdgeCanBeFoundFromBothEnds(int peers, long facts) {
-    var graph = new Keelworks(7, new Scale(peers, facts, 1)).graph();
+  @CsvSource({
+    "2, 200, false",
+    "10, 5000, false",
+    "60, 100000, false",
+    "2, 200, true",
+    "60, 100000, true"
+  })
+  void everyEdgeCanBeFoundFromBothEnds(int peers, long facts, boolean manyLoops) {
+    var graph = new Keelworks(7, new Scale(peers, facts, 1, manyLoops)).graph();
     var down = new HashSet<List<Long>>();
     var up = new HashSet<List<Long>>();
     var bill = new LongArrayList();
@@ -39,9 +49,10 @@ class FactsTest {
     assertThat(up.equals(down)).isTrue();
   }
 
-  @Test
-  void makersKnowExactlyWhoBuysEachPart() throws IOException {
-    var world = new Keelworks(7, new Scale(60, 100_000));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void makersKnowExactlyWhoBuysEachPart(boolean manyLoops) throws IOException {
+    var world = new Keelworks(7, new Scale(60, 100_000, 0, manyLoops));
     var bought = new HashSet<String>();
     var sold = new HashSet<String>();
     int total = 0;
@@ -58,7 +69,8 @@ class FactsTest {
       }
     }
     assertThat(sold.equals(bought)).isTrue();
-    assertThat(total).isBetween(85_000, 120_000);
+    // The variant's loops come on top of the facts asked for.
+    assertThat(total).isBetween(85_000, manyLoops ? 130_000 : 120_000);
   }
 
   @Test
@@ -69,19 +81,47 @@ class FactsTest {
     assertThat(many.size()).isGreaterThan(70 * few.size());
   }
 
-  @Test
-  void everyWriteRemovesFactsThatAreThereAndAddsFactsThatAreNot() throws IOException {
-    var world = new Keelworks(7, new Scale(10, 5_000));
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void everyWriteRemovesFactsThatAreThereAndAddsFactsThatAreNot(
+      boolean manyLoops, boolean standardRules) throws IOException {
+    var world = new Keelworks(7, new Scale(10, 5_000, 0, manyLoops), standardRules);
     var writes = new Writes(world);
     for (int peer = 0; peer < 10; peer++) {
       Set<String> stored = facts(world, peer);
       for (int k = 0; k < 1_200; k++) {
         Writes.Write write = writes.write(peer, k);
-        assertThat(write.add()).isNotEmpty();
+        assertThat(write.add().size() + write.remove().size()).isPositive();
         write.remove().forEach(fact -> assertThat(stored.remove(line(fact))).isTrue());
         write.add().forEach(fact -> assertThat(stored.add(line(fact))).isTrue());
       }
     }
+  }
+
+  /** Old commits are compared on this data, so it must never change. */
+  @ParameterizedTest
+  @CsvSource({
+    "60, 100000, 1, false, 2656734285",
+    "12, 6000, 0, true, 1495170648",
+    "400, 2000000, 0, false, 3488691515"
+  })
+  void theMainJobsFactsWritesAndAuditsAreWhatTheyAlwaysWere(
+      int peers, long facts, int unrelated, boolean standardRules, long checksum)
+      throws IOException {
+    var world = new Keelworks(1, new Scale(peers, facts, unrelated), standardRules);
+    var writes = new Writes(world);
+    var audits = new Audits(world, Audits.Subjects.ZIPF, 0);
+    var all = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32());
+    for (int peer = 0; peer < peers; peer++) {
+      for (Relation relation : Facts.relations(world, peer)) {
+        Facts.write(world, peer, relation, all);
+      }
+      for (int k = 0; k < 600; k++) {
+        all.write(writes.write(peer, k).toString().getBytes(US_ASCII));
+      }
+      all.write(audits.next().text(world).getBytes(US_ASCII));
+    }
+    assertThat(all.getChecksum().getValue()).isEqualTo(checksum);
   }
 
   @Test

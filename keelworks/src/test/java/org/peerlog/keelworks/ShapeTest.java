@@ -63,6 +63,38 @@ class ShapeTest {
   }
 
   @Test
+  void theVariantHasThousandsOfLoopsThatCarrySubAssembliesAndLeadIntoEachOther() {
+    var world = new Keelworks(1, new Scale(400, 20_000_000, 0, /* manyLoops= */ true));
+    var links = new LongArrayList();
+    for (int peer = 0; peer < 400; peer++) {
+      world.graph().parts(peer, 0, links::add);
+    }
+    links.removeIf((long part) -> !SupplyGraph.onLoop(part));
+    assertThat(links.size()).isGreaterThan(2_000 * 60);
+    int leadingOn = 0;
+    for (long link : links.subList(0, 100).toLongArray()) {
+      LongSet sources = upstream(world, link);
+      long onLoops = sources.longStream().filter(SupplyGraph::onLoop).count();
+      assertThat(sources.contains(link)).isTrue();
+      assertThat(onLoops).isGreaterThanOrEqualTo(30).isLessThan(sources.size());
+      leadingOn += onLoops > 60 ? 1 : 0;
+    }
+    assertThat(leadingOn).isBetween(35, 75);
+  }
+
+  @Test
+  void theVariantsWritesBreakLoopsThatAuditsReach() {
+    var world = new Keelworks(1, new Scale(400, 20_000_000, 0, /* manyLoops= */ true));
+    var writes = new Writes(world);
+    long meeting =
+        audits(world, Audits.Subjects.ZIPF, 300).stream()
+            .map(ask -> upstream(world, ask.subject()).longStream().filter(SupplyGraph::onLoop))
+            .filter(links -> links.anyMatch(link -> writes.of(link) != null))
+            .count();
+    assertThat(meeting).isGreaterThan(300 / 4);
+  }
+
+  @Test
   void eachPartOfAGreatLoopHasAllTwentyThousandAsSources() {
     for (int number : new int[] {0, 399, 12_345}) {
       assertThat(upstream(WORLD, WORLD.graph().ringPart(number)).size()).isEqualTo(20_000);

@@ -60,10 +60,12 @@ import org.peerlog.value.Value;
  *
  * <p>Arguments: a folder for the stores, which are loaded once; the number of nodes; the number of
  * rounds; and "audits", or the names of guards. With {@code -Dcache=0}, every subgoal is expanded
- * afresh.
+ * afresh. With {@code -DmanyLoops=true}, the graph is the variant with thousands of loops, which
+ * needs a folder of its own.
  */
 public final class EngineBenchmark implements Snapshots {
-  static final Keelworks WORLD = new Keelworks(1, new Scale(400, 20_000_000));
+  static final Keelworks WORLD =
+      new Keelworks(1, new Scale(400, 20_000_000, 0, Boolean.getBoolean("manyLoops")));
   private static final int AUDITS = 200;
   private static final long CACHE_BYTES = Long.getLong("cache", 128 << 20);
   private static final int AT_ONCE = 8;

@@ -35,7 +35,8 @@ import org.peerlog.value.Row;
  *
  * <p>Arguments: a folder for the stores, as for {@link EngineBenchmark}; the number of nodes; and
  * then any number of runs, each as "rate,round trip,jitter,loss,resend", such as
- * "100,40,10,0.5,200". Times are in milliseconds, and the loss is a percentage.
+ * "100,40,10,0.5,200". Times are in milliseconds, and the loss is a percentage. {@code
+ * -DmanyLoops=true} chooses the graph with thousands of loops, as it does there.
  */
 public final class RelayBenchmark {
   private static final int AUDITS = 600;

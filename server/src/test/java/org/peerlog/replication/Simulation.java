@@ -49,7 +49,6 @@ final class Simulation {
   private boolean stormy = true;
   private boolean hasOperator = true;
   private boolean rolesWereSwapped;
-  private boolean metadataWasLost;
   private int thinning = 1;
   private int writes;
   private int acknowledgements;
@@ -232,9 +231,6 @@ final class Simulation {
     List<String> second = nodes.getLast().disk().content();
     if (first.isEmpty() && second.isEmpty()) {
       // An unreadable store can't show that it was empty, nor an empty one that it is not new.
-      check(
-          nodes.stream().anyMatch(node -> node.disk().lostVersion() > 0),
-          "two empty copies are in conflict, though neither store was unreadable");
       check(witness.newestSeen() == 0, "both copies are empty, though a write was seen");
       check(
           nodes.stream().anyMatch(node -> node.disk().lostVersion() > 0),
@@ -243,8 +239,7 @@ final class Simulation {
       return;
     }
     // Without its metadata, an old disk can't show that its stranded write was never read.
-    boolean isLikeABackup =
-        metadataWasLost && tampered != null && tampered.disk().metadata().length == 0;
+    boolean isLikeABackup = tampered != null && tampered.disk().metadata().length == 0;
     check(
         hasOperator || isLikeABackup,
         "%s and %s are in conflict, though the replica never died",
@@ -341,10 +336,7 @@ final class Simulation {
         node,
         switch (random.nextInt(5)) {
           case 0 -> disk.setAside(node.status().version());
-          case 1 -> {
-            metadataWasLost = true;
-            yield disk.withoutMetadata();
-          }
+          case 1 -> disk.withoutMetadata();
           default -> disk.withoutLast(oneOf(1, 1, 2, 1000));
         });
   }

@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Keelworks;
 import org.peerlog.keelworks.Writes;
@@ -50,9 +49,11 @@ public final class Checker {
    */
   public boolean admits(long subject, long[] rowHashes, int[] before, int[] after) {
     var least =
-        new Consortium(world, writes, each -> states(each, before, after).allMatch(is -> is));
+        new Consortium(
+            world, writes, each -> inForce(each, before, after, /* forMostParts= */ false));
     var most =
-        new Consortium(world, writes, each -> states(each, before, after).anyMatch(is -> is));
+        new Consortium(
+            world, writes, each -> inForce(each, before, after, /* forMostParts= */ true));
     LongSet required = Reach.from(LongSet.of(subject), least.upstream(), least).parts();
     LongSet possible = Reach.from(LongSet.of(subject), most.upstream(), most).parts();
     var given = new LongOpenHashSet(rowHashes);
@@ -69,9 +70,16 @@ public final class Checker {
     return explained == rowHashes.length;
   }
 
-  private Stream<Boolean> states(Writes.Amendment amendment, int[] before, int[] after) {
-    return IntStream.rangeClosed(before[amendment.peer()], after[amendment.peer()])
-        .mapToObj(taken -> writes.inForce(amendment, taken));
+  /**
+   * Of the states that an amendment had, the one in which the most parts are reached, or the
+   * fewest.
+   */
+  private boolean inForce(
+      Writes.Amendment amendment, int[] before, int[] after, boolean forMostParts) {
+    IntStream times = IntStream.rangeClosed(before[amendment.peer()], after[amendment.peer()]);
+    return forMostParts == (amendment.change() == Writes.Change.REMOVE_COMPONENT)
+        ? times.allMatch(taken -> writes.inForce(amendment, taken))
+        : times.anyMatch(taken -> writes.inForce(amendment, taken));
   }
 
   private final class Search {

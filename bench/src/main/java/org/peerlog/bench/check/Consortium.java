@@ -39,8 +39,12 @@ final class Consortium {
     return (part, into) -> {
       graph.components(part, into);
       Writes.Amendment amendment = writes.of(part);
-      if (amendment != null && amendment.component() != Parts.NONE && inForce(amendment)) {
-        into.add(amendment.component());
+      if (amendment != null && inForce(amendment)) {
+        switch (amendment.change()) {
+          case ADD_COMPONENT -> into.add(amendment.component());
+          case REMOVE_COMPONENT -> into.rem(amendment.component());
+          case CERTIFICATE -> {}
+        }
       }
       int maker = Parts.maker(part);
       int bill = into.size();
@@ -64,6 +68,7 @@ final class Consortium {
     return (part, into) -> {
       into.clear();
       into.addAll(graph.users(part));
+      into.removeIf((long user) -> hasRemoved(user, part));
       for (Writes.Amendment amendment : writes.adding(part)) {
         if (inForce(amendment)) {
           into.add(amendment.part());
@@ -124,9 +129,18 @@ final class Consortium {
         : List.of("", "", basis);
   }
 
+  private boolean hasRemoved(long assembly, long component) {
+    return writes.of(assembly) instanceof Writes.Amendment amendment
+        && amendment.change() == Writes.Change.REMOVE_COMPONENT
+        && amendment.component() == component
+        && inForce(amendment);
+  }
+
   private int expires(long part) {
     Writes.Amendment amendment = writes.of(part);
-    return amendment != null && amendment.component() == Parts.NONE && inForce(amendment)
+    return amendment != null
+            && amendment.change() == Writes.Change.CERTIFICATE
+            && inForce(amendment)
         ? world.paperwork().amendedExpiry(part)
         : world.paperwork().expires(part);
   }

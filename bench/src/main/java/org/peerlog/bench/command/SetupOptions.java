@@ -32,6 +32,9 @@ final class SetupOptions {
   @Option(names = "--standard-rules", description = "The same graph, under the standard rules.")
   boolean standardRules;
 
+  @Option(names = "--many-loops", description = "Thousands of loops, which writes break and mend.")
+  boolean manyLoops;
+
   @Option(names = "--nodes", description = "Node processes on this machine. Default: 12.")
   int nodes = 12;
 
@@ -64,7 +67,17 @@ final class SetupOptions {
             ? port + portOffset
             : hosts.isEmpty() ? freePorts(count * PORTS_PER_NODE) : 7400;
     return new Setup(
-        kind, seed, peers, (long) facts, unrelated, standardRules, count, hosts, first, cpus);
+        kind,
+        seed,
+        peers,
+        (long) facts,
+        unrelated,
+        standardRules,
+        manyLoops,
+        count,
+        hosts,
+        first,
+        cpus);
   }
 
   private static int freePorts(int count) {

@@ -110,6 +110,9 @@ record Testbed(Path folder, Setup setup, Keelworks world, Deployment deployment)
     figures.put("system", setup.system().name().toLowerCase(Locale.ROOT));
     figures.put("seed", setup.seed()).put("peers", setup.peers());
     figures.put("facts", setup.facts()).put("unrelated", setup.unrelated());
+    if (setup.manyLoops()) {
+      figures.put("many_loops", true);
+    }
     figures.put("nodes", setup.nodes());
     figures.put("machines", Math.max(1, setup.hosts().stream().distinct().count()));
     String cpus = setup.cpus();

@@ -23,6 +23,7 @@ public record Setup(
     long facts,
     int unrelated,
     boolean standardRules,
+    boolean manyLoops,
     int nodes,
     List<String> hosts,
     int port,
@@ -53,7 +54,7 @@ public record Setup(
   }
 
   public Keelworks world() {
-    return new Keelworks(seed, new Scale(peers, facts, unrelated), standardRules);
+    return new Keelworks(seed, new Scale(peers, facts, unrelated, manyLoops), standardRules);
   }
 
   public int cores() {
@@ -71,7 +72,17 @@ public record Setup(
   public boolean isAlike(Setup other) {
     return other.equals(
         new Setup(
-            system, seed, peers, facts, unrelated, standardRules, nodes, hosts, other.port, cpus));
+            system,
+            seed,
+            peers,
+            facts,
+            unrelated,
+            standardRules,
+            manyLoops,
+            nodes,
+            hosts,
+            other.port,
+            cpus));
   }
 
   /** The command, held to the system's cores if there are any. */

@@ -86,6 +86,7 @@ public final class Figures {
       put(outcome.name().toLowerCase(Locale.ROOT), count);
     }
     put("p50_ms", quantile(values(samples, Sample::waitMillis), 0.5));
+    put("p90_ms", quantile(values(samples, Sample::waitMillis), 0.9));
     put("p99_ms", quantile(values(samples, Sample::waitMillis), 0.99));
     put("max_ms", quantile(values(samples, Sample::waitMillis), 1));
     var reasons = new LinkedHashMap<String, Long>();

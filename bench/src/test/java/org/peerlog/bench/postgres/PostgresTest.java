@@ -34,7 +34,8 @@ class PostgresTest {
     try (var probe = new ServerSocket(0)) {
       port = probe.getLocalPort();
     }
-    var setup = new Setup(Setup.Kind.POSTGRES, 2, 20, 20_000, 0, false, 1, List.of(), port, null);
+    var setup =
+        new Setup(Setup.Kind.POSTGRES, 2, 20, 20_000, 0, false, false, 1, List.of(), port, null);
     Keelworks world = setup.world();
     var postgres = new PostgresDeployment(folder, setup, world);
     postgres.init();

@@ -1,5 +1,6 @@
 package org.peerlog.keelworks.graph;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 
@@ -8,37 +9,55 @@ import java.util.function.LongConsumer;
  * made from the next. One tier-2 part in 200 uses a loop's part, so about half of audits meet one.
  */
 final class Loops implements Wiring {
-  private static final int ENTRY_TIER = 2;
+  static final int ENTRY_TIER = 2;
   private static final int SLOTS = 64;
 
   private final Members members;
   private final int stride;
   private final int[][] chains;
 
-  Loops(Dice dice, Members members) {
+  /** Each peer's parts, in programme 0. */
+  private final LongArrayList[] made;
+
+  Loops(Dice dice, Members members, boolean many) {
     this.members = members;
     stride = Math.clamp(members.made(ENTRY_TIER) / 200, 5, 200);
-    chains = new int[Math.max(1, members.partsPerProgramme() / 20_000)][];
+    int parts = members.partsPerProgramme();
+    chains = new int[many ? Math.max(6, parts / 1_500) : Math.max(1, parts / 20_000)][];
     Arrays.setAll(
         chains, loop -> members.supplyChain(dice.bits(loop), 30 + dice.below(31, loop, 0)));
+    made = new LongArrayList[members.count()];
+    Arrays.setAll(made, _ -> new LongArrayList());
+    for (int loop = 0; loop < chains.length; loop++) {
+      for (int position = 0; position < chains[loop].length; position++) {
+        made[chains[loop][position]].add(link(0, loop, position));
+      }
+    }
+  }
+
+  int count() {
+    return chains.length;
+  }
+
+  int length(int loop) {
+    return chains[loop].length;
+  }
+
+  /** The part of the same loop that a loop's part is made from. */
+  long next(long part) {
+    return link(Parts.programme(part), Parts.index(part) / SLOTS, Parts.index(part) % SLOTS + 1);
   }
 
   @Override
   public void parts(int peer, int programme, LongConsumer out) {
-    for (int loop = 0; loop < chains.length; loop++) {
-      for (int position = 0; position < chains[loop].length; position++) {
-        if (chains[loop][position] == peer) {
-          out.accept(link(programme, loop, position));
-        }
-      }
-    }
+    made[peer].forEach(part -> out.accept(Parts.inProgramme(part, programme)));
   }
 
   @Override
   public void components(long part, LongConsumer out) {
     int programme = Parts.programme(part);
     if (Parts.kind(part) == Parts.LOOP) {
-      out.accept(link(programme, Parts.index(part) / SLOTS, Parts.index(part) % SLOTS + 1));
+      out.accept(next(part));
     } else if (Parts.kind(part) == ENTRY_TIER && members.number(part) % stride == stride - 1) {
       int entry = members.number(part) / stride;
       out.accept(link(programme, entry % chains.length, entry / chains.length));
@@ -61,7 +80,7 @@ final class Loops implements Wiring {
     }
   }
 
-  private long link(int programme, int loop, int position) {
+  long link(int programme, int loop, int position) {
     int wrapped = Math.floorMod(position, chains[loop].length);
     return Parts.of(chains[loop][wrapped], programme, Parts.LOOP, loop * SLOTS + wrapped);
   }

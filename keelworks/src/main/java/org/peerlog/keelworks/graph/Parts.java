@@ -18,6 +18,7 @@ public final class Parts {
   static final int RING = 15;
   static final int BRAID = 16;
   static final int PRODUCT = 17;
+  static final int CARRIED = 18;
 
   static final int MAX_PEERS = 1 << 15;
   static final int MAX_PROGRAMMES = 1 << 12;
@@ -51,6 +52,11 @@ public final class Parts {
 
   static int index(long part) {
     return (int) part & ((1 << INDEX_BITS) - 1);
+  }
+
+  /** The part with the same maker, kind and index in another programme. */
+  static long inProgramme(long part, int programme) {
+    return of(maker(part), programme, kind(part), index(part));
   }
 
   public static String name(long part) {

@@ -8,8 +8,10 @@ package org.peerlog.keelworks.graph;
  *
  * @param facts about how many facts audits may reach, over all peers
  * @param unrelated how many times as many facts to add, which no audit reaches
+ * @param manyLoops whether to make the variant that has thousands of loops, which carry
+ *     sub-assemblies and lead into each other, and which writes break and mend
  */
-public record Scale(int peers, long facts, int unrelated) {
+public record Scale(int peers, long facts, int unrelated, boolean manyLoops) {
   private static final long PROGRAMME_FACTS = 20_000_000;
 
   public Scale {
@@ -22,6 +24,10 @@ public record Scale(int peers, long facts, int unrelated) {
     if (unrelated < 0 || programmesOf(facts) * (1L + unrelated) > Parts.MAX_PROGRAMMES) {
       throw new IllegalArgumentException("too many facts, with the unrelated ones");
     }
+  }
+
+  public Scale(int peers, long facts, int unrelated) {
+    this(peers, facts, unrelated, /* manyLoops= */ false);
   }
 
   public Scale(int peers, long facts) {

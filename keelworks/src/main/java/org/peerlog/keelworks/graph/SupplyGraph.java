@@ -6,13 +6,19 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Who makes what from what, before any write. Immutable, and safe for any number of threads. */
 public final class SupplyGraph {
   /** The peer whose {@code product} relation lists the product line. */
   public static final int PRODUCT_MAKER = ProductLine.MAKER;
+
+  /** No part of a lower tier leads to a loop. */
+  public static final int LOOP_ENTRY_TIER = Loops.ENTRY_TIER;
 
   private static final int TOP_SUBSTITUTED_TIER = 3;
   private static final double SUBSTITUTED = 0.1;
@@ -28,6 +34,7 @@ public final class SupplyGraph {
   private final Assemblies assemblies;
   private final Fasteners fasteners;
   private final Loops loops;
+  private final @Nullable LoopBranches branches;
   private final GreatLoop ring;
   private final GreatLoop braid;
   private final ProductLine productLine;
@@ -39,11 +46,15 @@ public final class SupplyGraph {
     members = new Members(dice.about("members"), scale);
     assemblies = new Assemblies(dice.about("assemblies"), members);
     fasteners = new Fasteners(dice.about("fasteners"), members);
-    loops = new Loops(dice.about("loops"), members);
+    loops = new Loops(dice.about("loops"), members, scale.manyLoops());
+    branches = scale.manyLoops() ? new LoopBranches(dice.about("branches"), members, loops) : null;
     ring = new GreatLoop.Ring(dice, members);
     braid = new GreatLoop.Braid(dice, members);
     productLine = new ProductLine(members);
-    wirings = List.of(assemblies, fasteners, loops, ring, braid, productLine);
+    wirings =
+        Stream.of(assemblies, fasteners, loops, branches, ring, braid, productLine)
+            .filter(Objects::nonNull)
+            .toList();
   }
 
   public Members members() {
@@ -109,13 +120,16 @@ public final class SupplyGraph {
             once.accept(substitute, buyer);
           }
         });
-    for (Wiring wiring : List.of(fasteners, loops, ring, braid)) {
+    for (Wiring wiring : wirings) {
+      if (wiring == assemblies || wiring == productLine) {
+        continue;
+      }
       wiring.parts(
           maker,
           programme,
           part -> {
             var buyers = new IntLinkedOpenHashSet();
-            wiring.users(part, user -> buyers.add(Parts.maker(user)));
+            users(part).forEach(user -> buyers.add(Parts.maker(user)));
             buyers.remove(maker);
             buyers.forEach(buyer -> out.accept(part, buyer));
           });
@@ -143,6 +157,13 @@ public final class SupplyGraph {
   /** Whether a part lies on one of the recycling loops that ordinary audits meet. */
   public static boolean onLoop(long part) {
     return Parts.kind(part) == Parts.LOOP;
+  }
+
+  /** The component whose removal from this part's bill may break a loop, or {@link Parts#NONE}. */
+  public long breakableLink(long part) {
+    return branches != null && onLoop(part) && branches.isBreakable(part)
+        ? loops.next(part)
+        : Parts.NONE;
   }
 
   private boolean mayBeSubstituted(long part) {
