@@ -2,6 +2,7 @@ package org.peerlog.simulation;
 
 import static org.peerlog.simulation.Scheduler.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -11,6 +12,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.simulation.LoadedAudit.Fate;
 import org.peerlog.simulation.LoadedCluster.Conditions;
+import org.peerlog.simulation.workload.AuditMix.Subject;
 
 /**
  * The rows of the benchmark that concern admission, each run on a {@link LoadedCluster}. {@link
@@ -25,6 +27,11 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
 
   /** What became of some audits. */
   record Outcome(List<LoadedAudit> audits) {
+    /** Those that were asked this long after the cluster started, or later. */
+    Outcome since(long seconds) {
+      return new Outcome(audits.stream().filter(each -> each.askedAt >= seconds * SECOND).toList());
+    }
+
     long count(Fate fate) {
       return audits.stream().filter(audit -> audit.fate == fate).count();
     }
@@ -108,14 +115,16 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
   }
 
   /** Every node starts ten times slower than usual, and takes ten seconds to reach its speed. */
-  Outcome fifteenSecondsAfterRestart() {
+  Outcome afterRestart() {
     LoadedCluster cluster = start();
+    List<List<LoadedAudit>> seconds = new ArrayList<>();
     for (int second = 0; second < 15; second++) {
       double slowness = Math.max(1, Math.pow(10, 1 - second / 10.0));
       cluster.nodes.forEach(node -> node.slowness = slowness);
-      cluster.run(USUAL_LOAD * capacity, 1);
+      seconds.add(cluster.run(USUAL_LOAD * capacity, 1));
     }
-    return outcome(cluster, cluster.run(USUAL_LOAD * capacity, 10));
+    seconds.add(cluster.run(USUAL_LOAD * capacity, 10));
+    return outcome(cluster, seconds.stream().flatMap(List::stream).toList());
   }
 
   /** The busiest node stands still for a second, which is about how long a failover takes. */
@@ -135,6 +144,13 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
   Outcome steady(double load, int seconds) {
     LoadedCluster cluster = warm(start());
     return outcome(cluster, cluster.run(load * capacity, seconds));
+  }
+
+  /** As {@link #steady}, when all of an origin's auditors share a token, as in the benchmark. */
+  Outcome steadyWithSharedTokens(double load, int seconds) {
+    LoadedCluster cluster = start();
+    cluster.tokens = 1;
+    return outcome(cluster, warm(cluster).run(load * capacity, seconds));
   }
 
   /** An overload of the network, which makes no worker busy. */
@@ -191,18 +207,33 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     return outcome(cluster, others);
   }
 
-  /** The usual load elsewhere, while a member floods the largest audit under ever new names. */
-  Outcome besideFloodOfNames() {
+  /** The audits at other origins, while a member floods the largest audit under so many names. */
+  Outcome elsewhereBesideFlood(int names) {
     LoadedCluster cluster = warm(start());
-    cluster.offer(
-        100,
-        20,
-        () ->
-            cluster.ask(
-                cluster.quietPeer, "name" + cluster.dice.bits(), cluster.mix.largestSubject()));
+    flood(cluster, names);
     int flooded = cluster.directory.peers().get(cluster.quietPeer).primary();
     List<LoadedAudit> all = cluster.run(USUAL_LOAD * capacity, 20);
     return outcome(cluster, all.stream().filter(audit -> !audit.isAt(flooded)).toList());
+  }
+
+  /** One token's audits, which are the same whether or not another floods their origin. */
+  Outcome bystander(boolean isFlooded) {
+    LoadedCluster cluster = warm(start());
+    var subjects = cluster.dice.shuffled(cluster.mix.subjects()).iterator();
+    List<LoadedAudit> audits =
+        cluster.offer(
+            capacity / 40.0, 20, () -> cluster.ask(cluster.quietPeer, "modest", subjects.next()));
+    if (isFlooded) {
+      flood(cluster, 1);
+    }
+    cluster.run(USUAL_LOAD * capacity, 20);
+    return outcome(cluster, audits);
+  }
+
+  private static void flood(LoadedCluster cluster, int names) {
+    Subject largest = cluster.mix.largestSubject();
+    cluster.offer(
+        100, 20, () -> cluster.ask(cluster.quietPeer, "name" + cluster.dice.below(names), largest));
   }
 
   /** The usual load, while the busiest origin's two nodes say that they and the hub are full. */
@@ -277,7 +308,7 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
         new Row(shape + "alone", this::largestAlone),
         new Row(shape + "cold", this::fromCold),
         new Row(shape + "change", this::afterNetworkChange),
-        new Row(shape + "restart", this::fifteenSecondsAfterRestart),
+        new Row(shape + "restart", () -> afterRestart().since(15)),
         new Row(shape + "pause", this::aroundPause),
         new Row(shape + "0.8x", () -> steady(0.8, 15)),
         new Row(shape + "1.2x", () -> steady(1.2, 30)),

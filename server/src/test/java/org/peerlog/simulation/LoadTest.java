@@ -39,7 +39,12 @@ class LoadTest {
 
   @Test
   void nothingIsRefusedSoonAfterEveryNodeHasRestarted() {
-    INTERNET.check(LoadScenarios::fifteenSecondsAfterRestart, LoadTest::assertAllOnTime);
+    INTERNET.check(
+        LoadScenarios::afterRestart,
+        all -> {
+          assertThat(all.count(Fate.LATE)).isZero();
+          assertAllOnTime(all.since(15));
+        });
   }
 
   @Test

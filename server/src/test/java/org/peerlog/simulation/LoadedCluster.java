@@ -71,6 +71,9 @@ final class LoadedCluster {
   /** A peer on the node that has the least to do. */
   int quietPeer;
 
+  /** How many tokens ask at each origin. */
+  int tokens = 5;
+
   /** Scales the cost of all work. */
   double slowness = 1;
 
@@ -177,9 +180,9 @@ final class LoadedCluster {
     return directory.peers().stream().limit(20).noneMatch(peer -> peer.livesOn(node));
   }
 
-  /** Asks about any subject at any origin. Five auditors share each origin. */
+  /** Asks about any subject at any origin. */
   LoadedAudit askAny() {
-    return ask(mix.anyOrigin(), "auditor" + dice.below(5), mix.anySubject());
+    return ask(mix.anyOrigin(), "auditor" + dice.below(tokens), mix.anySubject());
   }
 
   LoadedAudit ask(int origin, String token, Subject subject) {

@@ -85,13 +85,14 @@ final class LoadedNode implements EngineHost, PerfectLinks {
             this);
     admissions =
         new Admissions(
+            id,
             2,
             cluster.dice::bits,
             (_, event) -> submit(event),
             this::nowMillis,
             () -> true,
             new CompositeMeterRegistry());
-    monitor = admissions.newMonitor(id);
+    monitor = admissions.newMonitor();
     scheduler.after(cluster.dice.below(Admissions.TICK_MILLIS * MILLISECOND), this::tick);
   }
 

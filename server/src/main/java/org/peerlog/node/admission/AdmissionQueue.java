@@ -38,9 +38,6 @@ final class AdmissionQueue {
   /** A query that is to be refused for want of room has this long to find some. */
   private static final long SHORT_WAIT_MILLIS = 400;
 
-  /** The origin refuses a little sooner than a full node would, which spares that node's time. */
-  private static final long CAUTION_MILLIS = 100;
-
   /** An overload is noticed about this long after it has ceased to be a burst. */
   private static final long NOTICE_MILLIS = 100;
 
@@ -161,7 +158,7 @@ final class AdmissionQueue {
   }
 
   private boolean isForecastTooLong(Ticket ticket, long now) {
-    return forecast.millis(now) + CAUTION_MILLIS > ticket.toleratedMillis;
+    return forecast.millis(now) > ticket.toleratedMillis;
   }
 
   /** Whether it may still be refused, and was asked too late to be part of a burst. */

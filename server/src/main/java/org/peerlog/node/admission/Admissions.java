@@ -44,7 +44,7 @@ public final class Admissions implements Queries {
     void submit(long query, Consumer<Engine> event);
   }
 
-  private final Forecast forecast = new Forecast();
+  private final Forecast forecast;
   private final AdmissionQueue admissionQueue;
   private final Engines engines;
   private final LongSupplier clockMillis;
@@ -64,12 +64,14 @@ public final class Admissions implements Queries {
    * @param ids for queries. Whoever knows one can send answers, so they must not be guessable.
    */
   public Admissions(
+      int node,
       int initialWindow,
       LongSupplier ids,
       Engines engines,
       LongSupplier clockMillis,
       BooleanSupplier hasMemory,
       MeterRegistry metrics) {
+    this.forecast = new Forecast(node);
     this.admissionQueue = new AdmissionQueue(forecast, initialWindow, clockMillis.getAsLong());
     this.ids = ids;
     this.engines = engines;
@@ -111,9 +113,9 @@ public final class Admissions implements Queries {
     update(now -> admissionQueue.tick(sites, now));
   }
 
-  /** For one of that node's workers. */
-  public LoadMonitor newMonitor(int node) {
-    return new LoadMonitor(node, forecast);
+  /** For one of this node's workers. */
+  public LoadMonitor newMonitor() {
+    return new LoadMonitor(forecast);
   }
 
   /** False on a node that has been asked nothing for a while. Only {@link #admit} ends that. */

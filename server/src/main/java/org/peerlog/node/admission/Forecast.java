@@ -9,9 +9,9 @@ import java.util.Deque;
 import org.peerlog.engine.wire.LoadNote;
 
 /**
- * The backlog that this origin's next query will probably meet: the longest at any node that a
- * third of its recent queries needed. Most origins ask too seldom to hear from those nodes in time,
- * so each passes on what it has heard at first hand, in the {@link LoadNote} of every frame.
+ * The backlog that this origin's next query will probably meet: the longest at any node that its
+ * recent queries often needed. Most origins ask too seldom to hear from those nodes in time, so
+ * each passes on what it has heard at first hand, in the {@link LoadNote} of every frame.
  *
  * <p>Invariant: a node's backlog is believed only from that node, or from three others that each
  * say that they heard it there. So a member can't speak for another's node, and a lie about its own
@@ -37,6 +37,9 @@ final class Forecast {
   /** What was heard is taken to fall by so many milliseconds in each. */
   private static final double FALL = 0.2;
 
+  /** The origin refuses a little sooner than another node would, which spares that node's time. */
+  private static final long CAUTION_MILLIS = 100;
+
   private static final long UPDATE_MILLIS = 10;
 
   private record Word(int node, int backlogMillis, long heardAt) {
@@ -55,6 +58,7 @@ final class Forecast {
 
   private static final Word NOTHING = new Word(0, 0, 0);
 
+  private final int here;
   private final Deque<IntSet> recent = new ArrayDeque<>();
   private final Int2IntOpenHashMap queriesByNode = new Int2IntOpenHashMap();
 
@@ -69,6 +73,10 @@ final class Forecast {
   private volatile long updatedAt = Long.MIN_VALUE;
   private volatile long calmAt;
 
+  Forecast(int here) {
+    this.here = here;
+  }
+
   /** One of this origin's queries has ended, after it had needed these nodes. */
   synchronized void needed(IntSet nodes) {
     recent.add(nodes);
@@ -76,6 +84,11 @@ final class Forecast {
     if (recent.size() > RECENT_QUERIES) {
       recent.remove().forEach(node -> queriesByNode.addTo(node, -1));
     }
+  }
+
+  /** One of this node's own workers has this backlog. */
+  void measured(int backlogMillis, long now) {
+    hear(here, new LoadNote(backlogMillis, 0, 0), now);
   }
 
   /** Takes no lock while no node has a backlog. */
@@ -127,20 +140,24 @@ final class Forecast {
     Word fullest = NOTHING;
     for (Word word : ownWords.values()) {
       if (isOftenNeeded(word.node)) {
-        longest = Math.max(longest, word.millis(now));
+        longest = Math.max(longest, withCaution(word.node, word.millis(now)));
         fullest = word.isFresh(now) && word.millis(now) > fullest.millis(now) ? word : fullest;
       }
     }
     for (Word word : hearsay.values()) {
       boolean isOverruled = ownWords.get(word.node) instanceof Word own && own.isFresh(now);
       if (!isOverruled && (recent.size() < FEW_QUERIES || isOftenNeeded(word.node))) {
-        longest = Math.max(longest, witnessedMillis(word.node, now));
+        longest = Math.max(longest, withCaution(word.node, witnessedMillis(word.node, now)));
       }
     }
     calmAt = expectedMillis == 0 ? now : calmAt;
     expectedMillis = longest;
     toTell = fullest;
     isSilent = ownWords.isEmpty() && hearsay.isEmpty();
+  }
+
+  private long withCaution(int node, long millis) {
+    return node == here || millis == 0 ? millis : millis + CAUTION_MILLIS;
   }
 
   private boolean isSaidToBeFull(int node) {

@@ -9,14 +9,12 @@ import org.peerlog.engine.wire.LoadNote;
  * what the worker measures and hears. Confined to that worker.
  */
 public final class LoadMonitor {
-  private final int node;
   private final Forecast forecast;
   private final Int2ObjectMap<LinkDelay> links = new Int2ObjectOpenHashMap<>();
   private long turnBeganAt;
   private long lastTurnMillis;
 
-  LoadMonitor(int node, Forecast forecast) {
-    this.node = node;
+  LoadMonitor(Forecast forecast) {
     this.forecast = forecast;
   }
 
@@ -48,6 +46,6 @@ public final class LoadMonitor {
 
   /** Call it at each tick, with the worker's own backlog. */
   public void measured(int backlogMillis, long now) {
-    forecast.hear(node, new LoadNote(backlogMillis, 0, 0), now);
+    forecast.measured(backlogMillis, now);
   }
 }

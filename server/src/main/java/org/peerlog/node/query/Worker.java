@@ -60,7 +60,7 @@ final class Worker implements EngineHost, Jobs.Job {
       Jobs jobs,
       Admissions admissions,
       @Nullable LongSupplier sites) {
-    this.monitor = admissions.newMonitor(context.node());
+    this.monitor = admissions.newMonitor();
     this.links = links;
     this.admissions = admissions;
     this.sites = sites;

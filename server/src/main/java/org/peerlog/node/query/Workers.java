@@ -76,6 +76,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             new ExpansionCache(settings.cacheBytes(), SecretSeed.VALUE));
     admissions =
         new Admissions(
+            node,
             FIRST_QUERIES_PER_THREAD * settings.threads(),
             new SecureRandom()::nextLong,
             (query, event) -> workerOf(query).submit(event),

@@ -23,7 +23,7 @@ class AdmissionQueueTest {
   private static final int BOTTLENECK = 1;
 
   private final SplittableRandom ids = new SplittableRandom(2);
-  private final Forecast forecast = new Forecast();
+  private final Forecast forecast = new Forecast(0);
   private final AdmissionQueue admissionQueue = new AdmissionQueue(forecast, 4, -60_000);
   private final List<Client> clients = new ArrayList<>();
   private final List<Client> running = new ArrayList<>();

@@ -12,7 +12,7 @@ class ForecastTest {
   private static final int SELDOM_NEEDED = 2;
   private static final int FULL = 3000;
 
-  private final Forecast forecast = new Forecast();
+  private final Forecast forecast = new Forecast(0);
   private long now = 1000;
 
   @BeforeEach
@@ -24,7 +24,7 @@ class ForecastTest {
 
   @Test
   void aHubIsBelievedAboutItselfAndThatIsPassedOnUntilItLapses() {
-    assertThat(hear(HUB, new LoadNote(FULL, 0, 0))).isEqualTo(FULL);
+    assertThat(hear(HUB, new LoadNote(FULL, 0, 0))).isBetween((long) FULL, FULL + 100L);
     assertThat(forecast.note(0, now)).isEqualTo(new LoadNote(0, HUB, FULL));
     now += 2000;
     assertThat(forecast.note(0, now).heardMillis()).isZero();
@@ -45,7 +45,7 @@ class ForecastTest {
     for (int frame = 0; frame < 20; frame++) {
       assertThat(hear(10 + frame % 2, new LoadNote(0, HUB, FULL))).isZero();
     }
-    assertThat(hear(12, new LoadNote(0, HUB, 500))).isEqualTo(500);
+    assertThat(hear(12, new LoadNote(0, HUB, 500))).isBetween(500L, 600L);
     assertThat(forecast.note(0, now).heardMillis()).as("hearsay is not passed on").isZero();
   }
 
