@@ -34,6 +34,8 @@ final class RunQueue {
   /** A site is large once it has worked for this long. */
   private static final long LARGE_MILLIS = 20;
 
+  private static final long KEPT_MILLIS = 3000;
+
   /** A lane that has had the worker to itself owes the others no more than this. */
   private static final long MOST_DEBT_MILLIS = 200;
 
@@ -104,7 +106,17 @@ final class RunQueue {
   }
 
   boolean isHeavy(SiteSlot slot, long now) {
-    return usage.isHeavy(slot.asker, HEAVY_MILLIS, now);
+    return usage.isHeavy(slot.asker, HEAVY_MILLIS, now) && !keepsItsPlace(slot, now);
+  }
+
+  /**
+   * Among many large queries, the oldest makes its asker heavy just by being served first. If each
+   * then gave way, none would finish. So a member's main query keeps its place for a while.
+   */
+  private boolean keepsItsPlace(SiteSlot slot, long now) {
+    return large.size > FEW_TOKENS
+        && slot.workedMillis < KEPT_MILLIS
+        && 2 * slot.workedMillis > usage.ofMember(slot.asker.member(), now);
   }
 
   void add(SiteSlot slot, long now) {

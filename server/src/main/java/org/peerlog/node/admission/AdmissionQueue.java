@@ -38,6 +38,9 @@ final class AdmissionQueue {
   /** A query that is to be refused for want of room has this long to find some. */
   private static final long SHORT_WAIT_MILLIS = 400;
 
+  /** A query that has begun tolerates this much more, since to refuse it wastes work. */
+  private static final long BEGUN_MILLIS = 300;
+
   /** An overload is noticed about this long after it has ceased to be a burst. */
   private static final long NOTICE_MILLIS = 100;
 
@@ -70,7 +73,7 @@ final class AdmissionQueue {
   /** Follow this, and the other events, with {@link #admit}. */
   void arrive(Ticket ticket, long now) {
     boolean isFull = waiting.size() >= MAX_WAITING && waiting.sizeOf(ticket.asker) > 0;
-    if (isFull || isForecastTooLong(ticket, now)) {
+    if (isFull || forecast.millis(now) > ticket.toleratedMillis) {
       ticket.decision.refuse();
     } else {
       windows.computeIfAbsent(ticket.asker, _ -> new Window(firstWindow)).arrive(now);
@@ -148,17 +151,14 @@ final class AdmissionQueue {
             || forecast.millis(now) > 0
             || (now < coldUntil && sites >= FEW_SITES);
     boolean isDue = ticket.deadline - now <= TICK_MILLIS;
-    boolean isAlone = sites <= running.size() && running.size() <= 2;
-    if ((isDue && isHeldUp) || (isInOverload(ticket, now) && isForecastTooLong(ticket, now))) {
+    ticket.isAlone &= sites <= running.size() && running.size() <= 2;
+    boolean isExcess = isInOverload(ticket, now) && forecast.millis(now) > ticket.toleratedMillis + BEGUN_MILLIS;
+    if ((isDue && isHeldUp) || isExcess) {
       withdraw(ticket);
-    } else if (isDue || (!isHeldUp && waiting.size() == 0 && ticket.hasShownItself(isAlone, now))) {
+    } else if (isDue || (!isHeldUp && waiting.size() == 0 && ticket.isUnlikelyToBeQueued(now < coldUntil, now))) {
       ticket.isConfirmed = true;
       ticket.decision.confirm();
     }
-  }
-
-  private boolean isForecastTooLong(Ticket ticket, long now) {
-    return forecast.millis(now) > ticket.toleratedMillis;
   }
 
   /** Whether it may still be refused, and was asked too late to be part of a burst. */

@@ -26,6 +26,9 @@ final class Ticket {
   /** Whether a node has said that it is too busy for this query. */
   boolean wasWarned;
 
+  /** Whether its origin has had hardly any other query to work on, ever since it started. */
+  boolean isAlone = true;
+
   /** Whether it has shrunk its token's window. */
   boolean isCharged;
 
@@ -72,12 +75,12 @@ final class Ticket {
   /**
    * Whether it has shown that it is not stuck in a queue that it has yet to report. A large query
    * that is being worked on shows that soon, and gains from streaming its rows. Silence shows it
-   * only if no other queries are about.
+   * only if no other queries are about. A node that has just started can't tell that yet.
    */
-  boolean hasShownItself(boolean isAlone, long now) {
+  boolean isUnlikelyToBeQueued(boolean isCold, long now) {
     long ran = now - startedAt;
     boolean isWorking = load.workedMillis() > ran / 3;
-    return (isWorking && isAlone)
+    return (isWorking && isAlone && !isCold)
         ? ran >= SHORT_TRIAL_MILLIS
         : (isWorking || isAlone) && ran >= LONG_TRIAL_MILLIS;
   }
