@@ -25,14 +25,22 @@ import org.peerlog.fairness.Usage;
 final class RunQueue {
   private static final long HALF_LIFE_MILLIS = 1500;
 
-  /** Recent work that comes to about an eighth of the worker. */
-  private static final long HEAVY_MILLIS = 300;
+  /** Recent work that comes to about a sixth of the worker. The busiest origin asks a tenth. */
+  private static final long HEAVY_MILLIS = 400;
 
   /** A heavy asker's frames take about as long again, and that time is charged to no lane. */
   private static final int HEAVY_PRICE = 4;
 
   /** A site is large once it has worked for this long. */
   private static final long LARGE_MILLIS = 20;
+
+  /**
+   * A large site that is this old pays a fraction of its price. That lengthens the small sites'
+   * queue, so that fewer queries are admitted until the large ones have caught up.
+   */
+  private static final long BEHIND_MILLIS = 2000;
+
+  private static final int PRICE_UNIT = 4;
 
   private static final long KEPT_MILLIS = 3000;
 
@@ -149,7 +157,7 @@ final class RunQueue {
       return null;
     }
     for (Lane lane : lanes) { // A lane saves nothing up while it is empty.
-      long most = small.size == 0 ? chosen.charged + MOST_DEBT_MILLIS : Long.MAX_VALUE;
+      long most = small.size == 0 ? chosen.charged + PRICE_UNIT * MOST_DEBT_MILLIS : Long.MAX_VALUE;
       lane.charged = Math.clamp(lane.charged, chosen.charged, most);
     }
     chosen.size--;
@@ -177,7 +185,8 @@ final class RunQueue {
     slot.workedMillis += millis;
     usage.add(slot.asker, millis, now);
     if (slot.lane != null) {
-      slot.lane.charged += slot.lane.price * millis;
+      boolean isBehind = slot.lane == large && now - slot.openedAt > BEHIND_MILLIS;
+      slot.lane.charged += (isBehind ? 1 : PRICE_UNIT * slot.lane.price) * millis;
     }
   }
 

@@ -73,7 +73,8 @@ final class AdmissionQueue {
   /** Follow this, and the other events, with {@link #admit}. */
   void arrive(Ticket ticket, long now) {
     boolean isFull = waiting.size() >= MAX_WAITING && waiting.sizeOf(ticket.asker) > 0;
-    if (isFull || forecast.millis(now) > ticket.toleratedMillis) {
+    boolean isShutOut = windows.get(ticket.asker) instanceof Window own && isShutOut(own, now);
+    if (isFull || isShutOut || forecast.millis(now) > ticket.toleratedMillis) {
       ticket.decision.refuse();
     } else {
       windows.computeIfAbsent(ticket.asker, _ -> new Window(firstWindow)).arrive(now);
@@ -132,7 +133,7 @@ final class AdmissionQueue {
     windows.values().forEach(window -> window.pass(millis, now));
     List.copyOf(running.keySet()).forEach(ticket -> review(ticket, now));
     waiting.removeIf(ticket -> givesUp(ticket, now));
-    windows.values().removeIf(Window::isAtRest);
+    windows.values().removeIf(window -> window.isAtRest(now));
   }
 
   /** Confirms or refuses a running query, if it is time to. */
@@ -152,10 +153,14 @@ final class AdmissionQueue {
             || (now < coldUntil && sites >= FEW_SITES);
     boolean isDue = ticket.deadline - now <= TICK_MILLIS;
     ticket.isAlone &= sites <= running.size() && running.size() <= 2;
-    boolean isExcess = isInOverload(ticket, now) && forecast.millis(now) > ticket.toleratedMillis + BEGUN_MILLIS;
+    boolean isExcess =
+        isInOverload(ticket, now) && forecast.millis(now) > ticket.toleratedMillis + BEGUN_MILLIS;
     if ((isDue && isHeldUp) || isExcess) {
       withdraw(ticket);
-    } else if (isDue || (!isHeldUp && waiting.size() == 0 && ticket.isUnlikelyToBeQueued(now < coldUntil, now))) {
+    } else if (isDue
+        || (!isHeldUp
+            && waiting.size() == 0
+            && ticket.isUnlikelyToBeQueued(now < coldUntil, now))) {
       ticket.isConfirmed = true;
       ticket.decision.confirm();
     }
@@ -166,6 +171,11 @@ final class AdmissionQueue {
     return ticket.isOnTrial(now)
         && forecast.millis(now) > 0
         && ticket.arrivedAt > forecast.calmAt() - NOTICE_MILLIS;
+  }
+
+  /** Whether a token goes on asking faster than its queries start, and load is the reason. */
+  private boolean isShutOut(Window window, long now) {
+    return window.isOutgrown() && (window.isCongested(now) || forecast.millis(now) > 0);
   }
 
   private void withdraw(Ticket ticket) {
@@ -180,7 +190,7 @@ final class AdmissionQueue {
         ticket.isOnTrial(now)
             && now - ticket.arrivedAt >= SHORT_WAIT_MILLIS
             && window.isAfterBurst(ticket)
-            && ((isCongested && window.isOutgrown()) || isInOverload(ticket, now));
+            && (isShutOut(window, now) || isInOverload(ticket, now));
     long neededToRun =
         Math.max(
             TICK_MILLIS, ticket.allowedMillis() / (isCongested && window.isOutgrown() ? 2 : 8));

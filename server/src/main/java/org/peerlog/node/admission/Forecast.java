@@ -23,9 +23,6 @@ final class Forecast {
   /** A node is often needed if a quarter of the recent queries needed it, and this many more. */
   private static final int BY_CHANCE = 4;
 
-  /** An origin that has had fewer queries takes the witnesses' word that a node is often needed. */
-  private static final int FEW_QUERIES = 12;
-
   private static final int WITNESSES = 3;
   private static final int MOST_WITNESSES = 9;
 
@@ -36,9 +33,6 @@ final class Forecast {
 
   /** What was heard is taken to fall by so many milliseconds in each. */
   private static final double FALL = 0.2;
-
-  /** The origin refuses a little sooner than another node would, which spares that node's time. */
-  private static final long CAUTION_MILLIS = 100;
 
   private static final long UPDATE_MILLIS = 10;
 
@@ -140,24 +134,21 @@ final class Forecast {
     Word fullest = NOTHING;
     for (Word word : ownWords.values()) {
       if (isOftenNeeded(word.node)) {
-        longest = Math.max(longest, withCaution(word.node, word.millis(now)));
+        longest = Math.max(longest, word.millis(now));
         fullest = word.isFresh(now) && word.millis(now) > fullest.millis(now) ? word : fullest;
       }
     }
     for (Word word : hearsay.values()) {
-      boolean isOverruled = ownWords.get(word.node) instanceof Word own && own.isFresh(now);
-      if (!isOverruled && (recent.size() < FEW_QUERIES || isOftenNeeded(word.node))) {
-        longest = Math.max(longest, withCaution(word.node, witnessedMillis(word.node, now)));
+      long witnessed = mayBeOftenNeeded(word.node) ? witnessedMillis(word.node, now) : 0;
+      if (witnessed > 0 && ownWords.get(word.node) instanceof Word own && own.isFresh(now)) {
+        witnessed = own.millis(now);
       }
+      longest = Math.max(longest, witnessed);
     }
     calmAt = expectedMillis == 0 ? now : calmAt;
     expectedMillis = longest;
     toTell = fullest;
     isSilent = ownWords.isEmpty() && hearsay.isEmpty();
-  }
-
-  private long withCaution(int node, long millis) {
-    return node == here || millis == 0 ? millis : millis + CAUTION_MILLIS;
   }
 
   private boolean isSaidToBeFull(int node) {
@@ -167,6 +158,11 @@ final class Forecast {
 
   private boolean isOftenNeeded(int node) {
     return queriesByNode.get(node) >= BY_CHANCE + recent.size() / 4;
+  }
+
+  /** Witnesses speak only of nodes that they often need, so it takes evidence to doubt that. */
+  private boolean mayBeOftenNeeded(int node) {
+    return queriesByNode.get(node) >= recent.size() / 4 - BY_CHANCE / 2;
   }
 
   /** The most that a majority of the witnesses, and at least three, agree on. */

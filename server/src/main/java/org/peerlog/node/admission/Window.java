@@ -16,6 +16,9 @@ final class Window {
   /** So a window stays open until a third of its queries are costly, or are falsely said to be. */
   private static final int PLACES_LOST = 2;
 
+  /** A token that has earned them may keep this many places beyond those that it uses. */
+  private static final int SPARE_PLACES = 16;
+
   private static final int FEW_WAITING = 8;
 
   /** How long a cheap query is remembered, and the longest pause after a costly one. */
@@ -83,7 +86,7 @@ final class Window {
     if (!ticket.isCostly()) {
       cheapUntil = now + RECENT_MILLIS;
       // It stays near what is in use, since success with a few queries says nothing about many.
-      size = Math.min(size + 1, initial + 2 * running);
+      size = Math.min(size + 1, initial + SPARE_PLACES + 2 * running);
     } else if (isOutgrown() && now > cheapUntil && hasNeighbours) {
       size = 0;
       congestedUntil = now + Math.min(2 * (now - ticket.startedAt), RECENT_MILLIS);
@@ -98,7 +101,7 @@ final class Window {
   /** Queries that only wait, as for a distant peer, must not keep the next out for long. */
   void pass(long millis, long now) {
     if (!isCongested(now) && size < running + 1 + (running == 0 ? initial : 0)) {
-      size += Math.min(initial, size + 0.5) * millis / 1000.0;
+      size += Math.min(initial, size + 0.5) * millis / (isOutgrown() ? 4000.0 : 1000.0);
     }
   }
 
@@ -118,7 +121,7 @@ final class Window {
   }
 
   /** Whether a new window would be no worse. */
-  boolean isAtRest() {
-    return running + waiting == 0 && size >= initial;
+  boolean isAtRest(long now) {
+    return running + waiting == 0 && now > cheapUntil && size >= initial;
   }
 }

@@ -18,13 +18,13 @@ class ForecastTest {
   @BeforeEach
   void askSome() {
     for (int query = 0; query < 40; query++) {
-      forecast.needed(query % 4 == 0 ? IntSet.of(SELDOM_NEEDED) : IntSet.of(HUB));
+      forecast.needed(query % 6 == 0 ? IntSet.of(SELDOM_NEEDED) : IntSet.of(HUB));
     }
   }
 
   @Test
   void aHubIsBelievedAboutItselfAndThatIsPassedOnUntilItLapses() {
-    assertThat(hear(HUB, new LoadNote(FULL, 0, 0))).isBetween((long) FULL, FULL + 100L);
+    assertThat(hear(HUB, new LoadNote(FULL, 0, 0))).isEqualTo(FULL);
     assertThat(forecast.note(0, now)).isEqualTo(new LoadNote(0, HUB, FULL));
     now += 2000;
     assertThat(forecast.note(0, now).heardMillis()).isZero();
@@ -45,7 +45,7 @@ class ForecastTest {
     for (int frame = 0; frame < 20; frame++) {
       assertThat(hear(10 + frame % 2, new LoadNote(0, HUB, FULL))).isZero();
     }
-    assertThat(hear(12, new LoadNote(0, HUB, 500))).isBetween(500L, 600L);
+    assertThat(hear(12, new LoadNote(0, HUB, 500))).isEqualTo(500);
     assertThat(forecast.note(0, now).heardMillis()).as("hearsay is not passed on").isZero();
   }
 
