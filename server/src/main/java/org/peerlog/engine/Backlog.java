@@ -20,6 +20,9 @@ final class Backlog {
   /** So much of a new queue is overlooked, and a millisecond less for each that it stands. */
   private static final long OVERLOOKED_MILLIS = 600;
 
+  /** So many may be waiting by chance, and the pace of so few says little. */
+  private static final int FEW_SITES = 5;
+
   private int waiting;
   private double waitedMillis;
   private double starts;
@@ -54,7 +57,7 @@ final class Backlog {
       return 0;
     }
     long overlooked = Math.max(0, OVERLOOKED_MILLIS - (now - standingSince));
-    return (int) Math.max(0, millisFor(Math.min(waiting, mostAhead)) - overlooked);
+    return (int) Math.max(0, millisFor(Math.min(waiting, mostAhead) - FEW_SITES) - overlooked);
   }
 
   private double millisFor(long sites) {

@@ -40,8 +40,9 @@ final class RunQueue {
    */
   private static final long BEHIND_MILLIS = 2000;
 
-  private static final int PRICE_UNIT = 4;
+  private static final int BEHIND_DISCOUNT = 4;
 
+  /** See {@link #keepsItsPlace}. */
   private static final long KEPT_MILLIS = 3000;
 
   /** A lane that has had the worker to itself owes the others no more than this. */
@@ -157,7 +158,8 @@ final class RunQueue {
       return null;
     }
     for (Lane lane : lanes) { // A lane saves nothing up while it is empty.
-      long most = small.size == 0 ? chosen.charged + PRICE_UNIT * MOST_DEBT_MILLIS : Long.MAX_VALUE;
+      long most =
+          small.size == 0 ? chosen.charged + BEHIND_DISCOUNT * MOST_DEBT_MILLIS : Long.MAX_VALUE;
       lane.charged = Math.clamp(lane.charged, chosen.charged, most);
     }
     chosen.size--;
@@ -186,7 +188,7 @@ final class RunQueue {
     usage.add(slot.asker, millis, now);
     if (slot.lane != null) {
       boolean isBehind = slot.lane == large && now - slot.openedAt > BEHIND_MILLIS;
-      slot.lane.charged += (isBehind ? 1 : PRICE_UNIT * slot.lane.price) * millis;
+      slot.lane.charged += (isBehind ? 1 : BEHIND_DISCOUNT * slot.lane.price) * millis;
     }
   }
 
