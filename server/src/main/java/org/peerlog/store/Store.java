@@ -58,7 +58,8 @@ public interface Store extends AutoCloseable {
 
   /**
    * Consecutive entries that start at a version: at least one, and no more once their payloads pass
-   * {@code maxBytes}. Empty if the log does not have that version.
+   * {@code maxBytes} or they fill the longest list that a frame may have. Empty if the log does not
+   * have that version.
    */
   List<Entry> readLog(long fromVersion, int maxBytes);
 

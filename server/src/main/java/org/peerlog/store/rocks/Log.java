@@ -10,6 +10,7 @@ import org.peerlog.store.Entry;
 import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
+import org.peerlog.value.SizeLimits;
 import org.rocksdb.RocksIterator;
 
 /** The recent entries, for a partner that is behind; and the epoch of every version there was. */
@@ -70,6 +71,7 @@ final class Log {
             for (long version = fromVersion;
                 version <= lastVersion
                     && bytes <= maxBytes
+                    && entries.size() < SizeLimits.LIST_ITEMS
                     && Database.isAt(iterator, MetadataKeys.ENTRY.at(version));
                 version++, iterator.next()) {
               entries.add(

@@ -38,6 +38,7 @@ import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.SizeLimits;
 
 class RocksStoreTest {
   private static final String RULES = ".decl e(x: int, y: text).";
@@ -109,6 +110,19 @@ class RocksStoreTest {
     assertThat(read(latest(replica), "e")).containsOnly(fact(1, "a"), fact(2, "b"));
     assertThat(IntStream.range(0, 4).mapToLong(replica::epochAt)).containsExactly(0L, 1L, 4L, 7L);
     assertThat(replica.snapshot(4, 4)).isInstanceOf(Reading.Unavailable.class);
+  }
+
+  @Test
+  void theLogIsReadInPiecesWhoseEntriesFitTheListInAFrame() {
+    var nothing = new Write.Facts(Map.of(), Map.of(), OptionalLong.empty());
+    store.keepLogAfter(0);
+    store.append(
+        IntStream.range(0, SizeLimits.LIST_ITEMS)
+            .mapToObj(_ -> store.prepare(nothing, 1))
+            .toList());
+
+    assertThat(store.readLog(1, 1 << 20).size()).isEqualTo(SizeLimits.LIST_ITEMS);
+    assertThat(store.readLog(SizeLimits.LIST_ITEMS + 1, 1 << 20)).hasSize(1);
   }
 
   @Test
