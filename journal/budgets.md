@@ -30,6 +30,8 @@ The budget replaced the separate limits on bodies, on unread answers and on each
 
 ## Long texts are kept once
 
+This was later removed, in favour of [limits on sizes](size-limits.md).
+
 Charging the 30 KB note honestly turns the crash into `limit`, since the answer is 1.8 GB. But that join is a reasonable thing to ask. So tables of answers
 and frames keep each long value once (`LongValues`), and the `Spool` of unsent lines holds one copy of each long text, which it sends once for each row.
 Such an answer can be terabytes long, so it is cut at its deadline, which an ordinary slow reader's is not.
