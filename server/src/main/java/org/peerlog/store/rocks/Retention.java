@@ -8,13 +8,13 @@ import java.util.NavigableMap;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.rocks.database.AtomicWrite;
+import org.peerlog.store.rocks.database.Cursor;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.Events;
 import org.peerlog.store.rocks.facts.FactWriter;
 import org.peerlog.store.rocks.facts.StoredIndex;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
 /**
  * Forgets the versions that were replaced more than the retention time ago. Each pass marks the
@@ -106,31 +106,32 @@ final class Retention {
   private byte @Nullable [] sweep(StoredIndex index, byte[] from, long oldest) {
     writing.lock();
     try {
-      return database.<byte @Nullable []>iterateOnce(
-          iterator -> {
-            iterator.seek(from);
-            database.writeUnsynced(batch -> sweepSlice(iterator, batch, index, oldest));
-            return Database.isAt(iterator, MetadataKeys.space(index.id())) ? iterator.key() : null;
+      return database.<byte @Nullable []>scanOnce(
+          index.id(),
+          cursor -> {
+            cursor.seek(from);
+            database.writeUnsynced(batch -> sweepSlice(cursor, batch, index, oldest));
+            return cursor.isAt(MetadataKeys.space(index.id())) ? cursor.key() : null;
           });
     } finally {
       writing.unlock();
     }
   }
 
-  private void sweepSlice(RocksIterator iterator, AtomicWrite batch, StoredIndex index, long oldest)
+  private void sweepSlice(Cursor cursor, AtomicWrite batch, StoredIndex index, long oldest)
       throws RocksDBException {
     var writer = new FactWriter(database, oldest, 0);
     byte[] space = MetadataKeys.space(index.id());
-    for (int bytes = 0; bytes < SLICE_BYTES && Database.isAt(iterator, space); ) {
-      byte[] key = iterator.key();
+    for (int bytes = 0; bytes < SLICE_BYTES && cursor.isAt(space); ) {
+      byte[] key = cursor.key();
       bytes += key.length;
       if (Events.bucketLength(key) == key.length) {
-        byte[] value = iterator.value();
+        byte[] value = cursor.value();
         boolean spilled = writer.rewrite(batch, index, key, value, List.of());
         bytes = spilled ? SLICE_BYTES : bytes + value.length; // The next slice sees what it moved.
-        iterator.next();
+        cursor.next();
       } else {
-        bytes += key.length * sweepSpilledFact(iterator, batch, oldest);
+        bytes += key.length * sweepSpilledFact(cursor, batch, oldest);
       }
     }
   }
@@ -139,15 +140,15 @@ final class Retention {
    * Its bucket has been rewritten, so all of this fact's events up to the oldest version are here.
    * Later ones may be in the bucket, so those are left alone. Returns how many events it passed.
    */
-  private static int sweepSpilledFact(RocksIterator iterator, AtomicWrite batch, long oldest)
+  private static int sweepSpilledFact(Cursor cursor, AtomicWrite batch, long oldest)
       throws RocksDBException {
-    byte[] fact = iterator.key();
+    byte[] fact = cursor.key();
     List<byte[]> expired = new ArrayList<>();
     int events = 0;
-    for (; Database.isValid(iterator) && Events.sameFact(iterator.key(), fact); iterator.next()) {
+    for (; cursor.isValid() && Events.sameFact(cursor.key(), fact); cursor.next()) {
       events++;
-      if (Events.version(Events.stamp(iterator.key())) <= oldest) {
-        expired.add(iterator.key());
+      if (Events.version(Events.stamp(cursor.key())) <= oldest) {
+        expired.add(cursor.key());
       }
     }
     if (!expired.isEmpty() && Events.added(Events.stamp(expired.getLast()))) {

@@ -36,7 +36,8 @@ import org.peerlog.value.Value;
 
 /**
  * Random writes, changes of rules, restarts, checkpoints and sweeps, against a model that keeps a
- * whole copy of every version. Values are drawn so that buckets are shared, and slots spill.
+ * whole copy of every version. Values are drawn so that buckets are shared, slots spill, and keys
+ * fall on both sides of the length that makes them long.
  */
 class ModelTest {
   static LongStream seeds() {
@@ -79,7 +80,21 @@ class ModelTest {
   private static final class Run {
     private static final List<String> SHAPES = List.of("", "t", "i", "ti", "it", "tt", "tit");
     private static final List<Value> TEXTS =
-        List.of(Fixtures.row("", "\0", "a", "b", "q", "a0", "a1", "é", "è", "x".repeat(127) + "1"));
+        List.of(
+            Fixtures.row(
+                "",
+                "\0",
+                "a",
+                "b",
+                "q",
+                "a0",
+                "a1",
+                "é",
+                "è",
+                "x".repeat(127) + "1",
+                "x".repeat(245),
+                "x".repeat(300) + "1",
+                "x".repeat(300) + "2"));
     private static final List<Value> INTS =
         List.of(Fixtures.row(0, 1, 15, 16, -1, -16, -17, Long.MAX_VALUE, Long.MIN_VALUE));
 

@@ -14,6 +14,7 @@ import static org.peerlog.store.rocks.Fixtures.row;
 import static org.peerlog.store.rocks.Fixtures.write;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,8 @@ import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.SizeLimits;
+import org.rocksdb.Options;
+import org.rocksdb.SstFileReader;
 
 class RocksStoreTest {
   private static final String RULES = ".decl e(x: int, y: text).";
@@ -123,6 +126,29 @@ class RocksStoreTest {
 
     assertThat(store.readLog(1, 1 << 20).size()).isEqualTo(SizeLimits.LIST_ITEMS);
     assertThat(store.readLog(SizeLimits.LIST_ITEMS + 1, 1 << 20)).hasSize(1);
+  }
+
+  @Test
+  void longFactsGiveTheTablesNoLargeIndex() throws Exception {
+    String text = "x".repeat(SizeLimits.TEXT_BYTES - 4);
+    write(store, add("e", IntStream.range(0, 2000).mapToObj(i -> row(1, text + i)).toList()));
+    reopen(); // Recovery writes the tables.
+
+    long keyBytes = 0;
+    long indexBytes = 0;
+    try (var tables = Files.newDirectoryStream(root.resolve("a/db"), "*.sst");
+        var options = new Options()) {
+      for (Path table : tables) {
+        try (var reader = new SstFileReader(options)) {
+          reader.open(table.toString());
+          keyBytes += reader.getTableProperties().getRawKeySize();
+          indexBytes += reader.getTableProperties().getIndexSize();
+        }
+      }
+    }
+    assertThat(keyBytes).isGreaterThan(2000L * text.length());
+    assertThat(indexBytes).isLessThan(keyBytes / 30);
+    assertThat(read(latest(store), "e").size()).isEqualTo(2000);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.peerlog.store.rocks.database;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.Consumer;
 import org.peerlog.value.ByteWriter;
 import org.rocksdb.WriteBatch;
 
@@ -21,28 +22,41 @@ public final class AtomicWrite {
   // The same, followed by the id of another column family.
   private static final int PUT_IN = 0x5;
 
+  private static final int DELETE_IN = 0x4;
+  private static final int MERGE_IN = 0x6;
   private static final int DELETE_RANGE_IN = 0xE;
 
   /** Starts with a sequence number, which RocksDB fills in, and the count. */
   private final ByteWriter out = new ByteWriter(1024).putLong(0).putRaw(new byte[4], 0, 4);
 
+  private final int longFamily;
+  private final Consumer<byte[]> onLongKey;
   private int count;
 
+  /**
+   * @param longFamily the id of the column family for long keys
+   */
+  AtomicWrite(int longFamily, Consumer<byte[]> onLongKey) {
+    this.longFamily = longFamily;
+    this.onLongKey = onLongKey;
+  }
+
   public void put(byte[] key, byte[] value) {
-    start(PUT).putBytes(key).putBytes(value);
+    start(PUT, PUT_IN, key).putBytes(value);
   }
 
   /** Appends to the key's value. */
   public void merge(byte[] key, ByteWriter more) {
-    start(MERGE).putBytes(key).putVarint(more.size()).putRaw(more.array(), 0, more.size());
+    start(MERGE, MERGE_IN, key).putVarint(more.size()).putRaw(more.array(), 0, more.size());
   }
 
   public void delete(byte[] key) {
-    start(DELETE).putBytes(key);
+    start(DELETE, DELETE_IN, key);
   }
 
   void deleteRange(byte[] from, byte[] until) {
     start(DELETE_RANGE).putBytes(from).putBytes(until);
+    deleteRangeIn(longFamily, from, until);
   }
 
   public void putIn(int family, byte[] key, byte[] value) {
@@ -65,6 +79,14 @@ public final class AtomicWrite {
     byte[] bytes = out.toArray();
     ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, count);
     return new WriteBatch(bytes);
+  }
+
+  private ByteWriter start(int kind, int kindIfLong, byte[] key) {
+    if (!Tuning.isLong(key)) {
+      return start(kind).putBytes(key);
+    }
+    onLongKey.accept(key);
+    return start(kindIfLong).putVarint(longFamily).putBytes(key);
   }
 
   private ByteWriter start(int kind) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
@@ -100,7 +101,9 @@ public final class Compactions {
     database.call(
         db -> {
           try {
-            db.compactRange(db.getDefaultColumnFamily(), null, null, whole);
+            for (ColumnFamilyHandle family : database.factFamilies()) {
+              db.compactRange(family, null, null, whole);
+            }
           } catch (RocksDBException e) {
             throwIfOfTheDisk(e); // Or else it was cancelled.
           }

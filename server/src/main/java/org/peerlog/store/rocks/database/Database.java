@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class Database implements AutoCloseable {
   private final StoreHealth health;
   private final RocksDB db;
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  private final Set<Integer> spacesWithLongKeys = ConcurrentHashMap.newKeySet();
   private final Compactions compactions;
   private final StampedLock inUse = new StampedLock();
   private final AtomicLong bufferedBytes = new AtomicLong();
@@ -68,7 +71,8 @@ public final class Database implements AutoCloseable {
     compactions = new Compactions(this);
     try {
       ManifestSeal.renew(folder);
-    } catch (IOException e) {
+      findLongKeys();
+    } catch (RocksDBException | IOException e) {
       close();
       throw health.stop(e);
     }
@@ -108,18 +112,55 @@ public final class Database implements AutoCloseable {
     return families.getLast();
   }
 
-  public byte @Nullable [] get(byte[] key) {
-    return this.<byte @Nullable []>call(db -> db.get(tuning.reads(), key));
+  /** The column family of short keys, and that of long ones. */
+  List<ColumnFamilyHandle> factFamilies() {
+    return families.subList(0, 2);
   }
 
-  /** The iterator sees one moment, and must be tested with {@link #isValid}. */
+  private ColumnFamilyHandle longFamily() {
+    return families.get(1);
+  }
+
+  public byte @Nullable [] get(byte[] key) {
+    ColumnFamilyHandle family = Tuning.isLong(key) ? longFamily() : families.getFirst();
+    return this.<byte @Nullable []>call(db -> db.get(family, tuning.reads(), key));
+  }
+
+  /** For {@link MetadataKeys}. It sees one moment, and must be tested with {@link #isValid}. */
   public <R extends @Nullable Object> R iterate(Call<RocksIterator, R> call) {
     return iterate(tuning.reads(), call);
   }
 
-  /** As {@link #iterate}, for blocks that will not be wanted again soon. */
-  public <R extends @Nullable Object> R iterateOnce(Call<RocksIterator, R> call) {
-    return iterate(tuning.readsOnce(), call);
+  /** The cursor sees one moment. Outside this index's space, it may miss keys. */
+  public <R extends @Nullable Object> R scan(int indexId, Call<Cursor, R> call) {
+    return scan(indexId, tuning.reads(), call);
+  }
+
+  /** As {@link #scan}, for blocks that will not be wanted again soon. */
+  public <R extends @Nullable Object> R scanOnce(int indexId, Call<Cursor, R> call) {
+    return scan(indexId, tuning.readsOnce(), call);
+  }
+
+  private <R extends @Nullable Object> R scan(
+      int indexId, ReadOptions options, Call<Cursor, R> call) {
+    // Asked once the iterator is open, since a space is listed before its first long key is
+    // written.
+    return iterate(
+        options,
+        iterator ->
+            spacesWithLongKeys.contains(indexId)
+                ? scanAll(options, call)
+                : call.on(new Cursor(List.of(iterator))));
+  }
+
+  private <R extends @Nullable Object> R scanAll(ReadOptions options, Call<Cursor, R> call)
+      throws RocksDBException {
+    List<RocksIterator> both = db.newIterators(factFamilies(), options);
+    try {
+      return call.on(new Cursor(both));
+    } finally {
+      both.forEach(RocksIterator::close);
+    }
   }
 
   private <R extends @Nullable Object> R iterate(ReadOptions options, Call<RocksIterator, R> call) {
@@ -129,6 +170,20 @@ public final class Database implements AutoCloseable {
             return call.on(iterator);
           }
         });
+  }
+
+  private void findLongKeys() throws RocksDBException {
+    try (RocksIterator iterator = db.newIterator(longFamily(), tuning.readsOnce())) {
+      for (iterator.seekToFirst(); isValid(iterator); ) {
+        iterator.seek(MetadataKeys.space(noteLongKey(iterator.key()) + 1));
+      }
+    }
+  }
+
+  private int noteLongKey(byte[] key) {
+    int space = ByteBuffer.wrap(key).getInt();
+    spacesWithLongKeys.add(space);
+    return space;
   }
 
   /** An iterator that meets an error looks as if it had reached the end; this tells them apart. */
@@ -175,7 +230,7 @@ public final class Database implements AutoCloseable {
     long bytes =
         call(
             db -> {
-              var batch = new AtomicWrite();
+              var batch = new AtomicWrite(longFamily().getID(), this::noteLongKey);
               changes.writeTo(batch);
               try (WriteBatch whole = batch.toNative()) {
                 db.write(options, whole);
@@ -189,13 +244,12 @@ public final class Database implements AutoCloseable {
 
   /** Deletes a range. It looks first, since even a tombstone over nothing slows reads. */
   public void clear(byte[] from, byte[] until) {
-    boolean any =
-        iterate(
-            iterator -> {
-              iterator.seek(from);
-              return isValid(iterator) && Arrays.compareUnsigned(iterator.key(), until) < 0;
-            });
-    if (any) {
+    Call<Cursor, Boolean> hasAny =
+        cursor -> {
+          cursor.seek(from);
+          return cursor.isValid() && Arrays.compareUnsigned(cursor.key(), until) < 0;
+        };
+    if (call(_ -> scanAll(tuning.reads(), hasAny))) {
       writeUnsynced(batch -> batch.deleteRange(from, until));
     }
   }
@@ -206,10 +260,16 @@ public final class Database implements AutoCloseable {
         db -> {
           try (var start = new Slice(from);
               var limit = new Slice(until)) {
-            return db.getApproximateSizes(
-                    List.of(new Range(start, limit)),
-                    SizeApproximationFlag.INCLUDE_FILES,
-                    SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+            long bytes = 0;
+            for (ColumnFamilyHandle family : factFamilies()) {
+              bytes +=
+                  db.getApproximateSizes(
+                          family,
+                          List.of(new Range(start, limit)),
+                          SizeApproximationFlag.INCLUDE_FILES,
+                          SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+            }
+            return bytes;
           }
         });
   }

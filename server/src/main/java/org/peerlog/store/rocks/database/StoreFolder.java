@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * left of {@code db}. That makes replacing the state atomic.
  */
 public final class StoreFolder {
-  public static final String FORMAT = "peerlog store format 2";
+  public static final String FORMAT = "peerlog store format 3";
 
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
 

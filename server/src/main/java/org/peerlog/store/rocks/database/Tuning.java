@@ -72,9 +72,11 @@ public final class Tuning implements AutoCloseable {
             .setKeepLogFileNum(2)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0);
+    var append = own(new StringAppendOperator(""));
+    var blockCache = own(new LRUCache(blockCacheBytes, -1, false, INDEX_SHARE));
     var facts =
         family(largestBuffer)
-            .setMergeOperator(own(new StringAppendOperator("")))
+            .setMergeOperator(append)
             // Loads arrive in no order, so leveled compaction would rewrite each fact many times.
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(
@@ -86,15 +88,19 @@ public final class Tuning implements AutoCloseable {
             .setLevel0FileNumCompactionTrigger(RUNS_IN_A_TIER)
             .setLevel0SlowdownWritesTrigger(32)
             .setLevel0StopWritesTrigger(48)
+            .setTableFormatConfig(tables(blockCache));
+    // A block's last key may go whole into its table's index, which is built in memory. So the
+    // blocks are many times the longest fact, and the tables are small.
+    var longKeys =
+        family(largestBuffer)
+            .setMergeOperator(append)
+            .setTargetFileSizeBase(4 * MIB)
+            .setMaxBytesForLevelBase(16 * MIB)
             .setTableFormatConfig(
-                new BlockBasedTableConfig()
-                    .setBlockCache(own(new LRUCache(blockCacheBytes, -1, false, INDEX_SHARE)))
-                    .setFilterPolicy(own(new BloomFilter(10)))
-                    // Or each table's whole index and filter would stay in memory. In partitions,
-                    // a miss reads one small block of them.
-                    .setCacheIndexAndFilterBlocks(true)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch)
-                    .setPartitionFilters(true));
+                tables(blockCache)
+                    .setBlockSize(256 << 10)
+                    .setMetadataBlockSize(256 << 10)
+                    .setIndexBlockRestartInterval(16));
     var log =
         family(largestBuffer)
             .setTableFormatConfig(
@@ -102,6 +108,7 @@ public final class Tuning implements AutoCloseable {
     families =
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, facts),
+            new ColumnFamilyDescriptor("long".getBytes(StandardCharsets.UTF_8), longKeys),
             new ColumnFamilyDescriptor("log".getBytes(StandardCharsets.UTF_8), log));
   }
 
@@ -113,6 +120,17 @@ public final class Tuning implements AutoCloseable {
     var options = new Properties();
     options.setProperty("track_and_verify_wals", "true"); // It has no setter in Java.
     return Objects.requireNonNull(DBOptions.getDBOptionsFromProps(options));
+  }
+
+  private BlockBasedTableConfig tables(LRUCache blockCache) {
+    return new BlockBasedTableConfig()
+        .setBlockCache(blockCache)
+        .setFilterPolicy(own(new BloomFilter(10)))
+        // Or each table's whole index and filter would stay in memory. In partitions,
+        // a miss reads one small block of them.
+        .setCacheIndexAndFilterBlocks(true)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true);
   }
 
   /** {@link WriteBuffers} flushes before RocksDB would. */
@@ -128,11 +146,20 @@ public final class Tuning implements AutoCloseable {
     return object;
   }
 
+  /**
+   * A fact may be a key. Among small blocks, long ones would make an index as large as the data.
+   */
+  static boolean isLong(byte[] key) {
+    return key.length > 256;
+  }
+
   public DBOptions database() {
     return database;
   }
 
-  /** The facts and records, then the log. */
+  /**
+   * The facts and records, then those of them with {@linkplain #isLong long keys}, then the log.
+   */
   List<ColumnFamilyDescriptor> families() {
     return families;
   }

@@ -4,14 +4,13 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.Cursor;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
 /** The events with some prefix, in order, whether they are packed in buckets or have spilled. */
 final class EventCursor {
-  private final RocksIterator iterator;
+  private final Cursor cursor;
   private final StoredIndex index;
   private final byte[] prefix;
   private final byte[] from;
@@ -21,21 +20,21 @@ final class EventCursor {
   /**
    * @param from the prefix itself, or some bytes that start with it
    */
-  EventCursor(RocksIterator iterator, StoredIndex index, byte[] prefix, byte[] from)
+  EventCursor(Cursor cursor, StoredIndex index, byte[] prefix, byte[] from)
       throws RocksDBException {
-    this.iterator = iterator;
+    this.cursor = cursor;
     this.index = index;
     this.prefix = prefix;
     this.from = from;
     if (from.length == MetadataKeys.SPACE_BYTES) {
-      iterator.seek(from);
+      cursor.seek(from);
     } else {
       byte[] bucket = Arrays.copyOf(from, Events.bucketLength(from));
-      iterator.seek(bucket);
-      if (Database.isValid(iterator) && Arrays.equals(iterator.key(), bucket)) {
+      cursor.seek(bucket);
+      if (cursor.isValid() && Arrays.equals(cursor.key(), bucket)) {
         unpack(
             bucket, prefix.length > bucket.length ? 1 << prefix[bucket.length] : Events.ALL_SLOTS);
-        iterator.seek(from);
+        cursor.seek(from);
       }
     }
     readKey();
@@ -49,7 +48,7 @@ final class EventCursor {
       if (isBucket) {
         unpack(taken, Events.ALL_SLOTS);
       }
-      iterator.next();
+      cursor.next();
       readKey();
       if (!isBucket) {
         return taken;
@@ -59,7 +58,7 @@ final class EventCursor {
   }
 
   private void unpack(byte[] bucketKey, int slots) {
-    var bucket = new Bucket(iterator.value());
+    var bucket = new Bucket(cursor.value());
     for (byte[] event : bucket.events(bucketKey, index, slots)) {
       if (Events.isInRange(event, prefix, from)) {
         unpacked.add(event);
@@ -67,8 +66,7 @@ final class EventCursor {
     }
   }
 
-  private void readKey() throws RocksDBException {
-    byte[] found = Database.isValid(iterator) ? iterator.key() : null;
-    key = found != null && MetadataKeys.startsWith(found, prefix) ? found : null;
+  private void readKey() {
+    key = cursor.isAt(prefix) ? cursor.key() : null;
   }
 }

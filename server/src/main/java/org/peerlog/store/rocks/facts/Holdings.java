@@ -7,13 +7,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.rocks.database.Cursor;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Value;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
 /**
  * Walks an index, and gives each leading value's <i>holding</i>: the facts that it has at one
@@ -52,7 +52,7 @@ public final class Holdings {
     try {
       for (byte[] next = MetadataKeys.space(index.id()); next != null; ) {
         byte[] from = next;
-        next = database.<byte @Nullable []>iterateOnce(it -> holdings.walkSlice(it, from));
+        next = database.<byte @Nullable []>scanOnce(index.id(), it -> holdings.walkSlice(it, from));
       }
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -60,11 +60,11 @@ public final class Holdings {
   }
 
   /** Returns where the next slice starts. */
-  private byte @Nullable [] walkSlice(RocksIterator iterator, byte[] from) throws RocksDBException {
+  private byte @Nullable [] walkSlice(Cursor cursor, byte[] from) throws RocksDBException {
     byte[] space = MetadataKeys.space(index.id());
-    iterator.seek(from);
-    for (int buckets = 0; Database.isValid(iterator); buckets++) {
-      byte[] key = iterator.key();
+    cursor.seek(from);
+    for (int buckets = 0; cursor.isValid(); buckets++) {
+      byte[] key = cursor.key();
       if (!MetadataKeys.startsWith(key, space)) {
         break;
       }
@@ -73,12 +73,12 @@ public final class Holdings {
       }
       int bucketLength = Events.bucketLength(key);
       if (bucketLength == key.length) {
-        giveBucket(key, iterator.value());
-        iterator.next();
+        giveBucket(key, cursor.value());
+        cursor.next();
       } else {
         byte[] pastSpills = Arrays.copyOf(key, bucketLength + 1);
         pastSpills[bucketLength] = Events.SLOTS;
-        iterator.seek(pastSpills);
+        cursor.seek(pastSpills);
       }
     }
     return null;

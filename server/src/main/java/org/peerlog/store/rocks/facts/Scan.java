@@ -62,8 +62,9 @@ public record Scan(
       }
     }
     var empty = new Scan(floor, through, List.of(), null, false);
-    return database.iterate(
-        iterator -> empty.fill(new EventCursor(iterator, index, prefix, from)::next, FACTS_READ));
+    return database.scan(
+        index.id(),
+        cursor -> empty.fill(new EventCursor(cursor, index, prefix, from)::next, FACTS_READ));
   }
 
   /**
