@@ -85,7 +85,12 @@ public final class Engine {
    * @throws MalformedException if the frame is; nothing has changed then
    */
   public void receive(int node, byte[] frame) {
-    dispatch(node, Codec.decode(frame), frame.length);
+    long began = host.nowMillis();
+    Message message = Codec.decode(frame);
+    dispatch(node, message, frame.length);
+    if (message instanceof Message.Opening) {
+      sites.countWork(message.attempt(), host.nowMillis() - began);
+    }
     drainLoopback();
   }
 

@@ -3,6 +3,7 @@ package org.peerlog.engine;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Load;
 import org.peerlog.fairness.FairQueue;
@@ -82,6 +83,7 @@ final class RunQueue {
 
   private long arrivals;
   private long turns;
+  private int closedSlots;
 
   /** For a site that has its first work. Returns where it is counted until its first turn. */
   Backlog open(SiteSlot slot, long now) {
@@ -135,6 +137,26 @@ final class RunQueue {
     slot.countedUntil = now;
     slot.turnsAtArrival = turns;
     slot.isQueued = true;
+    enqueue(slot, now);
+  }
+
+  /** A slot whose site has closed must not wait for a turn, since nobody pays for its memory. */
+  void closed(SiteSlot slot, long now) {
+    slot.leaveBacklog(false, now);
+    // A sweep takes time for every slot, so it waits until many have closed.
+    if (slot.isQueued && 2 * ++closedSlots > small.size + large.size + heavy.size) {
+      closedSlots = 0;
+      Predicate<SiteSlot> isClosed = each -> each.site == null;
+      smallSites.removeIf(isClosed);
+      largeSites.removeIf(isClosed);
+      heavySites.removeIf(isClosed);
+      small.size = smallSites.size();
+      large.size = largeSites.size();
+      heavy.size = heavySites.size();
+    }
+  }
+
+  private void enqueue(SiteSlot slot, long now) {
     slot.arrival = arrivals++;
     slot.dueAt = slot.openedAt;
     if (isHeavy(slot, now)) {
@@ -150,6 +172,16 @@ final class RunQueue {
   }
 
   @Nullable SiteSlot next(long now) {
+    // Many sites may have come before their asker's first ones showed it to be heavy.
+    while (smallSites.peek() instanceof SiteSlot first && isHeavy(first, now)) {
+      small.size--;
+      enqueue(smallSites.remove(), now);
+      if (first.backlog == backlog) {
+        first.leaveBacklog(false, now);
+        first.backlog = heavyBacklog;
+        heavyBacklog.arrive(now);
+      }
+    }
     Lane chosen = null;
     for (Lane lane : lanes) {
       chosen = lane.size > 0 && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
@@ -187,8 +219,10 @@ final class RunQueue {
     slot.workedMillis += millis;
     usage.add(slot.asker, millis, now);
     if (slot.lane != null) {
-      boolean isBehind = slot.lane == large && now - slot.openedAt > BEHIND_MILLIS;
-      slot.lane.charged += (isBehind ? 1 : BEHIND_DISCOUNT * slot.lane.price) * millis;
+      // The turn that shows an asker to be heavy is not held against the modest ones.
+      Lane payer = millis > 0 && isHeavy(slot, now) ? heavy : slot.lane;
+      boolean isBehind = payer == large && now - slot.openedAt > BEHIND_MILLIS;
+      payer.charged += (isBehind ? 1 : BEHIND_DISCOUNT * payer.price) * millis;
     }
   }
 

@@ -64,7 +64,7 @@ final class Sites {
   private static final long REPORTS_MILLIS = 2;
 
   /** What an idle site takes, besides its terms. */
-  private static final long SITE_BYTES = 2048;
+  private static final long SITE_BYTES = 4096;
 
   // For all senders together. Beyond these the oldest is forgotten, which changes no answer: a site
   // that opens again has a new id, and an origin does not mistake it for the old one.
@@ -318,7 +318,10 @@ final class Sites {
         && host.nowMillis() < slot.deadline;
   }
 
-  /** The origin has spent this long on a query outside its site: on reports, relays and rows. */
+  /**
+   * This long was spent on a query outside its slices: on opening its site, reports, relays or
+   * rows.
+   */
   void countWork(long attempt, long millis) {
     if (millis > 0 && slots.get(attempt) instanceof SiteSlot slot) {
       runQueue.countWork(slot, millis, host.nowMillis());
@@ -379,6 +382,10 @@ final class Sites {
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
     slots.put(first.attempt(), slot);
     try {
+      // Otherwise each site of a flood would displace an older one, and keep the collector busy.
+      if (slot.memory.shouldHoldBack()) {
+        throw MemoryLimitException.nodeIsFull();
+      }
       slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
       slot.site =
           new Site(context, workspace, buffers, tags, first, terms, slot.memory, host.randomLong());
@@ -435,14 +442,18 @@ final class Sites {
   }
 
   private void remove(SiteSlot slot) {
-    slot.leaveBacklog(false, host.nowMillis());
     slots.remove(slot.attempt);
     failed.remove(slot);
     requireNonNull(slot.expiry).cancel();
     if (slot.reminder != null) {
       slot.reminder.cancel();
     }
+    close(slot);
+  }
+
+  private void close(SiteSlot slot) {
     slot.closeSite();
+    runQueue.closed(slot, host.nowMillis());
   }
 
   private void schedule(SiteSlot slot) {
@@ -484,7 +495,7 @@ final class Sites {
   }
 
   private void giveUp(SiteSlot slot, Cause cause, int subject) {
-    slot.closeSite();
+    close(slot);
     slot.fault = new Message.Fault(slot.query, slot.attempt, cause, subject);
     host.gaveUp(slot.originNode, slot.fault);
     reportFault(slot);

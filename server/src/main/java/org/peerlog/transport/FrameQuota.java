@@ -19,7 +19,7 @@ public final class FrameQuota {
   public static final FrameQuota UNLIMITED = new FrameQuota(Long.MAX_VALUE);
 
   /** What the heap spends on a frame beside its payload, so that empty frames are bounded too. */
-  public static final int OVERHEAD_BYTES = 96;
+  public static final int OVERHEAD_BYTES = 256;
 
   private final AtomicLong freeBytes;
   private final Map<Integer, Share> shares = new ConcurrentHashMap<>();

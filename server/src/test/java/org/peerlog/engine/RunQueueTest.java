@@ -3,6 +3,7 @@ package org.peerlog.engine;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.peerlog.fairness.Asker;
@@ -113,6 +114,24 @@ class RunQueueTest {
       queue.add(next, now);
     }
     assertThat(turns).isEqualTo(24);
+  }
+
+  @Test
+  void sitesThatCloseBeforeTheirTurnDoNotPileUp() {
+    for (int query = 0; query < 10_000; query++) {
+      queue.closed(open(query, AUDITOR), now);
+    }
+    assertThat(queue.isEmpty()).isTrue();
+  }
+
+  @Test
+  void aFloodStandsAsideOnceItsAskerIsKnownToBeHeavy() {
+    for (int query = 1; query <= 1000; query++) {
+      open(query, new Asker(1, "flood"));
+    }
+    open(0, AUDITOR);
+    queue.countWork(next(), 400, now);
+    assertThat(List.of(next().query, next().query)).contains(0L);
   }
 
   /** At 10 ms each. */
