@@ -65,7 +65,7 @@ record AbuseRun(
         var threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
       Cluster description = cluster.description();
       var bystander = new Bystander(description);
-      var _ = bystander.runFor(alone, new Findings());
+      var _ = bystander.runFor(alone, findings);
       Bystander.Times timesAlone = bystander.runFor(alone, findings);
 
       List<Future<?>> running = new ArrayList<>();

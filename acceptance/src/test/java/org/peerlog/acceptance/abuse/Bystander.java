@@ -79,17 +79,16 @@ final class Bystander {
             "%s: an audit at %s had %d rows, and was %s"
                 .formatted(Instant.now(), auditor.peer(), answer.rows().size(), answer.outcome()));
       }
-    } catch (IOException e) {
-      findings.fault(
-          "%s: an audit at %s failed: %s".formatted(Instant.now(), auditor.peer(), e.getMessage()));
+    } catch (IOException | RuntimeException e) {
+      findings.fault("%s: an audit at %s failed: %s".formatted(Instant.now(), auditor.peer(), e));
     }
   }
 
   private void write(int number, Findings findings) {
     try {
       writer.write(new Changes().add("log", number));
-    } catch (IOException e) {
-      findings.fault("%s: a write failed: %s".formatted(Instant.now(), e.getMessage()));
+    } catch (IOException | RuntimeException e) {
+      findings.fault("%s: a write failed: %s".formatted(Instant.now(), e));
     }
   }
 }

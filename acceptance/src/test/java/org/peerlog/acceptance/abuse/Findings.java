@@ -15,6 +15,7 @@ final class Findings {
   private final Map<String, List<Duration>> auditsDuring = new TreeMap<>();
   private final List<String> underWay = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
+  private int faultCount;
 
   synchronized void began(String kind) {
     underWay.add(kind);
@@ -41,7 +42,7 @@ final class Findings {
   }
 
   synchronized void fault(String what) {
-    if (faults.size() < MOST_FAULTS) {
+    if (++faultCount <= MOST_FAULTS) {
       faults.add("%s (during %s)".formatted(what, underWay));
     }
   }
@@ -72,6 +73,9 @@ final class Findings {
           text.append('\n');
         });
     faults.forEach(fault -> text.append("FAULT: ").append(fault).append('\n'));
+    if (faultCount > MOST_FAULTS) {
+      text.append("and %d more faults%n".formatted(faultCount - MOST_FAULTS));
+    }
     return text.toString();
   }
 }
