@@ -127,7 +127,9 @@ public final class QueryChecker {
 
   private static Future<Attempt> read(Call call, QueryRequest request) {
     Exchange exchange = call.exchange();
-    if (CheckedQuery.isShort(request)) {
+    // An old version's program may have to be parsed again.
+    if (CheckedQuery.isShort(request)
+        && !request.asOf().containsKey(call.peer().name().toString())) {
       exchange.memory().reserve(SHORT_EXPANSION * request.query().length());
       return Future.succeededFuture(attempt(call, request));
     }

@@ -1,7 +1,7 @@
 package org.peerlog.store.entry;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import org.peerlog.language.Program;
 
 /**
@@ -9,12 +9,16 @@ import org.peerlog.language.Program;
  * then stay in the processor's cache.
  */
 public final class Programs {
-  private static final LoadingCache<String, Program> IN_USE =
-      Caffeine.newBuilder().weakValues().executor(Runnable::run).build(Program::parse);
+  private static final Cache<String, Program> IN_USE =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
   private Programs() {}
 
   public static Program parse(String source) {
-    return IN_USE.get(source);
+    if (IN_USE.getIfPresent(source) instanceof Program known) {
+      return known;
+    }
+    Program parsed = Program.parse(source); // Outside the cache's lock, since it spends fuel.
+    return IN_USE.get(source, _ -> parsed);
   }
 }
