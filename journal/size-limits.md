@@ -3,14 +3,14 @@
 ## The problem
 
 [Budgets](budgets.md) charged each copy of a value to a request, by hand, and each review found a copy that nobody paid for. These were the next five.
-We ran each again at f03994f, on real nodes with heaps of 512 MiB.
+We tried each again at f03994f, on real nodes with heaps of 512 MiB.
 
 | attack | at f03994f | now tested by |
 |---|---|---|
-| A parameter of 9 MB, used 64 times | PARAM | `SizeLimitsIT` |
+| A parameter of 9 MB, used 64 times | Not reproduced. Our eight forms of the query were answered, or ended with `limit` | `SizeLimitsIT` |
 | One report of 33 MB, for a query that does not exist | The node ran out of heap | `SizeLimitsIT` |
 | A fact of 6 MB, added and removed 37 times | The primary ran out of heap, and the replica had 1.8 GiB resident | `SizeLimitsIT`, `LargeFactsIT` |
-| Queries with `as_of` over 90 large programs | ASOF | `SizeLimitsIT`, `AnswerStreamTest`, `EvaluatorTest` |
+| Queries with `as_of` over 90 large programs | Not reproduced, with programs of 4.6 MB | `AnswerStreamTest`, `EvaluatorTest` |
 | Askers' names of 7 MB | Forty calls wrote 267 MiB to the disclosure log | `SizeLimitsIT` |
 
 ## Limits in place of charges
