@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
@@ -47,7 +49,7 @@ final class AnswerStream implements Queries.Client {
   /** How long after the deadline the engine has for its verdict, of the second that is promised. */
   static final Duration GRACE = Duration.ofMillis(850);
 
-  /** After so many parts, other connections get a turn on the event loop. */
+  /** After so many parts, an answer lets all other connections have a turn before each. */
   private static final int PARTS_IN_A_ROW = 4;
 
   private static final long NO_TIMER = -1;
@@ -92,6 +94,7 @@ final class AnswerStream implements Queries.Client {
   private long engineTimer = NO_TIMER;
   private long clientTimer = NO_TIMER;
   private long rowsSent;
+  private long partsSent;
 
   /** What all of a node's streams have in common. */
   record Shared(Duration patience, Timer complete, Timer incomplete, Counter cancelled) {
@@ -236,34 +239,44 @@ final class AnswerStream implements Queries.Client {
 
   /** Writes as much as the client has room for. */
   private void send() {
-    for (int parts = 0; parts < PARTS_IN_A_ROW; parts++) {
-      List<Row> rows;
-      List<Wait> peers;
-      Verdict last;
-      boolean hasMore;
-      synchronized (this) {
-        wake = Wake.NOT_PLANNED;
-        if (!maySend()) {
-          return;
-        }
-        if (response.writeQueueFull()) {
-          awaitClient();
-          return;
-        }
-        rows = unsent.take();
-        hasMore = !unsent.isEmpty();
-        peers = hasMore ? null : waiting;
-        waiting = hasMore ? waiting : null;
-        last = hasMore ? null : verdict;
-      }
-      vertx.cancelTimer(clientTimer);
-      clientTimer = NO_TIMER;
-      write(rows, peers, last);
-      if (!hasMore) {
+    while (sendPart()) {
+      if (++partsSent >= PARTS_IN_A_ROW) {
+        // Netty would run plain tasks for a whole second before it looked at its sockets again.
+        var _ =
+            ((ContextInternal) call.exchange().loop())
+                .nettyEventLoop()
+                .schedule(() -> onLoop(this::send), 0, TimeUnit.NANOSECONDS);
         return;
       }
     }
-    sendSoon();
+  }
+
+  /** Returns whether there is more, for which the caller must come back. */
+  private boolean sendPart() {
+    List<Row> rows;
+    List<Wait> peers;
+    Verdict last;
+    boolean hasMore;
+    synchronized (this) {
+      wake = Wake.NOT_PLANNED;
+      if (!maySend()) {
+        return false;
+      }
+      if (response.writeQueueFull()) {
+        awaitClient();
+        return false;
+      }
+      rows = unsent.take();
+      hasMore = !unsent.isEmpty();
+      wake = hasMore ? Wake.AT_ONCE : Wake.NOT_PLANNED;
+      peers = hasMore ? null : waiting;
+      waiting = hasMore ? waiting : null;
+      last = hasMore ? null : verdict;
+    }
+    vertx.cancelTimer(clientTimer);
+    clientTimer = NO_TIMER;
+    write(rows, peers, last);
+    return hasMore;
   }
 
   private void write(List<Row> rows, @Nullable List<Wait> peers, @Nullable Verdict last) {
