@@ -27,12 +27,18 @@ public final class SortedRows implements Summary {
   /** Locations in the buffer. */
   private final LongSortedSet sorted;
 
+  /** The row that is being put in its place, which is compared with many. */
+  private Value[] newest = {};
+
+  private long newestAt = -1;
+
   public SortedRows(List<String> columns, Ordering ordering, MemoryAccount memory) {
     this.columns = columns;
     this.ordering = ordering;
     this.memory = memory;
     this.buffer = new RowBuffer(memory);
-    LongComparator order = (a, b) -> ordering.compare(valuesAt(a), valuesAt(b));
+    LongComparator order =
+        (a, b) -> ordering.compare(a == newestAt ? newest : valuesAt(a), valuesAt(b));
     this.sorted = new LongRBTreeSet(order);
   }
 
@@ -45,11 +51,11 @@ public final class SortedRows implements Summary {
   public void add(Row row) {
     if (sorted.size() < ordering.limit()) {
       memory.reserve(TREE_NODE_BYTES);
-      sorted.add(buffer.add(row));
+      insert(row);
     } else if (!sorted.isEmpty()
         && ordering.compare(row.values(columns.size()), valuesAt(sorted.lastLong())) < 0) {
       sorted.remove(sorted.lastLong());
-      sorted.add(buffer.add(row));
+      insert(row);
     }
   }
 
@@ -61,6 +67,12 @@ public final class SortedRows implements Summary {
   @Override
   public boolean isOrdered() {
     return true;
+  }
+
+  private void insert(Row row) {
+    newest = row.values(columns.size());
+    newestAt = buffer.add(row);
+    sorted.add(newestAt);
   }
 
   private Value[] valuesAt(long location) {

@@ -122,7 +122,7 @@ public final class MemoryAccount implements AutoCloseable {
 
   /**
    * Memory outside the heap, which lasts until the account is closed and is not counted in it. Null
-   * if the node has no room for it. After the close, its use throws an {@link
+   * if the node has no room for it. After the close, its use may throw an {@link
    * IllegalStateException}.
    */
   public synchronized @Nullable MemorySegment spill(int bytes) {

@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.SpillSpace;
@@ -28,6 +30,11 @@ final class SpillFiles implements SpillSpace {
   private static final Logger log = LoggerFactory.getLogger(SpillFiles.class);
   private static final int FILE_BYTES = 4 << 20;
   private static final long FREE_BYTES_KEPT = 1L << 30;
+
+  /** Unmapping a large answer takes tenths of a second, too long for a worker or an event loop. */
+  private static final Executor CLOSER =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("spill-closer").daemon().factory());
 
   private final Path folder;
   private final long limitBytes;
@@ -67,8 +74,12 @@ final class SpillFiles implements SpillSpace {
 
     @Override
     public synchronized void close() {
-      arena.close();
-      usedBytes.addAndGet(-mappedBytes);
+      long bytes = mappedBytes;
+      CLOSER.execute(
+          () -> {
+            arena.close();
+            usedBytes.addAndGet(-bytes);
+          });
     }
 
     private boolean mapFile(long bytes) {
