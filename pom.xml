@@ -163,6 +163,8 @@
             </goals>
             <configuration>
               <version>${jdk.versions}</version>
+              <!-- Even if Maven runs on it, or the formatter would get the java on the PATH. -->
+              <useJdk>Never</useJdk>
             </configuration>
           </execution>
         </executions>
