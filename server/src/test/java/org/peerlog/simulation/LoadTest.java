@@ -4,28 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.KnownMiss;
 import org.peerlog.simulation.LoadScenarios.Outcome;
 import org.peerlog.simulation.LoadedAudit.Fate;
 import org.peerlog.simulation.LoadedCluster.Conditions;
 
 /**
- * Admission and the engine together, with many origins. All times are virtual. Every case runs on
- * several seeds, and {@code -Dload.seeds=31,32} names others.
+ * Admission and the engine together, with many origins. All times are virtual. Nothing was tuned on
+ * seeds 101 to 110. They are shared out among the cases, and {@code -Dload.seeds=31,32} runs every
+ * case on the seeds that it names.
  */
 class LoadTest {
-  private static final List<Long> SEEDS =
-      Stream.of(System.getProperty("load.seeds", "7,8,9").split(",", -1))
-          .map(Long::valueOf)
-          .toList();
-
-  private static final Setting INTERNET = new Setting(40, 100, Conditions.LOSSY);
+  private static final Setting INTERNET = new Setting(40, 100, Conditions.LOSSY, 101, 102);
+  private static final Setting CONSORTIUM = new Setting(400, 200, Conditions.LOSSY, 103, 104);
 
   @Test
   void nothingIsRefusedFromColdOnALossyNetwork() {
@@ -39,12 +39,7 @@ class LoadTest {
 
   @Test
   void nothingIsRefusedSoonAfterEveryNodeHasRestarted() {
-    INTERNET.check(
-        LoadScenarios::afterRestart,
-        all -> {
-          assertThat(all.count(Fate.LATE)).isZero();
-          assertAllOnTime(all.since(15));
-        });
+    INTERNET.check(LoadScenarios::afterRestart, LoadTest::assertRestartIsHandled);
   }
 
   @Test
@@ -62,52 +57,69 @@ class LoadTest {
     INTERNET.check(LoadScenarios::afterOverload, LoadTest::assertAllOnTime);
   }
 
-  @ParameterizedTest
-  @CsvSource({"400", "12"})
-  void aBurstThatFitsIsServed(int nodes) {
-    new Setting(nodes, 300, Conditions.NEAR)
-        .check(scenarios -> scenarios.burst(2000, 0.2), LoadTest::assertAllOnTime);
+  @Test
+  @Tag("long")
+  void norInTheWholeConsortiumFromColdOrAfterARestartAPauseOrAChangeInTheNetwork() {
+    CONSORTIUM.check(LoadScenarios::fromCold, LoadTest::assertAllOnTime);
+    CONSORTIUM.check(LoadScenarios::afterRestart, LoadTest::assertRestartIsHandled);
+    CONSORTIUM.check(LoadScenarios::aroundPause, LoadTest::assertAllOnTime);
+    CONSORTIUM.check(LoadScenarios::afterNetworkChange, LoadTest::assertAllOnTime);
+  }
+
+  /** The busiest origin's token then asks a tenth of all audits, and must not be held back. */
+  @Test
+  void nothingIsRefusedWhenAllOfAnOriginsAuditorsShareAToken() {
+    INTERNET.check(each -> each.steadyWithSharedTokens(0.5, 15), LoadTest::assertAllOnTime);
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 200, NEAR, 10", "40, 100, LOSSY, 3"})
-  void anOverloadIsRefusedPromptlyAndWastesLittleWork(
-      int nodes, int capacity, Conditions network, int load) {
-    new Setting(nodes, capacity, network)
+  @CsvSource({"400, 300, 10", "12, 300, 10", "12, 500, 5"})
+  void aBurstThatFitsIsServed(int nodes, int capacity, int withinSeconds) {
+    new Setting(nodes, capacity, Conditions.NEAR, 105, 106)
         .check(
-            scenarios -> scenarios.steady(load, 30),
-            overload -> assertOverloadIsHandled(overload, capacity));
+            scenarios -> scenarios.burst(2000, 0.2),
+            burst -> {
+              assertAllOnTime(burst);
+              assertThat(burst.seconds(1)).isLessThanOrEqualTo(withinSeconds);
+            });
   }
 
-  /** With the two cases above, this is every size, network and load of the benchmark's row. */
+  /** With 400 origins, each asks once in two seconds, so it learns of the load very slowly. */
+  @ParameterizedTest
+  @CsvSource({"12, 200, NEAR, 10, 105", "40, 100, LOSSY, 3, 101", "400, 200, NEAR, 10, 103"})
+  void anOverloadIsRefusedPromptlyAndWastesLittleWork(
+      int nodes, int capacity, Conditions network, int load, long seed) {
+    new Setting(nodes, capacity, network, seed)
+        .compare(
+            scenarios -> scenarios.steady(load, 30),
+            scenarios -> scenarios.steady(1.5, 30),
+            (overload, peak) ->
+                assertOverloadIsHandled(overload, Math.max(capacity, peak.goodput())));
+  }
+
+  /** With the three cases above, this is every size, network and load of the benchmark's row. */
   @Tag("long")
   @ParameterizedTest
   @CsvSource({
-    "12, 200, NEAR, 3",
-    "12, 200, LOSSY, 3",
-    "12, 200, LOSSY, 10",
-    "40, 100, NEAR, 3",
-    "40, 100, NEAR, 10",
-    "40, 100, LOSSY, 10",
-    "400, 200, NEAR, 3",
-    "400, 200, LOSSY, 3",
-    "400, 200, LOSSY, 10",
-    "400, 400, LOSSY, 10"
+    "12, 200, NEAR, 3, 106",
+    "12, 200, LOSSY, 3, 107",
+    "12, 200, LOSSY, 10, 108",
+    "40, 100, NEAR, 3, 109",
+    "40, 100, NEAR, 10, 110",
+    "40, 100, LOSSY, 10, 102",
+    "400, 200, NEAR, 3, 104",
+    "400, 200, LOSSY, 3, 105",
+    "400, 200, LOSSY, 10, 106",
+    "400, 400, LOSSY, 10, 103"
   })
-  void soIsEveryOtherOverload(int nodes, int capacity, Conditions network, int load) {
-    anOverloadIsRefusedPromptlyAndWastesLittleWork(nodes, capacity, network, load);
-  }
-
-  /** Each origin's share is one audit in two seconds, so it learns of the load very slowly. */
-  @Test
-  void anOverloadFromTwiceAsManyOriginsAsAuditsASecondIsRefusedToo() {
-    anOverloadIsRefusedPromptlyAndWastesLittleWork(400, 200, Conditions.NEAR, 10);
+  void soIsEveryOtherOverload(int nodes, int capacity, Conditions network, int load, long seed) {
+    anOverloadIsRefusedPromptlyAndWastesLittleWork(nodes, capacity, network, load, seed);
   }
 
   /** Workers see none of this queue, so the control is coarser, but it must not collapse. */
   @Test
   void anOverloadOfTheNetworkIsRefusedToo() {
-    new Setting(12, 100, Conditions.NEAR)
+    new Setting(12, 100, Conditions.NEAR, 107, 108)
         .check(
             scenarios -> scenarios.networkOverload(3, 15),
             overload -> {
@@ -117,10 +129,26 @@ class LoadTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"3", "10"})
+  @KnownMiss("A link's queue is seen only after it has been waited in, so the control oscillates.")
+  void andWastesAsLittleAsAnyOther(int load) {
+    new Setting(12, 100, Conditions.NEAR, 107, 108)
+        .check(
+            scenarios -> scenarios.networkOverload(load, 30),
+            overload -> assertOverloadIsHandled(overload, 100));
+  }
+
+  @Test
+  @KnownMiss("Its largest audits share the origin with all its other tokens' audits.")
+  void soIsAnOverloadOfOneSmallOrigin() {
+    INTERNET.check(LoadScenarios::smallOriginOverloaded, LoadTest::assertFewAreMissed);
+  }
+
+  @ParameterizedTest
   @CsvSource({"40, 100, 1", "40, 100, 50", "400, 200, 1", "400, 200, 50"})
   void oneTokensFloodOfCostlyQueriesIsRefusedBeforeOtherTokensAre(
       int nodes, int capacity, int otherTokens) {
-    new Setting(nodes, capacity, Conditions.LOSSY)
+    new Setting(nodes, capacity, Conditions.LOSSY, 103, 104)
         .check(
             scenarios -> scenarios.besideFlood(otherTokens),
             others ->
@@ -129,25 +157,47 @@ class LoadTest {
   }
 
   @Test
+  @KnownMiss("Each round of the flood's frames takes the origin's one core in one piece.")
+  void andSlowsThemOnlyALittle() {
+    CONSORTIUM.compare(
+        scenarios -> scenarios.bystander(true),
+        scenarios -> scenarios.bystander(false),
+        (flooded, alone) ->
+            assertThat(flooded.seconds(0.99)).isLessThan(alone.seconds(0.99) + 0.3));
+  }
+
+  @Test
+  void andNothingIsRefusedAtOtherOrigins() {
+    INTERNET.check(each -> each.elsewhereBesideFlood(1), LoadTest::assertAllOnTime);
+  }
+
+  @Test
+  void aFloodWithANewNameForEachQueryMakesNoAdmittedQueryLateElsewhere() {
+    INTERNET.check(each -> each.elsewhereBesideFlood(1_000_000), LoadTest::assertFewAreMissed);
+  }
+
+  @Test
+  @KnownMiss("Each name has a window of its own, and no lane is charged for receiving frames.")
+  void andGetsNothingRefusedThere() {
+    INTERNET.check(each -> each.elsewhereBesideFlood(1_000_000), LoadTest::assertAllOnTime);
+  }
+
+  @Test
   void aMemberThatLiesAboutItsOwnLoadAndTheHubsGetsAlmostNothingRefused() {
-    new Setting(400, 200, Conditions.NEAR)
-        .check(
-            LoadScenarios::besideLiar,
-            all ->
-                assertThat(100 * all.count(Fate.ON_TIME))
-                    .isGreaterThanOrEqualTo(99L * all.audits().size()));
+    new Setting(400, 200, Conditions.NEAR, 105, 106)
+        .check(LoadScenarios::besideLiar, LoadTest::assertNearlyAllOnTime);
   }
 
   @Test
   void aQueryThatOnlyWaitsForItselfIsLeftToItsVerdict() {
-    new Setting(12, 5, Conditions.NEAR)
+    new Setting(12, 5, Conditions.NEAR, 107, 108)
         .check(LoadScenarios::largestAlone, alone -> assertThat(alone.count(Fate.LATE)).isOne());
   }
 
   @ParameterizedTest
   @CsvSource({"100", "50"})
   void ofASurgeSomeAreAnsweredAndNoneEndsWithDeadline(int capacity) {
-    new Setting(12, capacity, Conditions.NEAR)
+    new Setting(12, capacity, Conditions.NEAR, 107, 108)
         .check(
             LoadScenarios::surge,
             surge ->
@@ -157,38 +207,76 @@ class LoadTest {
                     .doesNotContain(Fate.LATE));
   }
 
+  @Test
+  @KnownMiss("A burst is let in whatever its size.")
+  void andTheRestAreRefusedPromptly() {
+    new Setting(12, 100, Conditions.NEAR, 107, 108)
+        .check(LoadScenarios::surge, LoadTest::assertFewAreMissed);
+  }
+
   private static void assertAllOnTime(Outcome outcome) {
     assertThat(outcome.count(Fate.ON_TIME)).isEqualTo(outcome.audits().size());
   }
 
-  private static void assertOverloadIsHandled(Outcome overload, int capacity) {
+  private static void assertNearlyAllOnTime(Outcome outcome) {
+    assertThat(100 * outcome.count(Fate.ON_TIME))
+        .isGreaterThanOrEqualTo(99L * outcome.audits().size());
+  }
+
+  private static void assertRestartIsHandled(Outcome restart) {
+    assertThat(restart.count(Fate.LATE)).isZero();
+    assertAllOnTime(restart.since(15));
+  }
+
+  private static void assertFewAreMissed(Outcome overload) {
     assertThat(overload.missed()).isLessThanOrEqualTo(overload.count(Fate.ON_TIME) / 1000);
+  }
+
+  private static void assertOverloadIsHandled(Outcome overload, double peak) {
+    assertFewAreMissed(overload);
     assertThat(overload.slowRefusals()).isLessThan(0.01);
     assertThat(overload.refusalSeconds()).isLessThan(0.5);
-    assertThat(overload.goodput()).isGreaterThan(0.9 * capacity);
+    assertThat(overload.goodput()).isGreaterThan(0.9 * peak);
   }
 
-  private record Setting(int nodes, int capacity, Conditions network) {
+  private record Setting(int nodes, int capacity, Conditions network, long... usualSeeds) {
     /** Runs the seeds side by side, prints each outcome, and fails with all that fall short. */
     void check(Function<LoadScenarios, Outcome> scenario, Consumer<Outcome> bounds) {
+      check(List.of(scenario), outcomes -> bounds.accept(outcomes.getFirst()));
+    }
+
+    void compare(
+        Function<LoadScenarios, Outcome> scenario,
+        Function<LoadScenarios, Outcome> baseline,
+        BiConsumer<Outcome, Outcome> bounds) {
+      check(List.of(scenario, baseline), both -> bounds.accept(both.getFirst(), both.getLast()));
+    }
+
+    private void check(
+        List<Function<LoadScenarios, Outcome>> scenarios, Consumer<List<Outcome>> bounds) {
       List<Run> runs =
-          SEEDS.parallelStream()
-              .map(seed -> new LoadScenarios(seed, nodes, capacity, network))
-              .map(scenarios -> new Run(scenarios, scenario.apply(scenarios)))
+          seeds()
+              .parallel()
+              .mapToObj(seed -> new LoadScenarios(seed, nodes, capacity, network))
+              .map(on -> new Run(on, scenarios.parallelStream().map(s -> s.apply(on)).toList()))
               .toList();
       runs.forEach(System.out::println);
-      assertAll(runs.stream().map(run -> () -> run.check(bounds)));
+      assertAll(
+          runs.stream()
+              .map(run -> () -> assertAll(run.toString(), () -> bounds.accept(run.outcomes))));
+    }
+
+    private LongStream seeds() {
+      return System.getProperty("load.seeds") instanceof String named
+          ? Stream.of(named.split(",", -1)).mapToLong(Long::parseLong)
+          : LongStream.of(usualSeeds);
     }
   }
 
-  private record Run(LoadScenarios scenarios, Outcome outcome) {
-    void check(Consumer<Outcome> bounds) {
-      assertAll(toString(), () -> bounds.accept(outcome));
-    }
-
+  private record Run(LoadScenarios scenarios, List<Outcome> outcomes) {
     @Override
     public String toString() {
-      return scenarios + ": " + outcome;
+      return scenarios + ": " + outcomes;
     }
   }
 }
