@@ -57,7 +57,7 @@ final class Sites {
   /** Terms are kept both as they came and decoded. */
   private static final long TERMS_EXPANSION = 8;
 
-  /** The most that a report takes once it is decoded, for each byte. */
+  /** What a waiting report is charged for each byte of its frame, since it is kept decoded. */
   private static final long DECODED_EXPANSION = 4;
 
   /** How long a turn may spend on the reports that have waited for it. */
