@@ -26,9 +26,6 @@ import org.peerlog.fairness.Usage;
 final class RunQueue {
   private static final long HALF_LIFE_MILLIS = 1500;
 
-  /** Recent work that comes to about a sixth of the worker. The busiest origin asks a tenth. */
-  private static final long HEAVY_MILLIS = 400;
-
   /** A heavy asker's frames take about as long again, and that time is charged to no lane. */
   private static final int HEAVY_PRICE = 4;
 
@@ -81,9 +78,14 @@ final class RunQueue {
   private final Backlog backlog = new Backlog();
   private final Backlog heavyBacklog = new Backlog();
 
+  private final long heavyMillis;
   private long arrivals;
   private long turns;
   private int closedSlots;
+
+  RunQueue(long heavyMillis) {
+    this.heavyMillis = heavyMillis;
+  }
 
   /** For a site that has its first work. Returns where it is counted until its first turn. */
   Backlog open(SiteSlot slot, long now) {
@@ -117,7 +119,7 @@ final class RunQueue {
   }
 
   boolean isHeavy(SiteSlot slot, long now) {
-    return usage.isHeavy(slot.asker, HEAVY_MILLIS, now) && !keepsItsPlace(slot, now);
+    return usage.isHeavy(slot.asker, heavyMillis, now) && !keepsItsPlace(slot, now);
   }
 
   /**

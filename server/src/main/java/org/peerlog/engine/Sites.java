@@ -80,7 +80,7 @@ final class Sites {
   private final Workspace workspace;
   private final BufferPool buffers = new BufferPool();
   private final Tags tags;
-  private final RunQueue runQueue = new RunQueue();
+  private final RunQueue runQueue;
 
   /** By attempt. */
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
@@ -112,6 +112,7 @@ final class Sites {
     this.sink = sink;
     this.health = health;
     this.timers = timers;
+    this.runQueue = new RunQueue(context.limits().heavyMillis());
     this.workspace = new Workspace(context.expansions());
     this.tags = new Tags(host.randomLong(), host.randomLong());
   }

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.fairness.Asker;
 
 class RunQueueTest {
   private static final Asker AUDITOR = new Asker(0, "auditor");
 
-  private final RunQueue queue = new RunQueue();
+  private final RunQueue queue = new RunQueue(EngineLimits.usual(0).heavyMillis());
   private long now = 1_000_000;
 
   @Test

@@ -55,7 +55,7 @@ class UnfoldingTest {
           """)
   void everyPartGetsTheOneGradeThatIsDue(String rules, String sound) {
     for (int inlineFuel : new int[] {0, 1000}) {
-      var limits = new EngineLimits(2, 2, 1 << 20, 1 << 10, 0, inlineFuel);
+      var limits = new EngineLimits(2, 2, 1 << 20, 1 << 10, 0, inlineFuel, 400);
       var answer =
           new Peers(limits, GRADES + rules, LAB, OTHER_LAB).asOwner("?- part(P), grade(P, G).");
       assertThat(answer.missing()).isEmpty();
@@ -98,7 +98,7 @@ class UnfoldingTest {
         walk(Q, M) :- walk(P, N), next(P, Q), Q > 1, not passed@b(Q), M = N + 1.
         """;
     for (int inlineFuel : new int[] {0, 1000}) {
-      var limits = new EngineLimits(2, 2, 1 << 20, 1 << 10, 0, inlineFuel);
+      var limits = new EngineLimits(2, 2, 1 << 20, 1 << 10, 0, inlineFuel, 400);
       var answer =
           new Peers(limits, rules, LAB, OTHER_LAB)
               .asOwner("?- S = sum { N, P : walk(P, N) }, not walk(5, 4).");

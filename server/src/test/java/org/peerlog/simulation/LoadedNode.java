@@ -105,7 +105,8 @@ final class LoadedNode implements EngineHost, PerfectLinks {
         usual.batchBytes(),
         usual.sealedBatchBytes(),
         usual.fewNodes(),
-        usual.inlineFuel());
+        usual.inlineFuel(),
+        usual.heavyMillis());
   }
 
   void submit(Consumer<Engine> event) {

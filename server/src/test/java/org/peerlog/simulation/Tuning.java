@@ -29,7 +29,9 @@ record Tuning(EngineLimits limits, long memoryBytes, int pageRows, long turnNano
                 (int) dice.magnitude(1, 1 << 14),
                 (int) sealedBatches.magnitude(16, 1 << 14),
                 usual.fewNodes(),
-                (int) dice.magnitude(1, usual.inlineFuel()));
+                (int) dice.magnitude(1, usual.inlineFuel()),
+                // Work takes no time here, so either all askers are heavy or none is.
+                sealedBatches.chance(0.3) ? 0 : usual.heavyMillis());
     return new Tuning(
         limits, memory, dice.pick(1, 2, 3, 8, 1024), dice.magnitude(MICROSECOND, 30 * MICROSECOND));
   }

@@ -10,6 +10,8 @@ package org.peerlog.engine.api;
  * @param fewNodes in a consortium of no more, none does
  * @param inlineFuel the most that a call may cost if it is evaluated inline, where it can't be
  *     paused
+ * @param heavyMillis the recent work that makes an asker heavy at a worker. Usually that is about a
+ *     sixth of its time, where the busiest origin asks a tenth.
  */
 public record EngineLimits(
     int sliceFuel,
@@ -17,9 +19,10 @@ public record EngineLimits(
     int batchBytes,
     int sealedBatchBytes,
     int fewNodes,
-    int inlineFuel) {
+    int inlineFuel,
+    int heavyMillis) {
 
   public static EngineLimits usual(int fewNodes) {
-    return new EngineLimits(4096, 65_536, 1 << 20, 8 << 10, fewNodes, 32_768);
+    return new EngineLimits(4096, 65_536, 1 << 20, 8 << 10, fewNodes, 32_768, 400);
   }
 }
