@@ -18,7 +18,7 @@ final class Backlog {
   private static final long BURST_MILLIS = 300;
 
   /** So much of a new queue is overlooked, and a millisecond less for each that it stands. */
-  private static final long OVERLOOKED_MILLIS = 2000;
+  private static final long OVERLOOKED_MILLIS = 600;
 
   /** So many may be waiting by chance, and the pace of so few says little. */
   private static final int FEW_SITES = 5;
