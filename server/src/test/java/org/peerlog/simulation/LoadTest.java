@@ -20,12 +20,12 @@ import org.peerlog.simulation.LoadedCluster.Conditions;
 
 /**
  * Admission and the engine together, with many origins. All times are virtual. Nothing was tuned on
- * seeds 101 to 110. They are shared out among the cases, and {@code -Dload.seeds=31,32} runs every
+ * seeds 111 to 120. They are shared out among the cases, and {@code -Dload.seeds=31,32} runs every
  * case on the seeds that it names.
  */
 class LoadTest {
-  private static final Setting INTERNET = new Setting(40, 100, Conditions.LOSSY, 101, 102);
-  private static final Setting CONSORTIUM = new Setting(400, 200, Conditions.LOSSY, 103, 104);
+  private static final Setting INTERNET = new Setting(40, 100, Conditions.LOSSY, 111, 112);
+  private static final Setting CONSORTIUM = new Setting(400, 200, Conditions.LOSSY, 113, 114);
 
   @Test
   void nothingIsRefusedFromColdOnALossyNetwork() {
@@ -75,7 +75,7 @@ class LoadTest {
   @ParameterizedTest
   @CsvSource({"400, 300, 10", "12, 300, 10", "12, 500, 5"})
   void aBurstThatFitsIsServed(int nodes, int capacity, int withinSeconds) {
-    new Setting(nodes, capacity, Conditions.NEAR, 105, 106)
+    new Setting(nodes, capacity, Conditions.NEAR, 115, 116)
         .check(
             scenarios -> scenarios.burst(2000, 0.2),
             burst -> {
@@ -86,7 +86,7 @@ class LoadTest {
 
   /** With 400 origins, each asks once in two seconds, so it learns of the load very slowly. */
   @ParameterizedTest
-  @CsvSource({"12, 200, NEAR, 10, 105", "40, 100, LOSSY, 3, 101", "400, 200, NEAR, 10, 103"})
+  @CsvSource({"12, 200, NEAR, 10, 115", "40, 100, LOSSY, 3, 111", "400, 200, NEAR, 10, 113"})
   void anOverloadIsRefusedPromptlyAndWastesLittleWork(
       int nodes, int capacity, Conditions network, int load, long seed) {
     new Setting(nodes, capacity, network, seed)
@@ -101,16 +101,16 @@ class LoadTest {
   @Tag("long")
   @ParameterizedTest
   @CsvSource({
-    "12, 200, NEAR, 3, 106",
-    "12, 200, LOSSY, 3, 107",
-    "12, 200, LOSSY, 10, 108",
-    "40, 100, NEAR, 3, 109",
-    "40, 100, NEAR, 10, 110",
-    "40, 100, LOSSY, 10, 102",
-    "400, 200, NEAR, 3, 104",
-    "400, 200, LOSSY, 3, 105",
-    "400, 200, LOSSY, 10, 106",
-    "400, 400, LOSSY, 10, 103"
+    "12, 200, NEAR, 3, 116",
+    "12, 200, LOSSY, 3, 117",
+    "12, 200, LOSSY, 10, 118",
+    "40, 100, NEAR, 3, 119",
+    "40, 100, NEAR, 10, 120",
+    "40, 100, LOSSY, 10, 112",
+    "400, 200, NEAR, 3, 114",
+    "400, 200, LOSSY, 3, 115",
+    "400, 200, LOSSY, 10, 116",
+    "400, 400, LOSSY, 10, 113"
   })
   void soIsEveryOtherOverload(int nodes, int capacity, Conditions network, int load, long seed) {
     anOverloadIsRefusedPromptlyAndWastesLittleWork(nodes, capacity, network, load, seed);
@@ -119,7 +119,7 @@ class LoadTest {
   /** Workers see none of this queue, so the control is coarser, but it must not collapse. */
   @Test
   void anOverloadOfTheNetworkIsRefusedToo() {
-    new Setting(12, 100, Conditions.NEAR, 107, 108)
+    new Setting(12, 100, Conditions.NEAR, 117, 118)
         .check(
             scenarios -> scenarios.networkOverload(3, 15),
             overload -> {
@@ -132,7 +132,7 @@ class LoadTest {
   @CsvSource({"3", "10"})
   @KnownMiss("A link's queue is seen only after it has been waited in, so the control oscillates.")
   void andWastesAsLittleAsAnyOther(int load) {
-    new Setting(12, 100, Conditions.NEAR, 107, 108)
+    new Setting(12, 100, Conditions.NEAR, 117, 118)
         .check(
             scenarios -> scenarios.networkOverload(load, 30),
             overload -> assertOverloadIsHandled(overload, 100));
@@ -148,7 +148,7 @@ class LoadTest {
   @CsvSource({"40, 100, 1", "40, 100, 50", "400, 200, 1", "400, 200, 50"})
   void oneTokensFloodOfCostlyQueriesIsRefusedBeforeOtherTokensAre(
       int nodes, int capacity, int otherTokens) {
-    new Setting(nodes, capacity, Conditions.LOSSY, 103, 104)
+    new Setting(nodes, capacity, Conditions.LOSSY, 113, 114)
         .check(
             scenarios -> scenarios.besideFlood(otherTokens),
             others ->
@@ -184,20 +184,20 @@ class LoadTest {
 
   @Test
   void aMemberThatLiesAboutItsOwnLoadAndTheHubsGetsAlmostNothingRefused() {
-    new Setting(400, 200, Conditions.NEAR, 105, 106)
+    new Setting(400, 200, Conditions.NEAR, 115, 116)
         .check(LoadScenarios::besideLiar, LoadTest::assertNearlyAllOnTime);
   }
 
   @Test
   void aQueryThatOnlyWaitsForItselfIsLeftToItsVerdict() {
-    new Setting(12, 5, Conditions.NEAR, 107, 108)
+    new Setting(12, 5, Conditions.NEAR, 117, 118)
         .check(LoadScenarios::largestAlone, alone -> assertThat(alone.count(Fate.LATE)).isOne());
   }
 
   @ParameterizedTest
   @CsvSource({"100", "50"})
   void ofASurgeSomeAreAnsweredAndNoneEndsWithDeadline(int capacity) {
-    new Setting(12, capacity, Conditions.NEAR, 107, 108)
+    new Setting(12, capacity, Conditions.NEAR, 117, 118)
         .check(
             LoadScenarios::surge,
             surge ->
@@ -210,7 +210,7 @@ class LoadTest {
   @Test
   @KnownMiss("A burst is let in whatever its size.")
   void andTheRestAreRefusedPromptly() {
-    new Setting(12, 100, Conditions.NEAR, 107, 108)
+    new Setting(12, 100, Conditions.NEAR, 117, 118)
         .check(LoadScenarios::surge, LoadTest::assertFewAreMissed);
   }
 
