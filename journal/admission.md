@@ -1,15 +1,146 @@
-# Admission: refuse whole queries when a node that they need has a standing queue
+# Admission: the full node says so, and a draw decides who is refused
 
 ## The problem
 
-The promise is that overload refuses new queries and never makes admitted ones late. The bottleneck is usually somebody else's hub,
-several hops away, and the load comes through hundreds of origins that each look idle. Yet 2,000 audits at once must be let in.
+The promise is that overload refuses new queries and never makes admitted ones late. A query is *admitted* if it is not refused in its first second, and a later 429 is a *miss*.
+The bottleneck is usually somebody else's hub, several hops away, and the load comes through hundreds of origins that each look idle. Yet 2,000 audits at once must be let in.
 So a burst and a lasting overload, which look alike at first, need opposite answers.
 
-The [second control](#history) measured each frame's delay on the network, and so took a retransmission for a queue. On 100 machines with
-0.5% loss it refused 4 to 6% of audits at a quarter of their capacity. It also had four gates, and refused an overload only after seconds.
+The [third control](#the-third-control) gave each origin a congestion window. An origin that asks once in two seconds learns too slowly, so with 400 origins the control oscillated.
+Our test hid that: it ran only the seed that we had tuned on, and left out late refusals of queries that had never started. Counting those, six new seeds at 10× missed 26,510 of 60,323.
 
 ## The control now
+
+1. **Workers serve the oldest query first** (`RunQueue`), by their own clock, so a claim of age gains nothing. An admitted query then waits in a queue once, and not at every visit.
+   Sites that have worked for 20 ms have a lane of their own. An asker with 400 ms of recent work is [heavy](fairness.md), and heavy askers share a fifth of a busy worker. At the origin, their reports wait in that lane too.
+2. **A worker measures its `Backlog`:** the sites that await a first turn, times the recent pace of first turns. The pace is by the clock, so it includes TLS and the kernel.
+   A new queue is not reported for 0.3 s, and up to 0.6 s of it is overlooked at first, which lets a burst in.
+3. **Every frame carries a `LoadNote`:** the sender's backlog, and that of the fullest node that the sender often needs and has just heard from. It also carries a clock, and a lasting extra delay on a link (`LinkDelay`) counts as its sender's backlog.
+4. **The origin keeps a `Forecast`** for the nodes that a third of its queries need. A node's backlog is believed from that node, or from three others that heard it there.
+5. **A query's id fixes the backlog that it tolerates:** a twenty-fifth of its deadline, plus an exponential draw with a mean of 200 ms. All nodes agree on it, so ten full nodes refuse no more than one does.
+   The query is refused if the forecast is longer, or if it meets a longer backlog in its first 0.85 s.
+6. **Each token has a `Window`.** A cheap query adds a place, and a costly one takes two away.
+7. **A response is held back** while load threatens the query, so that a late one gets 429 and not `deadline`.
+
+DAGOR, WeChat's overload control, is its nearest relative.
+
+## Ten new seeds
+
+These are from the [load simulation](../docs/simulation.md#under-load), with deadlines of 10 s and overloads that begin in one step and last 30 s. For an overload, a cell gives the misses, and then goodput as a share
+of the peak. The peak is the nominal capacity, or the goodput at 1.5× if that is more. Bold cells break the bound of 0.1% missed or 90% of the peak. Other cells count the audits that were refused or late.
+
+Seeds 111 to 120 were first run after the last change to a constant. **The row does not hold on every seed:** with 40 nodes, three break it at 10× with loss, one at 10× without, and one is on the edge at 3×.
+One burst of twenty lost one audit. With 400 nodes, the peak here is the nominal capacity, which flatters goodput, and 3× and half load were run on these seeds only as far as `LoadTest` does.
+
+| seed | 111 | 112 | 113 | 114 | 115 | 116 | 117 | 118 | 119 | 120 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 12 nodes, 40 ms with loss, 10× | 0; 100% | 0; 98% | 0; 105% | 0; 102% | 0; 96% | 0; 100% | 0; 99% | 0; 105% | 0; 93% | 0; 103% |
+| 12 nodes, 40 ms with loss, 3× | 0; 98% | 0; 96% | 0; 101% | 0; 105% | 0; 93% | 0; 99% | 0; 96% | 0; 100% | 0; 95% | 0; 107% |
+| 12 nodes, 2 ms, 10× | 0; 92% | 0; 95% | 0; 102% | 0; 102% | 0; 98% | 0; 99% | 0; 102% | 0; 102% | 0; 98% | 0; 99% |
+| 12 nodes, 2 ms, 3× | 0; 95% | 0; 95% | 0; 99% | 0; 96% | 0; 98% | 0; 101% | 0; 100% | 0; 100% | 0; 98% | 0; 102% |
+| 40 nodes, 40 ms with loss, 10× | **27; 94%** | **0; 88%** | 0; 112% | **4; 87%** | 0; 98% | 0; 99% | 0; 96% | 0; 108% | 0; 100% | 0; 95% |
+| 40 nodes, 40 ms with loss, 3× | 0; 97% | 0; 97% | 2; 114% | 1; 98% | **0; 90%** | 0; 104% | 0; 100% | 1; 103% | 0; 98% | 0; 93% |
+| 40 nodes, 2 ms, 10× | 1; 104% | 0; 99% | 0; 109% | **4; 89%** | 0; 105% | 0; 97% | 0; 103% | 0; 113% | 0; 100% | 0; 95% |
+| 40 nodes, 2 ms, 3× | 1; 101% | 0; 99% | 0; 112% | 1; 101% | 0; 101% | 0; 97% | 0; 106% | 1; 114% | 0; 109% | 0; 95% |
+| 400 nodes, 40 ms with loss, 10× | 0; 109% | 0; 112% | 0; 195% | 0; 132% | 0; 113% | 0; 100% | 0; 131% | 0; 127% | 0; 114% | 0; 112% |
+| 400 nodes, 2 ms, 10× | 0; 112% | 0; 111% | 0; 210% | 0; 150% | 0; 123% | 0; 114% | 0; 138% | 0; 139% | 0; 116% | 1; 113% |
+| 12 nodes, 2 ms, 2,000 in 0.2 s | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 40 nodes, 40 ms with loss, from cold | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 40 nodes, 40 ms with loss, 15 s after a restart | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 40 nodes, 40 ms with loss, just after the network changed | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 40 nodes, 40 ms with loss, half load | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 400 nodes, 2 ms, 2,000 in 0.2 s | 0 | 0 | 0 | 1 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+Seeds 101 to 110 were the first ten. They ran a control that overlooked 2 s of a new queue, which had helped bursts on real processes. They showed that it lets in too much of a sudden overload, so we went back to 0.6 s.
+
+| seed | 101 | 102 | 103 | 104 | 105 | 106 | 107 | 108 | 109 | 110 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 400 nodes, 40 ms with loss, 10× | 0; 115% | **8; 99%** | 0; 111% | 0; 100% | 0; 102% | 0; 104% | 0; 104% | 2; 97% | 0; 126% | 0; 93% |
+| 400 nodes, 40 ms with loss, 3× | 0; 113% | 0; 94% | 0; 114% | 0; 97% | 0; 104% | 0; 101% | 0; 103% | 0; 106% | 0; 128% | 0; 97% |
+| 400 nodes, 2 ms, 10× | 0; 110% | 1; 101% | 0; 103% | 0; 102% | 0; 104% | 0; 111% | 0; 95% | 1; 105% | 0; 128% | 0; 104% |
+| 400 nodes, 2 ms, 3× | 0; 115% | 0; 105% | 0; 107% | 0; 102% | 0; 102% | 0; 101% | 0; 103% | 0; 106% | 0; 131% | 0; 95% |
+| 12 nodes, 40 ms with loss, 10× | **10; 112%** | **46; 94%** | **40; 96%** | 5; 105% | 1; 106% | **183; 91%** | **61; 96%** | **60; 95%** | **10; 101%** | **20; 101%** |
+| 12 nodes, 40 ms with loss, 3× | 0; 103% | **0; 88%** | 0; 99% | 0; 102% | 0; 104% | 0; 100% | 0; 95% | 0; 103% | 0; 103% | 0; 101% |
+| 12 nodes, 2 ms, 10× | 0; 104% | 2; 98% | 0; 94% | 0; 102% | 0; 101% | 0; 101% | 0; 102% | 0; 100% | 0; 103% | 0; 92% |
+| 12 nodes, 2 ms, 3× | 0; 109% | 0; 100% | 0; 99% | 0; 100% | 0; 103% | 0; 96% | 0; 98% | 0; 100% | 0; 101% | 0; 97% |
+| 40 nodes, 40 ms with loss, 10× | 1; 98% | **87; 96%** | **0; 86%** | 0; 94% | 3; 94% | **5; 102%** | **45; 87%** | 0; 115% | 0; 102% | 1; 99% |
+| 40 nodes, 40 ms with loss, 3× | 0; 106% | 1; 97% | 0; 95% | 0; 100% | 0; 97% | 0; 104% | 0; 96% | 0; 105% | 0; 107% | 0; 102% |
+| 40 nodes, 2 ms, 10× | 0; 105% | **6; 100%** | **1; 86%** | 0; 106% | 1; 94% | 0; 103% | 1; 98% | 0; 98% | 0; 96% | 1; 91% |
+| 40 nodes, 2 ms, 3× | 0; 105% | 1; 101% | 0; 93% | 0; 105% | 0; 101% | 0; 109% | 0; 100% | 1; 104% | 0; 107% | 0; 102% |
+| 400 nodes, 40 ms with loss, from cold | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 400 nodes, 40 ms with loss, 15 s after a restart | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 400 nodes, 40 ms with loss, just after the network changed | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 400 nodes, 40 ms with loss, half load, one token at each origin | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 400 nodes, 2 ms, 2,000 in 0.2 s | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 12 nodes, 2 ms, 2,000 in 0.2 s | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 40 nodes, 40 ms with loss, from cold | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 40 nodes, 40 ms with loss, 15 s after a restart | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 40 nodes, 40 ms with loss, just after the network changed | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 40 nodes, 40 ms with loss, half load | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 12 nodes, 40 ms with loss, half load | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 400 nodes, 40 ms with loss, 100 audits beside a flood | 0 | 2 | 0 | 0 | 0 | 0 | 0 | 4 | 0 | 0 |
+| 400 nodes, 2 ms, 1,500 audits beside a liar | 0 | 0 | 0 | 0 | 0 | 5 | 2 | 0 | 0 | 0 |
+
+## On real processes
+
+Six nodes shared six cores of a busy machine, with 100 peers and 3 million facts, and the driver had two more. These are single runs of `tools/bench` with `--deadline 10 --writes 100`.
+The last four rows are from the control that overlooked 2 s. The JVMs were still getting faster, so goodput can't be compared between rows.
+
+| | |
+|---|---|
+| 50 a second on new JVMs | 1 of 595 refused |
+| then 600 a second for 35 s | 17 of 13,207 missed |
+| warm, at 600, 1,200 and 4,000 a second | none of 29,866 missed; goodput 581, 687 and 634 |
+| 2,000 at once, five times, overlooking 0.6 s of a new queue | 315, 0, 92, 1 and 0 refused, most of them late. The driver sent up to 0.6 s late |
+| the same, four times, overlooking 2 s | all complete, in 3.2 to 4.3 s |
+| 600 a second from the moment that the nodes started | **987 of 9,137 missed**, all by a late 429 |
+| 200 audits beside another token's 32 costly queries, at one origin | none refused; p99 117 ms, and 13 ms alone |
+| 900 costly queries at once, with deadlines of 3 s | the last reply came after 2.2 s |
+
+## What failed on the way
+
+A prototype showed that notes with no gossip miss 71%, that oldest-first alone halves goodput, and that the old windows with oldest-first miss 69%.
+The rest were changes in a working copy, tried on seeds 1 to 9.
+
+| tried | result |
+|---|---|
+| No view of the network | With a link as the bottleneck, about two thirds of the admitted missed. The second control's one-way delay came back for this, but it now counts only a delay that every frame meets, so loss is not taken for load. |
+| Counting the worker's own long turns as link delay | Beside a flood, other tokens had 67 to 95 of 100 served, against 88 to 100 without. |
+| Acting at once on any link delay after a lasting one | Goodput fell from 74–99 to 65–81 a second, of 100. |
+| Applying a heavy asker's reports as they came | They are most of an origin's work, and no lane limited them. Others' p99 at a flooded origin was 3.3 to 5.5 s, and is 2.0 to 2.5 s when they wait. |
+| Calling a node often needed after 4 queries of 12 | A liar that few queries need got up to 4% refused, since small origins met it by chance and then stopped asking. |
+| Demanding as much evidence before believing witnesses | Small origins then ignored a real hub, and a sudden 10× missed 39 of 3,553. Witnesses are now believed unless the origin's own queries contradict them. |
+| Withdrawing a running query at the same backlog that refuses a new one | At 3×, nearly as many were withdrawn as served, and goodput fell to 88 of 100. |
+| Refusing at the origin a little sooner than the hub would | It lowered goodput by about 5%. Applied to the origin's own queue, it also refused a flood's victims. |
+| Heavy at 300 ms of recent work | The busiest origin asks a tenth of all audits, which comes to 150 to 300 ms at a full hub, and its small audits missed. At 500 ms, a flood's victims were refused instead. |
+| Demoting every heavy asker's query | Of a hundred huge audits none finished, since each gave way as soon as it had been served. The oldest now keep their place for 3 s of work. |
+| Refusing a member's new tokens while it has many costly queries, or keeping a member with many names heavy | Neither helped much against a flood under new names. |
+
+We first guessed that the origin's caution would save the hub's time and so raise goodput. The hubs were 99% busy either way.
+
+## Known limits
+
+The first seven have tests that fail, which `-Dmisses` runs.
+
+- A burst is let in whatever its size, since the pace of its queue is not known until its queries have all arrived. Of 100 huge audits at once, 84 to 98 get 429 at their deadline, and so do 1,502 of 2,000 small ones that need 40 s.
+- Clients that each await their answer are refused once their queue is longer than about a second, even if all would be in time.
+- A queue in a link is seen only by frames that have waited in it, so that control oscillates, and goodput can be a quarter short.
+- A one-core origin that its own clients overload misses a few in a hundred.
+- Beside a flood at a one-core origin, others' p99 can rise by more than 300 ms, since a round of the flood's frames is sent and received in one piece.
+- A member that floods under a new name for each query gets a window for each. It got from none to 18% of other origins' audits refused, though none that was admitted missed.
+- A step to 10× admits about half a second of it, which is half of a deadline of 10 s, and on some seeds that breaks the bounds. Steeper steps, shorter deadlines and new JVMs miss more.
+- A burst that takes over 0.3 s to be read is partly refused, even if it would fit. Overlooking more of a new queue mends that, and makes the last item worse.
+- Three nodes together can speak for any other, and a member has two.
+- A query that is refused after it began has been disclosed to the peers that it reached. One whose response began just before a surge can still be late.
+- Time before the request is read, as in the kernel's queue of connections, is not seen.
+
+## History
+
+The rest of this note describes the first three controls, under the names that their classes had then ([translation](names.md)).
+
+### The third control
+
+This was the design until "Refuse queries by the backlog of the nodes that they need, and run the oldest first".
 
 - **The signal** is a `Load`, which rides on a query's messages. Each worker adds what it sees in its own `RunQueue`: its *standing queue*
   (the fewest queries that were waiting in the last 100 to 200 ms, as in CoDel), how long this query waited for others, and how long it worked.
@@ -24,7 +155,7 @@ The [second control](#history) measured each frame's delay on the network, and s
 `Exemptions` and a queue for heavy tokens were added afterwards, and the figures below are without them.
 At b9e5fb8 the control was 266 lines of code, without comments, where the four gates and `OneWayDelay` had 383. That leaves out the measuring, in the engine.
 
-## The rivals
+#### Its rivals
 
 All three ran in a new [simulation](../docs/simulation.md#under-load) with the real engine. Constants were tuned on seeds 1 and 7, and this
 is seed 3. There are 400 nodes with a capacity of 400 audits a second, 40 ms round trips, jitter and 0.5% loss, unless the row says otherwise.
@@ -61,7 +192,7 @@ None refused anything at 60 a second once warm, and none ended a query with `dea
 against the second. Where processes share cores, much of the queue is the kernel's, which a worker's queue shows only in part. So the rival did better
 there. We chose the standing queue because members have their own machines, and there the rival misses by far.
 
-## What failed on the way
+#### What failed then
 
 These were switches in a working copy, on earlier versions of the simulation.
 
@@ -73,22 +204,6 @@ These were switches in a working copy, on earlier versions of the simulation.
 - **Charging a token for every costly query** shut out its own small ones after one large audit. One costly query at a time is now free.
 - **The tighter target** in the last column is a sixteenth of the deadline for the wait beyond twice the work, in place of a quarter for all of it.
   It mended the cold start, but in the simulation a flood's victims were then refused (17 of 200 served), and three cases of `LoadTest` failed. An eighth failed one.
-
-## Known limits
-
-- On new JVMs that are short of cores, a few very slow queries make a short queue, so too many start and some are withdrawn.
-- At the start of an overload, small origins keep a few queries that they refuse later. The share of slow refusals falls as the overload goes on.
-- A burst that takes a whole second to arrive looks like an overload: 12 to 21% of it was refused.
-- A flood of costly queries can fill a one-core origin for its first seconds, and other tokens' queries are then refused too.
-- With the queue for heavy tokens, the row above for one core and a large audit refused 45 of 204 and withdrew 3. There one token asks all the audits.
-- A queue in the network is seen late, and a network whose hops always take a hundredth of the deadline is throttled.
-- A withdrawn query has been disclosed to the peers that it reached. While its origin is congested, one that is too big in itself gets 429 and not `deadline`.
-- A query whose response began just before a surge can still be late.
-- Time before the request is read, as in the kernel's queue of connections, is not seen.
-
-## History
-
-The rest of this note describes the first two controls, under the names that their classes had then ([translation](names.md)).
 
 ### The signal of the first two controls
 
