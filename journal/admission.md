@@ -120,8 +120,9 @@ We first guessed that the origin's caution would save the hub's time and so rais
 
 ## Known limits
 
-The first seven have tests that fail, which `-Dmisses` runs.
+The first eight have tests that fail, which `-Dmisses` runs.
 
+- On seed 111, with 40 nodes at half load, 35 of 500 audits are refused after the busiest node pauses, and 33 of 986 at other origins beside a flood under one name. Seed 112 and the seeds that we tuned on have none. We have not found why.
 - A burst is let in whatever its size, since the pace of its queue is not known until its queries have all arrived. Of 100 huge audits at once, 84 to 98 get 429 at their deadline, and so do 1,502 of 2,000 small ones that need 40 s.
 - Clients that each await their answer are refused once their queue is longer than about a second, even if all would be in time.
 - A queue in a link is seen only by frames that have waited in it, so that control oscillates, and goodput can be a quarter short.
