@@ -6,6 +6,7 @@ import static org.peerlog.config.Setting.flag;
 import static org.peerlog.config.Setting.number;
 import static org.peerlog.config.Setting.text;
 
+import com.typesafe.config.Config;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -158,6 +159,35 @@ public final class Settings {
               0,
               65_536,
               "With more nodes than this, small batches go sealed by way of the origin."));
+
+  public static final Setting<Long> PATHS_MEMORY =
+      add(
+          bytes(
+              "paths.memory",
+              "0",
+              0,
+              "Memory for remembering long chains of calls, such as supply loops. 0: a twelfth of"
+                  + " the heap."));
+
+  public static final Setting<Integer> PATHS_WALKS =
+      add(
+          number(
+              "paths.walks",
+              200,
+              0,
+              1_000_000,
+              "How many walks a second this node begins in idle time, until it has sampled its keys"
+                  + " for long chains. 0: none."));
+
+  public static final Setting<List<String>> PATHS_OPT_OUT =
+      add(
+          new Setting<>(
+              "paths.opt-out",
+              "[]",
+              "The peers on this node that take no part in walks, and so are on no path.",
+              "a list of peers' names",
+              Config::getStringList,
+              _ -> true));
 
   public static final Setting<Long> STORE_MEMORY =
       add(

@@ -44,6 +44,7 @@ public final class Engine {
   private final EngineHost host;
   private final CoordinatorContext coordinatorContext = new Context();
   private final Sites sites;
+  private final IdleWalks walks;
   private final PiggybackBuffer piggybackBuffer;
   private final NodeHealth health = new NodeHealth();
   private final TimerQueue timers = new TimerQueue();
@@ -64,6 +65,7 @@ public final class Engine {
     this.host = host;
     this.piggybackBuffer = new PiggybackBuffer(host, timers);
     this.sites = new Sites(context, host, coordinatorContext, health, timers, this::openAccount);
+    this.walks = new IdleWalks(context, coordinatorContext);
   }
 
   /**
@@ -125,17 +127,21 @@ public final class Engine {
 
   /** When it will have work even if no event comes, or {@link Long#MAX_VALUE}. */
   public long wakesAt() {
-    return timers.nextDueAt();
+    return Math.min(timers.nextDueAt(), walks.walker.wakesAt());
   }
 
-  /** Runs the timers that are due, and then gives one query one slice. */
+  /** Runs the timers that are due, and then gives one slice to a query, or else to the walks. */
   public void work() {
     while (revocations.poll() instanceof Runnable revocation) {
       revocation.run();
     }
     timers.runDue(host.nowMillis());
     drainLoopback(); // A new attempt pins its own versions before its site reads anything.
-    sites.work();
+    if (sites.hasWork()) {
+      sites.work();
+    } else if (walks.walker.wakesAt() <= host.nowMillis()) {
+      walks.work();
+    }
     drainLoopback();
   }
 
@@ -160,7 +166,7 @@ public final class Engine {
         }
       }
       case Message.Bundle bundle -> {
-        if (!ownQueries.containsKey(bundle.query())) {
+        if (node == context.node() || !ownQueries.containsKey(bundle.query())) {
           sites.receive(node, bundle);
         }
       }
@@ -170,6 +176,12 @@ public final class Engine {
         }
       }
       case Message.Release release -> sites.receive(node, release);
+      case Message.Start start -> sites.receive(node, start);
+      case Message.Walk walk -> {
+        if (host.learnsPaths()) {
+          walks.walker.receive(node, walk);
+        }
+      }
       case Message.Check check -> sites.check(node, check);
       case Message.Finish finish -> sites.finish(node, finish);
       case Message.Poll poll -> answer(node, poll);

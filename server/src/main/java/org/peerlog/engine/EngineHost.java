@@ -17,6 +17,11 @@ public interface EngineHost {
   /** No member can predict it, since ids and the key for tags are made from it. */
   long randomLong();
 
+  /** Of a node's engines, only the one that gets the frames of query 0 learns paths. */
+  default boolean learnsPaths() {
+    return true;
+  }
+
   /** {@link Engine#hasWork} has become true without an event. Any thread may call. */
   default void wake() {}
 

@@ -156,6 +156,14 @@ final class Sites {
       }
       deliver(slot, sealedBatch.node(), bundle.work(sealedBatch.id(), batch));
     }
+    if (!bundle.checks().isEmpty() && slot.site != null) {
+      try {
+        site.check(bundle.checks());
+        schedule(slot);
+      } catch (MemoryLimitException e) {
+        outOfMemory(slot, e);
+      }
+    }
     if (bundle.isWide()) {
       site.joinWideRound();
     }

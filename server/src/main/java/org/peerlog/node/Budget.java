@@ -3,9 +3,12 @@ package org.peerlog.node;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Set;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Setting;
 import org.peerlog.config.Settings;
+import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.PathSettings;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.query.Workers;
@@ -55,12 +58,21 @@ final class Budget {
         folder.get(Settings.STORE_LOG));
   }
 
-  Workers.Settings workers() {
+  PathSettings paths() {
+    return new PathSettings(
+        bytes(Settings.PATHS_MEMORY, heapBytes / 12),
+        folder.get(Settings.PATHS_WALKS),
+        PathSettings.USUAL_DEEP,
+        Set.copyOf(folder.get(Settings.PATHS_OPT_OUT)));
+  }
+
+  Workers.Settings workers(Hints hints) {
     return new Workers.Settings(
         number(Settings.QUERY_THREADS, cores),
         requests,
         bytes(Settings.QUERY_CACHE, Math.min(heapBytes / 5, MOST_FOR_CACHE_BYTES)),
-        folder.get(Settings.QUERY_SORT_ABOVE));
+        folder.get(Settings.QUERY_SORT_ABOVE),
+        hints);
   }
 
   HttpLimits http() {

@@ -13,6 +13,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -28,6 +29,7 @@ import org.peerlog.config.Settings;
 import org.peerlog.copy.Copies;
 import org.peerlog.directory.Directory;
 import org.peerlog.disclosure.DisclosureLog;
+import org.peerlog.engine.path.Hints;
 import org.peerlog.http.ApiServer;
 import org.peerlog.http.Services;
 import org.peerlog.memory.MemoryBudget;
@@ -127,6 +129,8 @@ public final class Node implements AutoCloseable {
             peer -> folder.signedDirectory().register().placement(peer.name().toString()));
     Keyrings keyrings =
         own(new Keyrings(id, folder, signers, mesh.links(Lane.ACCESS), folder.root(), data));
+    var hints = new Hints(budget.paths(), new SecureRandom().nextLong());
+    own(new HintsFile(data.resolve("paths"), hints));
     Workers workers =
         own(
             new Workers(
@@ -136,7 +140,7 @@ public final class Node implements AutoCloseable {
                 mesh.links(Lane.QUERY),
                 mesh,
                 disclosures,
-                budget.workers(),
+                budget.workers(hints),
                 metrics));
     // The links close before their users, so that others fail over at once, not after a flush.
     parts.remove(mesh);

@@ -30,6 +30,8 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.evaluation.ExpansionCache;
+import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.http.format.AnswerLines;
 import org.peerlog.keelworks.Ask;
@@ -236,7 +238,8 @@ public final class EngineBenchmark implements Snapshots {
               _ -> {},
               EngineLimits.usual(0),
               new MemoryBudget(2L << 30),
-              new ExpansionCache(CACHE_BYTES, node));
+              new ExpansionCache(CACHE_BYTES, node),
+              new Hints(PathSettings.OFF, 0));
       engine = new Engine(context, this);
     }
 

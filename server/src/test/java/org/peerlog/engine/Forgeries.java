@@ -13,6 +13,7 @@ import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
@@ -62,6 +63,12 @@ public final class Forgeries {
 
           @Override
           public void complete(long inbox, long tag) {}
+
+          @Override
+          public void hint(CallHeader header, long tag, Row path) {}
+
+          @Override
+          public void start(CallHeader header, long tag, SubgoalId link) {}
         });
     return calls;
   }
@@ -146,6 +153,7 @@ public final class Forgeries {
           0,
           batch,
           sealedBatches,
+          Message.PathNotes.NONE,
           List.of());
     }
   }

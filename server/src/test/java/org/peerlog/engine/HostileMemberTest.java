@@ -60,7 +60,8 @@ class HostileMemberTest {
             CriticalPath.START,
             1000,
             false,
-            List.of(sealedBatch)));
+            List.of(sealedBatch),
+            List.of()));
     peers.pass(5);
     peers.release();
     assertThat(all(Message.Report.class))
@@ -159,7 +160,14 @@ class HostileMemberTest {
         0,
         2,
         new Message.Bundle(
-            7, Terms.attemptId(7, terms), terms, CriticalPath.START, 1000, false, List.of()));
+            7,
+            Terms.attemptId(7, terms),
+            terms,
+            CriticalPath.START,
+            1000,
+            false,
+            List.of(),
+            List.of()));
     assertThat(peers.memory(2).heldBytes()).isGreaterThan(MIB);
   }
 
@@ -208,6 +216,7 @@ class HostileMemberTest {
         0,
         new byte[0],
         sealedBatches,
+        Message.PathNotes.NONE,
         List.of());
   }
 
@@ -220,7 +229,8 @@ class HostileMemberTest {
         one.criticalPath(),
         one.millisLeft(),
         true,
-        one.sealedBatches());
+        one.sealedBatches(),
+        one.checks());
   }
 
   private Message note(Message message) {

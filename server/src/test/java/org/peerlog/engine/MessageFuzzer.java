@@ -21,6 +21,8 @@ import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.evaluation.ExpansionCache;
+import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
@@ -189,7 +191,8 @@ public final class MessageFuzzer {
               _ -> {},
               EngineLimits.usual(0),
               new MemoryBudget(1 << 20),
-              new ExpansionCache(1 << 14, node));
+              new ExpansionCache(1 << 14, node),
+              new Hints(PathSettings.OFF, 0));
       engines.add(new Engine(context, new Machine(node)));
     }
   }

@@ -140,6 +140,7 @@ class OriginTest {
         report.bytes(),
         report.batch(),
         report.sealedBatches(),
+        report.paths(),
         report.rows());
   }
 }

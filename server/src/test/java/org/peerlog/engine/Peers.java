@@ -29,6 +29,8 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.engine.evaluation.ExpansionCache;
+import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
@@ -170,7 +172,8 @@ final class Peers {
               disclosed::add,
               limits,
               memories.getLast(),
-              new ExpansionCache(1 << 16, node));
+              new ExpansionCache(1 << 16, node),
+              new Hints(PathSettings.OFF, 0));
       engines.add(new Engine(context, new Machine(node)));
     }
   }

@@ -14,6 +14,8 @@ import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.evaluation.ExpansionCache;
+import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.memory.MemoryBudget;
@@ -81,7 +83,8 @@ final class LoadedNode implements EngineHost, PerfectLinks {
                 _ -> {},
                 limits(),
                 new MemoryBudget(1L << 30),
-                new ExpansionCache(0, 0)),
+                new ExpansionCache(0, 0),
+                new Hints(PathSettings.OFF, 0)),
             this);
     admissions =
         new Admissions(

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.evaluation.ExpansionCache;
+import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
@@ -83,7 +85,8 @@ final class SimulatedNode implements EngineHost, Links, Seals {
                 tuning.limits(),
                 budget,
                 // From a cache that holds next to nothing, to one that seldom drops an entry.
-                new ExpansionCache(id % 4 == 3 ? 256 << id % 7 : 1 << 17, id));
+                new ExpansionCache(id % 4 == 3 ? 256 << id % 7 : 1 << 17, id),
+                new Hints(PathSettings.OFF, 0));
     memoryBytes = tuning.memoryBytes();
     memory = new MemoryBudget(memoryBytes);
     engine = new Engine(context.apply(memory), this);

@@ -13,6 +13,7 @@ import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
@@ -209,5 +210,11 @@ final class Wiretap {
 
     @Override
     public void complete(long inbox, long tag) {}
+
+    @Override
+    public void hint(CallHeader header, long tag, Row path) {}
+
+    @Override
+    public void start(CallHeader header, long tag, SubgoalId link) {}
   }
 }

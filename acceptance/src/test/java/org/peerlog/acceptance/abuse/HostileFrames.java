@@ -174,7 +174,8 @@ final class HostileFrames {
                   CriticalPath.START,
                   deadline,
                   true,
-                  sealed)
+                  sealed,
+                  List.of())
               : new Message.VersionPins(
                   query, Terms.attemptId(query, terms), terms, deadline, versions);
         });
@@ -286,6 +287,7 @@ final class HostileFrames {
             0,
             new byte[batch],
             List.of(),
+            Message.PathNotes.NONE,
             List.of()));
   }
 

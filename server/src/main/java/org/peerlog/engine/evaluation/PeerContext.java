@@ -59,6 +59,15 @@ public final class PeerContext {
     noteWork();
   }
 
+  /** The same snapshot, with its work counted afresh and told to another listener. */
+  public PeerContext reportingTo(Consumer<PeerContext> listener) {
+    return new PeerContext(query, peer, snapshot, planner, listener);
+  }
+
+  public Snapshot snapshot() {
+    return snapshot;
+  }
+
   public Peer peer() {
     return peer;
   }

@@ -59,7 +59,8 @@ public final class Reporter {
       int leftoverLevel,
       int busiestPeer,
       CriticalPath criticalPath,
-      long millisLeft) {}
+      long millisLeft,
+      Message.PathNotes paths) {}
 
   /**
    * @param mayRelay whether small batches may travel by way of the origin. Among a few nodes they
@@ -165,6 +166,7 @@ public final class Reporter {
             bytes,
             forOrigin,
             relayed,
+            progress.paths,
             contents.rows()));
   }
 

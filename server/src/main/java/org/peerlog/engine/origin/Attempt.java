@@ -10,9 +10,11 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.path.PathChecks;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
+import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
 
 /** One try at a query, along one route, from its first message until its ledger is settled. */
@@ -40,7 +42,9 @@ final class Attempt {
   private final byte[] terms;
   private final Ledger ledger = new Ledger();
   private final BatchRelay batchRelay = new BatchRelay();
+  private final PathChecks paths = new PathChecks();
   private final IntSet nodes = new IntLinkedOpenHashSet();
+  private final IntSet checkedNodes = new IntLinkedOpenHashSet(0);
   private final MissingPeers missing = new MissingPeers();
   private boolean hasModeRefusal;
   private long nextId;
@@ -90,7 +94,9 @@ final class Attempt {
     if (ledger.isDuplicate(node, report)) {
       return true;
     }
-    nodes.add(node);
+    if (report.consumed().length > 0 || !checkedNodes.contains(node)) {
+      nodes.add(node);
+    }
     if (!ledger.receive(node, report)) {
       return false;
     }
@@ -117,6 +123,7 @@ final class Attempt {
                   query, id, message.id(), terms, applied.criticalPath(), 0, applied.batch()));
         }
       }
+      takePathNotes(sender, applied.paths());
       results.deliver(applied.rows(), listener);
       listener.progress(sender, applied.criticalPath().load());
     }
@@ -132,12 +139,16 @@ final class Attempt {
   }
 
   long wakesAt() {
-    return Math.min(checkAt, batchRelay.dueAt());
+    long startsAt = paths.hasNews() ? batchRelay.roundEndsAt() : Long.MAX_VALUE;
+    return Math.min(Math.min(checkAt, startsAt), batchRelay.dueAt());
   }
 
   void relayBatches(long now) {
+    if (paths.hasNews() && batchRelay.roundEndsAt() <= now) {
+      paths.takeStarts(results::adopt).forEach((caller, links) -> start(caller, links, now));
+    }
     for (BatchRelay.Outgoing each : batchRelay.takeDue(now, context.links()::isCongested)) {
-      nodes.add(each.node);
+      (each.sealedBatches.isEmpty() ? checkedNodes : nodes).add(each.node);
       byte[] needed = ledger.hasHeardFrom(each.node) ? Terms.KNOWN : terms;
       send(
           each.node,
@@ -148,12 +159,13 @@ final class Attempt {
               each.criticalPath,
               millisLeft(),
               batchRelay.isWide(),
-              each.sealedBatches));
+              each.sealedBatches,
+              each.checks));
     }
   }
 
   long memoryBytes() {
-    return ledger.memoryBytes() + batchRelay.memoryBytes();
+    return ledger.memoryBytes() + batchRelay.memoryBytes() + paths.memoryBytes();
   }
 
   /** Whether nothing is in flight, no negation or aggregate is undecided, and no call failed. */
@@ -172,6 +184,11 @@ final class Attempt {
   /** A node's fault may outrun the report that names it, and it too must be told of the end. */
   void involve(int node) {
     nodes.add(node);
+  }
+
+  /** Whether the node has been sent checks, and as far as is known nothing else. */
+  boolean hasOnlyChecked(int node) {
+    return checkedNodes.contains(node) && !nodes.contains(node);
   }
 
   boolean involves(int node) {
@@ -265,11 +282,46 @@ final class Attempt {
   void finish() {
     var finish = new Message.Finish(query, id);
     boolean canWait = ledger.isSettled() && nodes.size() > FEW_NODES;
+    nodes.addAll(checkedNodes);
     for (int node : nodes) {
       if (node == context.node() || !context.health().isLost(node)) {
         results.addFrame(canWait ? context.sendLater(node, finish) : context.send(node, finish));
       }
     }
+  }
+
+  private void takePathNotes(int sender, Message.PathNotes notes) {
+    for (Message.Hint hint : notes.hints()) {
+      paths.hinted(sender, hint, this::check);
+    }
+    for (Message.Checked checked : notes.checked()) {
+      if (nodeOf(checked.link()) == sender) {
+        paths.replied(checked);
+      }
+    }
+  }
+
+  private void check(SubgoalId link) {
+    if (nodeOf(link) != Route.NOWHERE) {
+      batchRelay.addCheck(nodeOf(link), link);
+    }
+  }
+
+  /** If the caller is here, its starts are ready in a moment, and can leave with this round. */
+  private void start(PathChecks.Caller caller, List<SubgoalId> links, long now) {
+    long message = nextId++;
+    ledger.produce(
+        context.node(), new Message.Produced(message, caller.node(), caller.level(), ANY_PEER));
+    send(caller.node(), new Message.Start(query, id, message, caller.number(), links));
+    if (caller.node() == context.node()) {
+      batchRelay.waitOnlyFor(context.node(), now);
+    }
+  }
+
+  private int nodeOf(SubgoalId link) {
+    return context.directory().peer(link.peer()) instanceof Peer peer
+        ? route.nodeOf(peer)
+        : Route.NOWHERE;
   }
 
   private long millisLeft() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.SubgoalId;
 
 /**
  * Gathers the sealed batches that come with one attempt's reports, and sends them on in rounds, one
@@ -58,6 +59,7 @@ final class BatchRelay {
   static final class Outgoing {
     final int node;
     final List<Message.SealedBatch> sealedBatches = new ArrayList<>(4);
+    final List<SubgoalId> checks = new ArrayList<>(0);
     CriticalPath criticalPath = CriticalPath.START;
     long bytes;
 
@@ -84,6 +86,25 @@ final class BatchRelay {
         full.add(gathering.remove(bundle.node));
       }
     }
+  }
+
+  /** A check rides in the next round. */
+  void addCheck(int node, SubgoalId link) {
+    gathering.computeIfAbsent(node, Outgoing::new).checks.add(link);
+  }
+
+  /** The next round waits a moment more, and only for that node's report. */
+  void waitOnlyFor(int node, long now) {
+    awaited.clear();
+    awaited.add(node);
+    lastRoundNodes = 1;
+    givesUpAt = now + SLACK_MILLIS;
+  }
+
+  /** When the last round is over, whether or not there is anything for the next. */
+  long roundEndsAt() {
+    boolean isReady = awaited.size() <= lastRoundNodes / STRAGGLERS || bytes > MOST_BYTES;
+    return isReady ? Long.MIN_VALUE : givesUpAt;
   }
 
   /** When to call {@link #takeDue}, or {@link Long#MAX_VALUE} if there is nothing to send. */
@@ -125,11 +146,7 @@ final class BatchRelay {
   }
 
   private long roundDueAt() {
-    if (sealedBatches == 0) {
-      return Long.MAX_VALUE;
-    }
-    boolean isReady = awaited.size() <= lastRoundNodes / STRAGGLERS || bytes > MOST_BYTES;
-    return isReady ? Long.MIN_VALUE : givesUpAt;
+    return gathering.isEmpty() && full.isEmpty() ? Long.MAX_VALUE : roundEndsAt();
   }
 
   private List<Outgoing> takeRound(long now) {

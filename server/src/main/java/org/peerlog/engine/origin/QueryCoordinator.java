@@ -168,6 +168,9 @@ public final class QueryCoordinator {
 
   public void receive(int node, Message.Fault fault) {
     Attempt attempt = runningAttempt();
+    if (attempt.hasOnlyChecked(node)) {
+      return; // Should a call reach that node, it will repeat its fault.
+    }
     attempt.involve(node);
     int subject = fault.subject();
     long now = context.nowMillis();

@@ -53,12 +53,7 @@ final class ResultCollector {
    */
   boolean add(Message.Report report) {
     for (Message.PeerWork work : report.peers()) {
-      Share share = shares.get(work.peer());
-      if (share == null) {
-        memory.reserve(PEER_BYTES);
-        share = new Share(work.version(), work.epoch());
-        shares.put(work.peer(), share);
-      }
+      Share share = shareOf(work.peer(), work.version(), work.epoch());
       if (share.version != work.version()) {
         return false;
       }
@@ -73,6 +68,22 @@ final class ResultCollector {
     bytes += report.bytes();
     criticalPath = criticalPath.longest(report.criticalPath());
     return true;
+  }
+
+  /** Makes the version of a check one of the query's. Returns false if it has another already. */
+  boolean adopt(Message.Checked checked) {
+    Share share = shareOf(checked.link().peer(), checked.version(), checked.epoch());
+    return share.version == checked.version() && share.epoch == checked.epoch();
+  }
+
+  private Share shareOf(int peer, long version, long epoch) {
+    Share share = shares.get(peer);
+    if (share == null) {
+      memory.reserve(PEER_BYTES);
+      share = new Share(version, epoch);
+      shares.put(peer, share);
+    }
+    return share;
   }
 
   /** A peer whose pinned version has come to mean other facts, so that no attempt can succeed. */

@@ -15,6 +15,8 @@ import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.exchange.Outbox;
+import org.peerlog.engine.path.Call;
+import org.peerlog.engine.path.SitePaths;
 import org.peerlog.engine.table.Inbox;
 import org.peerlog.engine.table.QueuedSubquery;
 import org.peerlog.engine.table.Router;
@@ -23,8 +25,10 @@ import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Route;
+import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Callee;
 import org.peerlog.plan.Continuation;
@@ -48,6 +52,7 @@ final class CallRouter implements Router {
   private final Route route;
   private final QueryContext query;
   private final Outbox outbox;
+  private final SitePaths paths;
   private final TableContext tables;
   private final Subqueries subqueries;
   private final List<Inbox> inboxes = new ArrayList<>();
@@ -57,7 +62,8 @@ final class CallRouter implements Router {
   private int lastCallee;
 
   /** The parts of a site that the router connects. */
-  record Parts(int node, long siteId, Directory directory, Route route, Outbox outbox) {}
+  record Parts(
+      int node, long siteId, Directory directory, Route route, Outbox outbox, SitePaths paths) {}
 
   CallRouter(
       Parts parts, QueryContext query, LocalPeers peers, Function<Router, TableContext> tablesOf) {
@@ -65,6 +71,7 @@ final class CallRouter implements Router {
     directory = parts.directory;
     route = parts.route;
     outbox = parts.outbox;
+    paths = parts.paths;
     this.query = query;
     firstInbox = parts.siteId & ~ReturnAddress.MAX_INBOX;
     local = new Receiver(node);
@@ -86,6 +93,17 @@ final class CallRouter implements Router {
   void receive(int sender, byte[] batch) {
     tables.prefetch(batch.length / BYTES_PER_BINDING);
     BatchReader.read(batch, tables.headers(), new Receiver(sender));
+  }
+
+  /** Calls the links that one of this site's calls is now known to lead to. */
+  void start(Message.Start start) {
+    SitePaths.Caller caller = paths.caller(start);
+    for (SubgoalId link : start.links()) {
+      if (directory.peer(link.peer()) instanceof Peer to && route.nodeOf(to) != Route.NOWHERE) {
+        batchFor(route.nodeOf(to), to.id(), caller.header().level())
+            .start(caller.header(), caller.tag(), link);
+      }
+    }
   }
 
   @Override
@@ -237,6 +255,10 @@ final class CallRouter implements Router {
 
   private Batch batchFor(PeerContext from, int toNode, int toPeer, int level) {
     from.countMessage(toPeer);
+    return batchFor(toNode, toPeer, level);
+  }
+
+  private Batch batchFor(int toNode, int toPeer, int level) {
     return toNode == node ? local : outbox.batchFor(toNode, toPeer, level);
   }
 
@@ -260,10 +282,46 @@ final class CallRouter implements Router {
           && (header.address().peer() != callerId || header.address().node() != sender)) {
         throw new MalformedException("a peer's own call with another's return address");
       }
+      add(limitEvidence(header, callerId), caller, callee, tag, binding);
+      if (paths.pathBeyond(header, callee, tag, binding) instanceof Row path) {
+        ReturnAddress address = header.address();
+        batchFor(address.node(), address.peer(), header.level()).hint(header, tag, path);
+      }
+    }
+
+    @Override
+    public void hint(CallHeader header, long tag, Row path) {
+      if (header.address().node() != node) {
+        throw new MalformedException("a hint for another's call");
+      }
+      inbox(header.address().inbox());
+      if (!(directory.peer(header.address().peer()) instanceof Peer peer && peer.livesOn(node))) {
+        throw new MalformedException("a hint for a peer that is not here");
+      }
+      paths.hinted(header, tag, SubgoalId.readAll(path.reader()));
+    }
+
+    @Override
+    public void start(CallHeader header, long tag, SubgoalId link) {
+      if (!(header.address().node() == sender
+          && directory.peer(header.address().peer()) instanceof Peer caller
+          && caller.livesOn(sender))) {
+        throw new MalformedException("a start from a node that did not make the call");
+      }
+      if (paths.started(header, tag, link) instanceof Call call) {
+        add(
+            tables.headers().forward(header, call.goal()),
+            caller,
+            call.peer(),
+            tag,
+            call.binding());
+      }
+    }
+
+    private void add(CallHeader header, Peer caller, int callee, long tag, Row binding) {
       lastCallee = callee;
-      tables.setCaller(callerId);
-      if (subqueries.ofCall(limitEvidence(header, callerId), caller, callee)
-          instanceof Subquery subquery) {
+      tables.setCaller(caller.id());
+      if (subqueries.ofCall(header, caller, callee) instanceof Subquery subquery) {
         subquery.countRequest();
         subquery.add(tag, binding);
       }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,7 +29,7 @@ import org.peerlog.store.Snapshot;
  * The peers that one attempt has reached on this node.
  *
  * <p>Invariant: a peer's version is pinned when the first call reaches it, and is reported to the
- * origin no later than anything that rests on it.
+ * origin no later than anything that rests on it. A check pins it too, but reports nothing.
  */
 final class LocalPeers {
   private final SiteContext context;
@@ -37,6 +38,7 @@ final class LocalPeers {
   private final QueryContext query;
   private final Outbox outbox;
   private final Int2ObjectMap<PeerTables> peers = new Int2ObjectLinkedOpenHashMap<>(4);
+  private final Int2ObjectMap<PeerContext> checked = new Int2ObjectOpenHashMap<>(0);
   private final List<PeerContext> unreported = new ArrayList<>();
   private final Consumer<PeerContext> onUnreportedWork = unreported::add;
 
@@ -58,11 +60,14 @@ final class LocalPeers {
     if (peers.get(peerId) instanceof PeerTables known) {
       return known;
     }
+    if (checked.get(peerId) instanceof PeerContext pinned) {
+      return add(pinned.reportingTo(onUnreportedWork));
+    }
     if (!(directory.peer(peerId) instanceof Peer peer && peer.livesOn(context.node()))) {
       throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peerId);
     }
     return switch (context.snapshots().open(peer, terms.pinOf(peer))) {
-      case Reading.Ready(Snapshot snapshot) -> add(peer, snapshot);
+      case Reading.Ready(Snapshot snapshot) -> add(contextOf(peer, snapshot, onUnreportedWork));
       case Reading.VersionGone(String detail) -> {
         outbox.fail(
             level, new Missing(peer.name().toString(), Missing.Reason.VERSION_GONE, detail));
@@ -73,10 +78,29 @@ final class LocalPeers {
     };
   }
 
-  private PeerTables add(Peer peer, Snapshot snapshot) {
+  /** The snapshot that a call would read, or null if there is none, which is no failure. */
+  @Nullable PeerContext openForCheck(int peerId) {
+    if (checked.containsKey(peerId)) {
+      return checked.get(peerId);
+    }
+    if (peers.get(peerId) instanceof PeerTables called) {
+      checked.put(peerId, called.peer().reportingTo(_ -> {}));
+    } else if (directory.peer(peerId) instanceof Peer peer
+        && peer.livesOn(context.node())
+        && context.snapshots().open(peer, terms.pinOf(peer)) instanceof Reading.Ready ready) {
+      checked.put(peerId, contextOf(peer, ready.snapshot(), _ -> {}));
+    }
+    return checked.get(peerId);
+  }
+
+  private PeerContext contextOf(Peer peer, Snapshot snapshot, Consumer<PeerContext> listener) {
     Planner usual = context.planners().apply(snapshot.program());
     Planner planner = terms.asWritten() ? usual.asWritten() : usual;
-    var opened = new PeerTables(new PeerContext(query, peer, snapshot, planner, onUnreportedWork));
+    return new PeerContext(query, peer, snapshot, planner, listener);
+  }
+
+  private PeerTables add(PeerContext peer) {
+    var opened = new PeerTables(peer);
     peers.put(peer.id(), opened);
     return opened;
   }

@@ -13,10 +13,12 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.evaluation.Exports;
+import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.exchange.Reporter;
+import org.peerlog.engine.path.SitePaths;
 import org.peerlog.engine.table.Agenda;
 import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.table.Tags;
@@ -26,6 +28,7 @@ import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.Route;
+import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.plan.Plan;
@@ -51,11 +54,16 @@ public final class Site {
   private final Reporter reporter;
   private final LocalPeers peers;
   private final CallRouter router;
+  private final SitePaths paths;
 
   /** The names of all the messages that have come, so that a duplicate is dropped. */
   private final LongSet seen = new LongOpenHashSet(4);
 
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(4);
+
+  /** They are kept off the agenda, which the ledger counts. */
+  private final ArrayDeque<SubgoalId> checks = new ArrayDeque<>(0);
+
   private int lastSender;
   private long flushAtFuel;
 
@@ -93,9 +101,10 @@ public final class Site {
     outbox = new Outbox(buffers, memory, limits.batchBytes(), this::endSlice);
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
     peers = new LocalPeers(context, directory, terms, evaluation, outbox);
+    paths = new SitePaths(context.hints(), directory, memory, terms.today());
     router =
         new CallRouter(
-            new CallRouter.Parts(node, id, directory, route, outbox),
+            new CallRouter.Parts(node, id, directory, route, outbox, paths),
             evaluation,
             peers,
             self ->
@@ -135,13 +144,19 @@ public final class Site {
     }
   }
 
+  /** Queues the origin's checks of these links. */
+  public void check(List<SubgoalId> links) {
+    memory.reserve((long) MESSAGE_BYTES * links.size());
+    checks.addAll(links);
+  }
+
   /** See {@link Reporter#joinWideRound}. */
   public void joinWideRound() {
     reporter.joinWideRound();
   }
 
   public boolean hasWork() {
-    return !arrivals.isEmpty() || !agenda.isEmpty();
+    return !arrivals.isEmpty() || !checks.isEmpty() || !agenda.isEmpty();
   }
 
   /**
@@ -156,6 +171,8 @@ public final class Site {
     do {
       if (arrivals.poll() instanceof Arrival arrival) {
         take(arrival);
+      } else if (checks.poll() instanceof SubgoalId link) {
+        runCheck(link);
       } else if (!agenda.isEmpty()) {
         runNextTask();
       }
@@ -170,8 +187,10 @@ public final class Site {
               agenda.deepestLevel(),
               busiestPeer(),
               criticalPath,
-              millisLeft);
+              millisLeft,
+              paths.takeNotes());
       reporter.send(outbox, progress, sink);
+      paths.askForMappings(sink);
     }
   }
 
@@ -215,7 +234,11 @@ public final class Site {
     agenda.spend(1);
     try {
       switch (arrival.message) {
-        case Message.Work work -> router.receive(arrival.sender, work.batch());
+        case Message.Work work -> {
+          paths.setHops(work.criticalPath().hops(), query);
+          router.receive(arrival.sender, work.batch());
+        }
+        case Message.Start start -> router.start(start);
         case Message.Release release ->
             reporter.waits().release(release.level(), release.throughReport());
       }
@@ -223,6 +246,17 @@ public final class Site {
       throw new FaultException(Message.Fault.Cause.LINK_LOST, arrival.sender);
     }
     memory.release(batchBytes(arrival.message));
+  }
+
+  private void runCheck(SubgoalId link) {
+    agenda.spend(1);
+    if (paths.knows(link) && peers.openForCheck(link.peer()) instanceof PeerContext peer) {
+      try {
+        agenda.spend(paths.check(link, peer));
+      } catch (FaultException _) {
+        // The copy can't be read, which matters only if a call reaches it.
+      }
+    }
   }
 
   /** A call's return address and tag may lead back here, and are only checked when answered. */

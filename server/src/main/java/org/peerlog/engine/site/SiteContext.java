@@ -7,6 +7,7 @@ import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.evaluation.ExpansionCache;
+import org.peerlog.engine.path.Hints;
 import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
@@ -20,4 +21,5 @@ public record SiteContext(
     Disclosures disclosures,
     EngineLimits limits,
     MemoryBudget memory,
-    ExpansionCache expansions) {}
+    ExpansionCache expansions,
+    Hints hints) {}

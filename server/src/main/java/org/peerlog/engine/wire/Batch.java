@@ -17,4 +17,14 @@ public interface Batch {
 
   /** Every answer with this tag is in this batch. */
   void complete(long inbox, long tag);
+
+  /**
+   * To a call's return address: the call has reached the first link of this path.
+   *
+   * @param path as {@link SubgoalId#writeAll} encodes it
+   */
+  void hint(CallHeader header, long tag, Row path);
+
+  /** From a call's return address: the call leads to this link, which is to be evaluated for it. */
+  void start(CallHeader header, long tag, SubgoalId link);
 }

@@ -20,6 +20,9 @@ public final class BatchWriter implements Batch {
   /** Gives the site's part of the inboxes that follow. */
   static final int SITE = 4;
 
+  static final int HINT = 5;
+  static final int START = 6;
+
   static final int ENTRY_BITS = 3;
   static final List<CallHeader.Kind> KINDS = List.of(CallHeader.Kind.values());
 
@@ -49,11 +52,7 @@ public final class BatchWriter implements Batch {
   @Override
   public void call(CallHeader header, int caller, int callee, long tag, Row binding) {
     reserve(binding.length());
-    int number = numberOf(header);
-    start(CALL, number);
-    if (number == headers.size()) {
-      define(header);
-    }
+    begin(CALL, header);
     out.putVarint(caller).putVarint(callee);
     putTag(tag).putRow(binding);
   }
@@ -78,6 +77,20 @@ public final class BatchWriter implements Batch {
     reserve(0);
     startReply(COMPLETE, inbox);
     putTag(tag);
+  }
+
+  @Override
+  public void hint(CallHeader header, long tag, Row path) {
+    reserve(path.length());
+    begin(HINT, header);
+    putTag(tag).putRow(path);
+  }
+
+  @Override
+  public void start(CallHeader header, long tag, SubgoalId link) {
+    reserve(0);
+    begin(START, header);
+    link.writeTo(putTag(tag));
   }
 
   public int size() {
@@ -125,12 +138,20 @@ public final class BatchWriter implements Batch {
     long site = inbox & ~ReturnAddress.MAX_INBOX;
     if (site != lastSite) {
       lastSite = site;
-      start(SITE, 0).putLong(site);
+      begin(SITE, 0).putLong(site);
     }
-    start(entry, (int) (inbox - site));
+    begin(entry, (int) (inbox - site));
   }
 
-  private ByteWriter start(int entry, int subject) {
+  private void begin(int entry, CallHeader header) {
+    int number = numberOf(header);
+    begin(entry, number);
+    if (number == headers.size()) {
+      define(header);
+    }
+  }
+
+  private ByteWriter begin(int entry, int subject) {
     return out.putVarint((long) subject << ENTRY_BITS | entry);
   }
 

@@ -30,6 +30,8 @@ public final class Codec {
   private static final int SERVING = 8;
   private static final int BUNDLE = 9;
   private static final int BRIEFING = 10;
+  private static final int START = 11;
+  private static final int WALK = 12;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
   private static final List<Message.Fault.Cause> CAUSES = List.of(Message.Fault.Cause.values());
@@ -67,7 +69,12 @@ public final class Codec {
         out.putByte(BUNDLE).putBytes(bundle.terms());
         put(bundle.criticalPath()).putVarint(bundle.millisLeft()).putByte(bundle.isWide() ? 1 : 0);
         encodeSealedBatches(bundle.sealedBatches());
+        SubgoalId.writeAll(bundle.checks(), out);
       }
+      case Message.Start start ->
+          SubgoalId.writeAll(
+              start.links(), out.putByte(START).putLong(start.id()).putVarint(start.caller()));
+      case Message.Walk walk -> out.putByte(WALK).putBytes(walk.steps());
       case Message.VersionPins versionPins -> {
         out.putByte(BRIEFING).putBytes(versionPins.terms()).putVarint(versionPins.millisLeft());
         out.putVarint(versionPins.versions().size());
@@ -116,7 +123,11 @@ public final class Codec {
               criticalPath(in),
               in.getInt(),
               in.getInt(1) == 1,
-              sealedBatches(in));
+              sealedBatches(in),
+              SubgoalId.readAll(in));
+      case START ->
+          new Message.Start(query, attempt, in.getLong(), in.getInt(), SubgoalId.readAll(in));
+      case WALK -> new Message.Walk(in.getBytes());
       case BRIEFING ->
           new Message.VersionPins(
               query,
@@ -174,6 +185,38 @@ public final class Codec {
     }
     out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
     encodeSealedBatches(report.sealedBatches());
+    encodePathNotes(report.paths());
+  }
+
+  private void encodePathNotes(Message.PathNotes notes) {
+    out.putVarint(notes.hints().size());
+    for (Message.Hint hint : notes.hints()) {
+      out.putVarint(hint.caller()).putVarint(hint.search()).putVarint(hint.level());
+      SubgoalId.writeAll(hint.path(), out);
+    }
+    out.putVarint(notes.checked().size());
+    for (Message.Checked checked : notes.checked()) {
+      checked.link().writeTo(out).putVarint(checked.version()).putVarint(checked.epoch());
+      SubgoalId.writeAll(checked.calls(), out);
+    }
+  }
+
+  private static Message.PathNotes pathNotes(ByteReader in) {
+    List<Message.Hint> hints =
+        list(
+            in,
+            () ->
+                new Message.Hint(
+                    in.getInt(), in.getInt(), in.getInt(MAX_LEVEL), SubgoalId.readAll(in)));
+    List<Message.Checked> checked =
+        list(
+            in,
+            () ->
+                new Message.Checked(
+                    SubgoalId.readFrom(in), in.getVarint(), in.getVarint(), SubgoalId.readAll(in)));
+    return hints.isEmpty() && checked.isEmpty()
+        ? Message.PathNotes.NONE
+        : new Message.PathNotes(hints, checked);
   }
 
   private void encodeSealedBatches(List<Message.SealedBatch> sealedBatches) {
@@ -232,6 +275,7 @@ public final class Codec {
         in.getVarint(),
         in.getBytes(),
         sealedBatches(in),
+        pathNotes(in),
         List.of());
   }
 

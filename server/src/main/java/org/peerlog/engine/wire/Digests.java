@@ -6,11 +6,11 @@ import java.security.NoSuchAlgorithmException;
 import org.peerlog.value.ByteWriter;
 
 /** Short names for bytes, such that no member can find other bytes for a name that it is given. */
-final class Digests {
+public final class Digests {
   private Digests() {}
 
   /** The first 64 bits of SHA-256. */
-  static long of(ByteWriter bytes) {
+  public static long of(ByteWriter bytes) {
     try {
       var sha = MessageDigest.getInstance("SHA-256");
       sha.update(bytes.array(), 0, bytes.size());

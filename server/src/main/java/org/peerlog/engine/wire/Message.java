@@ -62,6 +62,8 @@ public sealed interface Message {
    *
    * @param isWide whether the origin expects to save frames by sorting the sealed batches that
    *     these lead to
+   * @param checks the links whose tail calls the origin would like to know. They are outside the
+   *     ledger, and need no reply.
    */
   record Bundle(
       long query,
@@ -70,7 +72,8 @@ public sealed interface Message {
       CriticalPath criticalPath,
       long millisLeft,
       boolean isWide,
-      List<SealedBatch> sealedBatches)
+      List<SealedBatch> sealedBatches,
+      List<SubgoalId> checks)
       implements Opening {
     /** What an opened sealed batch stands for. */
     public Work work(long id, byte[] batch) {
@@ -88,6 +91,26 @@ public sealed interface Message {
    */
   record Release(long query, long attempt, long id, int level, int throughReport)
       implements Ledgered {}
+
+  /**
+   * From the origin, to the site that gave a {@link Hint}: that call leads to these links, so call
+   * them now.
+   */
+  record Start(long query, long attempt, long id, int caller, List<SubgoalId> links)
+      implements Ledgered {}
+
+  /** Between the nodes' walkers. It belongs to no query. */
+  record Walk(byte[] steps) implements Message {
+    @Override
+    public long query() {
+      return 0;
+    }
+
+    @Override
+    public long attempt() {
+      return 0;
+    }
+  }
 
   /**
    * To the origin: what one site did since its last report.
@@ -114,12 +137,13 @@ public sealed interface Message {
       long bytes,
       byte[] batch,
       List<SealedBatch> sealedBatches,
+      PathNotes paths,
       List<Row> rows)
       implements Message {
     /** Roughly, and but for the rows, which never wait. */
     public long memoryBytes() {
       long entries = (long) consumed.length + produced.size() + waiting.length + peers.size();
-      long total = ENTRY_BYTES * (1 + entries) + batch.length;
+      long total = ENTRY_BYTES * (1 + entries + paths.entries()) + batch.length;
       for (SealedBatch sealedBatch : sealedBatches) {
         total += sealedBatch.memoryBytes();
       }
@@ -209,6 +233,29 @@ public sealed interface Message {
       return ENTRY_BYTES + sealed.length;
     }
   }
+
+  /** What a site has learnt about paths since its last report. */
+  record PathNotes(List<Hint> hints, List<Checked> checked) {
+    public static final PathNotes NONE = new PathNotes(List.of(), List.of());
+
+    long entries() {
+      return hints.isEmpty() && checked.isEmpty()
+          ? 0
+          : hints.stream().mapToLong(each -> 1 + each.path.size()).sum()
+              + checked.stream().mapToLong(each -> 1 + each.calls.size()).sum();
+    }
+  }
+
+  /**
+   * A call that answers to this site has reached the first link of this path.
+   *
+   * @param caller the site's number for that call
+   * @param search the same for calls that share their evaluation of a subgoal
+   */
+  record Hint(int caller, int search, int level, List<SubgoalId> path) {}
+
+  /** The reply to a check: at this version, which the site has pinned, the link calls those. */
+  record Checked(SubgoalId link, long version, long epoch, List<SubgoalId> calls) {}
 
   record Version(int peer, long version) {}
 

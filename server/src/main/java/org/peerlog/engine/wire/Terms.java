@@ -101,7 +101,7 @@ public record Terms(
     return terms;
   }
 
-  private static Date readDate(ByteReader in) {
+  public static Date readDate(ByteReader in) {
     if (in.getValue() instanceof Date date) {
       return date;
     }

@@ -36,6 +36,7 @@ final class Worker implements EngineHost, Jobs.Job {
   /** Stands for a node, as the source of the events that begin at this one. */
   private static final int HERE = -1;
 
+  private final int number;
   private final Links links;
   private final Engine engine;
   private final LoadMonitor monitor;
@@ -61,6 +62,7 @@ final class Worker implements EngineHost, Jobs.Job {
       Admissions admissions,
       @Nullable LongSupplier sites) {
     this.monitor = admissions.newMonitor();
+    this.number = number;
     this.links = links;
     this.admissions = admissions;
     this.sites = sites;
@@ -165,6 +167,11 @@ final class Worker implements EngineHost, Jobs.Job {
   @Override
   public Links links() {
     return links;
+  }
+
+  @Override
+  public boolean learnsPaths() {
+    return number == 0;
   }
 
   @Override

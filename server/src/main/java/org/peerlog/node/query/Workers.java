@@ -1,11 +1,13 @@
 package org.peerlog.node.query;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletionStage;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -18,6 +20,7 @@ import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.evaluation.ExpansionCache;
+import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.memory.MemoryBudget;
@@ -51,7 +54,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
    * @param cacheBytes for the {@link ExpansionCache}
    * @param fewNodes see {@link EngineLimits#fewNodes}
    */
-  public record Settings(int threads, MemoryBudget memory, long cacheBytes, int fewNodes) {}
+  public record Settings(
+      int threads, MemoryBudget memory, long cacheBytes, int fewNodes, Hints hints) {}
 
   public Workers(
       int node,
@@ -73,7 +77,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             disclosures,
             EngineLimits.usual(settings.fewNodes()),
             memory,
-            new ExpansionCache(settings.cacheBytes(), SecretSeed.VALUE));
+            new ExpansionCache(settings.cacheBytes(), SecretSeed.VALUE),
+            settings.hints());
     admissions =
         new Admissions(
             node,
@@ -98,8 +103,22 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     Gauge.builder("peerlog.query.sites", () -> total(Engine.Footprint::sites))
         .description("Queries with tables on this node")
         .register(metrics);
+    measure(settings.hints(), metrics);
 
     workers.forEach(Worker::start);
+  }
+
+  private static void measure(Hints hints, MeterRegistry metrics) {
+    Gauge.builder("peerlog.paths.links", hints, Hints::size)
+        .description("Subgoals on this node that are known to lie on long chains")
+        .register(metrics);
+    Gauge.builder("peerlog.paths.memory", hints, Hints::memoryBytes)
+        .baseUnit("bytes")
+        .register(metrics);
+    for (Hints.Event event : Hints.Event.values()) {
+      String name = "peerlog.paths." + event.name().toLowerCase(Locale.ROOT);
+      FunctionCounter.builder(name, hints, each -> each.count(event)).register(metrics);
+    }
   }
 
   @Override

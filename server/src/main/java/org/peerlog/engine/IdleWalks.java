@@ -1,0 +1,109 @@
+package org.peerlog.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.evaluation.ExpansionCache;
+import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.evaluation.QueryContext;
+import org.peerlog.engine.evaluation.Workspace;
+import org.peerlog.engine.origin.CoordinatorContext;
+import org.peerlog.engine.path.WalkContext;
+import org.peerlog.engine.path.Walker;
+import org.peerlog.engine.site.SiteContext;
+import org.peerlog.engine.wire.FaultException;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.fairness.Asker;
+import org.peerlog.memory.Fuel;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
+import org.peerlog.value.Date;
+
+/** Runs a {@link Walker} in an engine, within the same limits of memory and fuel as a query. */
+final class IdleWalks implements WalkContext {
+  private static final Asker ASKER = new Asker(Asker.STRANGERS, Walker.ASKER);
+
+  final Walker walker;
+
+  private final SiteContext context;
+  private final CoordinatorContext engine;
+
+  /** Its cache is empty, so that walks don't displace what queries have put in theirs. */
+  private final Workspace workspace = new Workspace(new ExpansionCache(0, 0));
+
+  private final Map<Opened, PeerContext> opened = new HashMap<>();
+  private @Nullable MemoryAccount memory;
+
+  private record Opened(int peer, Date today) {}
+
+  IdleWalks(SiteContext context, CoordinatorContext engine) {
+    this.context = context;
+    this.engine = engine;
+    this.walker = new Walker(context.hints(), this);
+  }
+
+  void work() {
+    try (MemoryAccount account = context.memory().open(ASKER)) {
+      memory = account;
+      Fuel.runPaidBy(new SliceFuel(account, workspace::spendInExpansion), walker::work);
+    } catch (MemoryLimitException | FaultException _) {
+      // A walk may end anywhere, and queries will meet the same trouble and report it.
+    } finally {
+      opened.clear();
+    }
+  }
+
+  @Override
+  public @Nullable PeerContext open(Peer peer, Date today) {
+    return opened.computeIfAbsent(new Opened(peer.id(), today), _ -> openLatest(peer, today));
+  }
+
+  @Override
+  public boolean send(int node, Message.Walk walk) {
+    return directory().node(node) != null
+        && (node == node() || !(engine.health().isSilent(node) || engine.links().isCongested(node)))
+        && engine.send(node, walk) > 0;
+  }
+
+  @Override
+  public void record(Disclosure disclosure) {
+    context.disclosures().record(disclosure);
+  }
+
+  @Override
+  public int node() {
+    return context.node();
+  }
+
+  @Override
+  public Directory directory() {
+    return engine.directory();
+  }
+
+  @Override
+  public long nowMillis() {
+    return engine.nowMillis();
+  }
+
+  @Override
+  public long randomLong() {
+    return engine.freshId();
+  }
+
+  private @Nullable PeerContext openLatest(Peer peer, Date today) {
+    if (!(context.snapshots().open(peer, new Pin.Latest()) instanceof Reading.Ready(Snapshot at))) {
+      return null;
+    }
+    var query =
+        new QueryContext(
+            directory(), peer, today, context.limits(), requireNonNull(memory), workspace);
+    return new PeerContext(query, peer, at, context.planners().apply(at.program()), _ -> {});
+  }
+}

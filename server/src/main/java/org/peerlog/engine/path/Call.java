@@ -1,0 +1,51 @@
+package org.peerlog.engine.path;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
+
+/** One subgoal at one peer, spelled out. Only that peer and its callers ever see it. */
+public record Call(int peer, Goal goal, Row binding) {
+  private static final int MOST_BINDING_BYTES = 256;
+
+  /** Whether it could be a link. A long binding would make links too large to bound by number. */
+  boolean isEligible() {
+    return binding.length() <= MOST_BINDING_BYTES && goal.evidence() == Evidence.NONE;
+  }
+
+  int memoryBytes() {
+    return 256 + goal.relation().length() + goal.adornment().arity() + binding.length();
+  }
+
+  ByteWriter writeTo(ByteWriter out) {
+    goal.writeTo(out.putVarint(peer));
+    return out.putRow(binding);
+  }
+
+  static Call readFrom(ByteReader in) {
+    var call = new Call(in.getInt(), Goal.readFrom(in), in.getRow(new Row()).copy());
+    call.binding.checkWidth(call.goal.adornment().given());
+    if (!call.isEligible()) {
+      throw new MalformedException("a call that can't be on a path");
+    }
+    return call;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Call that
+        && peer == that.peer
+        && binding.equals(that.binding)
+        && goal.equals(that.goal);
+  }
+
+  /** Leaves out the goal, since every tail call between two peers is looked up. */
+  @Override
+  public int hashCode() {
+    return binding.hashCode() + peer;
+  }
+}

@@ -1,0 +1,171 @@
+package org.peerlog.engine.path;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.wire.Digests;
+import org.peerlog.engine.wire.SubgoalId;
+import org.peerlog.plan.Goal;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Row;
+
+/**
+ * All that one node has learnt about paths. Any thread may call. Any of it may be forgotten at any
+ * time, which costs queries only time.
+ */
+public final class Hints {
+  private static final int MOST_SWEPT = 4096;
+
+  /** What is counted for the metrics. */
+  public enum Event {
+    WALKS,
+    VISITS,
+    MAPPINGS,
+    FRAMES,
+    CHECKS,
+    STARTS
+  }
+
+  /** A goal at one peer, whose keys have been sampled or are to be. */
+  record PeerGoal(int peer, Goal goal) {}
+
+  private final PathSettings settings;
+  private final Map<Event, LongAdder> counts = new EnumMap<>(Event.class);
+  private final Map<Call, Link> bySubgoal = new ConcurrentHashMap<>();
+
+  /** The least recently used comes first. */
+  private final SequencedMap<SubgoalId, Link> byName = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final SequencedSet<PeerGoal> swept = new LinkedHashSet<>();
+  private long secret;
+  private long bytes;
+  private long changes;
+
+  /**
+   * @param secret random. It keeps others from testing a guess of a binding against an id.
+   */
+  public Hints(PathSettings settings, long secret) {
+    this.settings = settings;
+    this.secret = secret;
+    for (Event event : Event.values()) {
+      counts.put(event, new LongAdder());
+    }
+  }
+
+  /**
+   * A node that is half full keeps no more paths. Without its path a link costs a query one more
+   * hop, but without the link every path through it would stop short.
+   */
+  public synchronized void keep(Link link) {
+    forget(byName.get(link.name()));
+    forget(bySubgoal.get(link.subgoal()));
+    Link kept = bytes < settings.memoryBytes() / 2 ? link : link.withPath(Row.EMPTY);
+    byName.put(kept.name(), kept);
+    bySubgoal.put(kept.subgoal(), kept);
+    bytes += kept.memoryBytes();
+    changes++;
+    while (bytes > settings.memoryBytes()) {
+      forget(byName.firstEntry().getValue());
+    }
+  }
+
+  public synchronized List<Link> links() {
+    return List.copyOf(byName.values());
+  }
+
+  public int size() {
+    return bySubgoal.size();
+  }
+
+  public synchronized long memoryBytes() {
+    return bytes;
+  }
+
+  /** Grows whenever there is something new to save. */
+  public synchronized long changes() {
+    return changes;
+  }
+
+  public long count(Event event) {
+    return counter(event).sum();
+  }
+
+  /** Queries are held up only while the links are listed. */
+  public byte[] encode() {
+    var out = new ByteWriter(4096);
+    synchronized (this) {
+      out.putLong(secret).putVarint(swept.size());
+      swept.forEach(each -> each.goal.writeTo(out.putVarint(each.peer)));
+    }
+    links().forEach(link -> link.writeTo(out));
+    return out.toArray();
+  }
+
+  /**
+   * @param encoded by this node, and known to be undamaged
+   */
+  public synchronized void load(byte[] encoded) {
+    var in = new ByteReader(encoded);
+    secret = in.getLong();
+    for (int left = in.getCount(); left > 0; left--) {
+      swept.add(new PeerGoal(in.getInt(), Goal.readFrom(in)));
+    }
+    while (in.remaining() > 0) {
+      keep(Link.readFrom(in));
+    }
+  }
+
+  PathSettings settings() {
+    return settings;
+  }
+
+  LongAdder counter(Event event) {
+    return requireNonNull(counts.get(event));
+  }
+
+  @Nullable Link find(Call subgoal) {
+    return bySubgoal.get(subgoal);
+  }
+
+  synchronized @Nullable Link find(SubgoalId name) {
+    return byName.get(name);
+  }
+
+  /** Only a peer's primary makes ids, so that its two copies agree on them. */
+  synchronized long idOf(Call subgoal) {
+    return Digests.of(subgoal.writeTo(new ByteWriter(64).putLong(secret)));
+  }
+
+  synchronized boolean isSwept(PeerGoal goal) {
+    return swept.contains(goal);
+  }
+
+  synchronized void markSwept(PeerGoal goal) {
+    if (swept.add(goal) && swept.size() > MOST_SWEPT) {
+      swept.removeFirst();
+    }
+    changes++;
+  }
+
+  synchronized void forgetSweeps() {
+    swept.clear();
+  }
+
+  private void forget(@Nullable Link link) {
+    if (link != null) {
+      byName.remove(link.name());
+      bySubgoal.remove(link.subgoal());
+      bytes -= link.memoryBytes();
+    }
+  }
+}

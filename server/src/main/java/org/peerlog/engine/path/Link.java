@@ -1,0 +1,65 @@
+package org.peerlog.engine.path;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.peerlog.engine.wire.SubgoalId;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Row;
+
+/**
+ * One of this node's subgoals that lies on a long chain of tail calls.
+ *
+ * <p>Invariant: an id stands for one subgoal for ever, and a successor's id came from that
+ * successor's own primary. Answers rest on this alone, and no write can make it untrue.
+ *
+ * @param successors calls that it has made to other peers, with their ids
+ * @param path the encoded ids of this link and then of those beyond it, or nothing. It came from
+ *     another member, and may be stale or false.
+ */
+public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path) {
+  private static final int OBJECT_BYTES = 256;
+
+  public SubgoalId name() {
+    return new SubgoalId(subgoal.peer(), id);
+  }
+
+  public boolean hasPath() {
+    return path.length() > 0;
+  }
+
+  /**
+   * @param beyond what follows this link, which is put first
+   */
+  public Link withPath(List<SubgoalId> beyond) {
+    var out = name().writeTo(new ByteWriter(256).putVarint(1 + beyond.size()));
+    beyond.forEach(each -> each.writeTo(out));
+    return withPath(out.asRow().copy());
+  }
+
+  Link withPath(Row encoded) {
+    return new Link(id, subgoal, successors, encoded);
+  }
+
+  long memoryBytes() {
+    long bytes = OBJECT_BYTES + (long) subgoal.memoryBytes() + path.length();
+    return bytes + successors.keySet().stream().mapToLong(Call::memoryBytes).sum();
+  }
+
+  void writeTo(ByteWriter out) {
+    subgoal.writeTo(out.putLong(id)).putVarint(successors.size());
+    successors.forEach((call, callId) -> call.writeTo(out).putLong(callId));
+    out.putRow(path);
+  }
+
+  static Link readFrom(ByteReader in) {
+    long id = in.getLong();
+    Call subgoal = Call.readFrom(in);
+    Map<Call, Long> successors = new LinkedHashMap<>(2);
+    for (int left = in.getInt(TailCalls.MOST); left > 0; left--) {
+      successors.put(Call.readFrom(in), in.getLong());
+    }
+    return new Link(id, subgoal, successors, in.getRow(new Row()).copy());
+  }
+}

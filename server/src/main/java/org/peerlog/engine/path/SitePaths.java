@@ -1,0 +1,176 @@
+package org.peerlog.engine.path;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.MessageSink;
+import org.peerlog.engine.wire.SubgoalId;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Date;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
+
+/** One site's part in hints, checks and starts. */
+public final class SitePaths {
+  /** A deep query asks for a mapping at one hop in so many, since one mapping covers a chain. */
+  private static final int HOPS_PER_MAPPING = 8;
+
+  private static final int MOST_UNHINTED = 16;
+
+  private final Hints hints;
+  private final Directory directory;
+  private final MemoryAccount memory;
+  private final Date today;
+  private final Set<Arrival> arrivals = new HashSet<>(0);
+  private final Map<SubgoalId, Call> checked = new HashMap<>(0);
+  private final List<Caller> callers = new ArrayList<>(0);
+  private final Map<Arrival, Integer> searches = new HashMap<>(0);
+  private final List<Call> unhinted = new ArrayList<>(0);
+  private List<Message.Hint> newHints = new ArrayList<>(0);
+  private List<Message.Checked> newChecks = new ArrayList<>(0);
+  private final Row view = new Row();
+  private boolean isDeep;
+
+  /** A call that has reached a link. The links beyond are started with the same header and tag. */
+  public record Caller(CallHeader header, long tag) {}
+
+  /** A subgoal is evaluated once for each of these. */
+  private record Arrival(int address, long tag, long id) {
+    Arrival(CallHeader header, long tag, long id) {
+      this(header.addressNumber(), header.address().traced() ? 0 : tag, id);
+    }
+  }
+
+  public SitePaths(Hints hints, Directory directory, MemoryAccount memory, Date today) {
+    this.hints = hints;
+    this.directory = directory;
+    this.memory = memory;
+    this.today = today;
+  }
+
+  /** Says how many hops lie behind the calls that come next. */
+  public void setHops(int hops, long query) {
+    isDeep = hops - hops / 4 >= hints.settings().deep() && (hops + query) % HOPS_PER_MAPPING == 0;
+  }
+
+  /** For a call from another peer: the path to send to its return address, if there is one. */
+  public @Nullable Row pathBeyond(CallHeader header, int callee, long tag, Row row) {
+    if (header.kind() == CallHeader.Kind.OFFER || (!isDeep && hints.size() == 0)) {
+      return null;
+    }
+    Row binding = view.wrap(row).keepFirst(header.goal().adornment().given());
+    var call = new Call(callee, header.goal(), binding);
+    if (hints.find(call) instanceof Link link) {
+      return link.hasPath() && arrives(new Arrival(header, tag, link.id())) ? link.path() : null;
+    }
+    if (isDeep
+        && header.kind() != CallHeader.Kind.CALL
+        && unhinted.size() < MOST_UNHINTED
+        && call.isEligible()) {
+      unhinted.add(new Call(callee, header.goal(), binding.copy()));
+    }
+    return null;
+  }
+
+  /** At the return address: a path has come, which the next report passes on to the origin. */
+  public void hinted(CallHeader header, long tag, List<SubgoalId> path) {
+    memory.reserve(Message.ENTRY_BYTES * (2L + path.size()));
+    int caller = callers.size();
+    callers.add(new Caller(header, tag));
+    int search = searches.computeIfAbsent(new Arrival(header, tag, 0), _ -> caller);
+    newHints.add(new Message.Hint(caller, search, header.level(), path));
+  }
+
+  /** At the return address: whose links the origin has told it to start. */
+  public Caller caller(Message.Start start) {
+    if (start.caller() >= callers.size()) {
+      throw new MalformedException("a start for a hint that was never given");
+    }
+    return callers.get(start.caller());
+  }
+
+  /** Whether a check of that subgoal could have a reply. */
+  public boolean knows(SubgoalId name) {
+    return hints.find(name) != null && !checked.containsKey(name);
+  }
+
+  /**
+   * Finds which of its successors a link calls in this snapshot, for the next report.
+   *
+   * @return the fuel that it took
+   */
+  public int check(SubgoalId name, PeerContext peer) {
+    if (!(hints.find(name) instanceof Link link
+        && hints.settings().includes(peer.peer())
+        && TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
+      return 0;
+    }
+    List<SubgoalId> called = new ArrayList<>(1);
+    for (Call call : calls.leaving()) {
+      if (link.successors().get(call) instanceof Long id) {
+        called.add(new SubgoalId(call.peer(), id));
+      }
+    }
+    memory.reserve(Message.ENTRY_BYTES * (2L + called.size()));
+    checked.put(name, link.subgoal());
+    newChecks.add(
+        new Message.Checked(name, peer.snapshot().version(), peer.snapshot().epoch(), called));
+    hints.counter(Hints.Event.CHECKS).increment();
+    return calls.fuel();
+  }
+
+  /** The subgoal that a start names, or null if it was never checked here or can't be meant. */
+  public @Nullable Call started(CallHeader header, long tag, SubgoalId name) {
+    if (checked.get(name) instanceof Call call
+        && call.goal().answerWidth() == header.goal().answerWidth()
+        && arrives(new Arrival(header, tag, name.id()))) {
+      hints.counter(Hints.Event.STARTS).increment();
+      return call;
+    }
+    return null;
+  }
+
+  /** What the next report is to tell the origin. */
+  public Message.PathNotes takeNotes() {
+    if (newHints.isEmpty() && newChecks.isEmpty()) {
+      return Message.PathNotes.NONE;
+    }
+    var notes = new Message.PathNotes(newHints, newChecks);
+    newHints = new ArrayList<>(0);
+    newChecks = new ArrayList<>(0);
+    return notes;
+  }
+
+  /** Tells the walkers of the calls that came late in this query, and met no link. */
+  public void askForMappings(MessageSink sink) {
+    if (unhinted.isEmpty()) {
+      return;
+    }
+    Map<Integer, ByteWriter> frames = new HashMap<>();
+    for (Call call : unhinted) {
+      if (directory.peer(call.peer()) instanceof Peer peer && hints.settings().includes(peer)) {
+        new WalkStep.Visit(peer.id(), call, today, Integer.MAX_VALUE, 0, null)
+            .writeTo(frames.computeIfAbsent(peer.primary(), _ -> new ByteWriter(64)));
+      }
+    }
+    frames.forEach((node, steps) -> sink.send(node, new Message.Walk(steps.toArray())));
+    hints.counter(Hints.Event.FRAMES).add(frames.size());
+    unhinted.clear();
+  }
+
+  private boolean arrives(Arrival arrival) {
+    boolean isNew = arrivals.add(arrival);
+    memory.reserve(isNew ? Message.ENTRY_BYTES : 0);
+    return isNew;
+  }
+}

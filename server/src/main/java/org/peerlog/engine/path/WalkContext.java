@@ -1,0 +1,26 @@
+package org.peerlog.engine.path;
+
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Disclosures;
+import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.value.Date;
+
+/** What a {@link Walker} needs from the engine that it runs in. */
+public interface WalkContext extends Disclosures {
+  int node();
+
+  Directory directory();
+
+  long nowMillis();
+
+  long randomLong();
+
+  /** A peer's latest version, for the rest of this slice; or null if its copy is not serving. */
+  @Nullable PeerContext open(Peer peer, Date today);
+
+  /** Returns whether a frame left. It is dropped if that node is silent or its link congested. */
+  boolean send(int node, Message.Walk walk);
+}

@@ -1,0 +1,32 @@
+package org.peerlog.engine.wire;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+
+/** Names one of a peer's subgoals without showing its goal or its binding. The peer chooses it. */
+public record SubgoalId(int peer, long id) {
+  public ByteWriter writeTo(ByteWriter out) {
+    return out.putVarint(peer).putLong(id);
+  }
+
+  public static SubgoalId readFrom(ByteReader in) {
+    return new SubgoalId(in.getInt(), in.getLong());
+  }
+
+  public static ByteWriter writeAll(Collection<SubgoalId> subgoals, ByteWriter out) {
+    out.putVarint(subgoals.size());
+    subgoals.forEach(each -> each.writeTo(out));
+    return out;
+  }
+
+  public static List<SubgoalId> readAll(ByteReader in) {
+    List<SubgoalId> subgoals = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      subgoals.add(readFrom(in));
+    }
+    return subgoals;
+  }
+}

@@ -1,0 +1,89 @@
+package org.peerlog.node;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import org.peerlog.engine.path.Hints;
+import org.peerlog.value.MalformedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's {@link Hints} over a restart. The file is not synced. It may be old or missing,
+ * which costs only time, but its checksum must keep a damaged one from being believed.
+ */
+final class HintsFile implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HintsFile.class);
+  private static final long SAVE_SECONDS = 30;
+
+  /** Is part of the checksum, so that a file in another format counts as damaged. */
+  private static final int FORMAT = 1;
+
+  private final Path file;
+  private final Hints hints;
+  private final ScheduledExecutorService saver =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("hints").factory());
+  private long savedChanges;
+
+  HintsFile(Path file, Hints hints) {
+    this.file = file;
+    this.hints = hints;
+    if (Files.exists(file)) {
+      load();
+    }
+    savedChanges = hints.changes();
+    var _ = saver.scheduleWithFixedDelay(this::save, SAVE_SECONDS, SAVE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    saver.close();
+    save();
+  }
+
+  private void load() {
+    try {
+      byte[] bytes = Files.readAllBytes(file);
+      byte[] encoded = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
+      if (!Arrays.equals(
+          checksum(encoded), Arrays.copyOfRange(bytes, encoded.length, bytes.length))) {
+        throw new IOException("its checksum is wrong");
+      }
+      hints.load(encoded);
+    } catch (IOException | MalformedException e) {
+      LOG.warn("paths will be learnt again, since {} can't be used: {}", file, e.getMessage());
+    }
+  }
+
+  private synchronized void save() {
+    long changes = hints.changes();
+    if (changes == savedChanges) {
+      return;
+    }
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    byte[] encoded = hints.encode();
+    try {
+      Files.write(draft, encoded);
+      Files.write(draft, checksum(encoded), StandardOpenOption.APPEND);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      savedChanges = changes;
+    } catch (IOException e) {
+      LOG.warn("can't save {}; will try again: {}", file, e.toString());
+    }
+  }
+
+  private static byte[] checksum(byte[] bytes) {
+    var crc = new CRC32C();
+    crc.update(FORMAT);
+    crc.update(bytes);
+    return ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array();
+  }
+}
