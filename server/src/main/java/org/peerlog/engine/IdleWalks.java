@@ -66,10 +66,13 @@ final class IdleWalks implements WalkContext {
   }
 
   @Override
-  public boolean send(int node, Message.Walk walk) {
-    return directory().node(node) != null
-        && (node == node() || !(engine.health().isSilent(node) || engine.links().isCongested(node)))
-        && engine.send(node, walk) > 0;
+  public boolean canSendTo(int node) {
+    return node == node() || !(engine.health().isSilent(node) || engine.links().isCongested(node));
+  }
+
+  @Override
+  public void send(int node, Message.Walk walk) {
+    engine.send(node, walk);
   }
 
   @Override

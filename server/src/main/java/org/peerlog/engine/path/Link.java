@@ -16,7 +16,7 @@ import org.peerlog.value.Row;
  *
  * @param successors calls that it has made to other peers, with their ids
  * @param path the encoded ids of this link and then of those beyond it, or nothing. It came from
- *     another member, and may be stale or false.
+ *     its successors, and may be stale or false.
  */
 public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path) {
   private static final int OBJECT_BYTES = 256;

@@ -28,7 +28,7 @@ final class RecentVisits {
     long walk = visit.walk() & ~COUNT_MASK;
     long count = (walks[walkSlot] & ~COUNT_MASK) == walk ? walks[walkSlot] & COUNT_MASK : 0;
     if (visits[slot] == print
-        || count >= (visit.mapped() == null ? MOST_FOR_WALK : MOST_FOR_MAPPING)) {
+        || count >= (visit.callerId() == null ? MOST_FOR_WALK : MOST_FOR_MAPPING)) {
       return false;
     }
     visits[slot] = print;

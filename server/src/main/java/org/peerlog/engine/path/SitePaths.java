@@ -3,9 +3,11 @@ package org.peerlog.engine.path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -32,7 +34,7 @@ public final class SitePaths {
   private final MemoryAccount memory;
   private final Date today;
   private final Set<Arrival> arrivals = new HashSet<>(0);
-  private final Map<SubgoalId, Call> checked = new HashMap<>(0);
+  private final Map<SubgoalId, Call> checked = new LinkedHashMap<>(0);
   private final List<Caller> callers = new ArrayList<>(0);
   private final Map<Arrival, Integer> searches = new HashMap<>(0);
   private final List<Call> unhinted = new ArrayList<>(0);
@@ -60,7 +62,7 @@ public final class SitePaths {
 
   /** Says how many hops lie behind the calls that come next. */
   public void setHops(int hops, long query) {
-    isDeep = hops - hops / 4 >= hints.settings().deep() && (hops + query) % HOPS_PER_MAPPING == 0;
+    isDeep = 3L * hops / 5 >= hints.settings().deep() && (hops + query) % HOPS_PER_MAPPING == 0;
   }
 
   /** For a call from another peer: the path to send to its return address, if there is one. */
@@ -71,7 +73,7 @@ public final class SitePaths {
     Row binding = view.wrap(row).keepFirst(header.goal().adornment().given());
     var call = new Call(callee, header.goal(), binding);
     if (hints.find(call) instanceof Link link) {
-      return link.hasPath() && arrives(new Arrival(header, tag, link.id())) ? link.path() : null;
+      return arrives(new Arrival(header, tag, link.id())) && link.hasPath() ? link.path() : null;
     }
     if (isDeep
         && header.kind() != CallHeader.Kind.CALL
@@ -138,6 +140,18 @@ public final class SitePaths {
       return call;
     }
     return null;
+  }
+
+  /** The subgoals that were checked, and then not called. The others are logged as calls. */
+  public List<Call> onlyChecked() {
+    if (checked.isEmpty()) {
+      return List.of();
+    }
+    Set<Long> called = arrivals.stream().map(Arrival::id).collect(Collectors.toSet());
+    return checked.entrySet().stream()
+        .filter(each -> !called.contains(each.getKey().id()))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** What the next report is to tell the origin. */

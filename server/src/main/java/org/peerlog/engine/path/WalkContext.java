@@ -21,6 +21,8 @@ public interface WalkContext extends Disclosures {
   /** A peer's latest version, for the rest of this slice; or null if its copy is not serving. */
   @Nullable PeerContext open(Peer peer, Date today);
 
-  /** Returns whether a frame left. It is dropped if that node is silent or its link congested. */
-  boolean send(int node, Message.Walk walk);
+  /** False if that node is silent, or its link congested. */
+  boolean canSendTo(int node);
+
+  void send(int node, Message.Walk walk);
 }

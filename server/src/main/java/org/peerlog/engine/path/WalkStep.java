@@ -2,7 +2,6 @@ package org.peerlog.engine.path;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.value.ByteReader;
@@ -10,76 +9,66 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Date;
 import org.peerlog.value.MalformedException;
 
-/** What one walker tells another. None is acknowledged, and any may be lost. */
+/** What one walker tells another. Any step may be lost. */
 sealed interface WalkStep {
   int VISIT = 0;
-  int MAPPING_VISIT = 1;
-  int NAMED = 2;
-  int EDGE = 3;
-  int KEEP = 4;
-  int COPY = 5;
+  int BEYOND = 1;
+  int COPY = 2;
 
   /**
    * To the callee's primary: a tail call, with no return address.
    *
    * @param depth how many calls between peers lie behind it
    * @param walk the id of its walk or mapping
-   * @param mapped null until the walk has gone deep
+   * @param callerId in a mapping, the id of the subgoal that made the call and awaits a reply
    */
-  record Visit(int caller, Call call, Date today, int depth, long walk, @Nullable Mapped mapped)
-      implements WalkStep {}
+  record Visit(int caller, Call call, Date today, int depth, long walk, @Nullable Long callerId)
+      implements WalkStep {
+    Visit next(Call callee, @Nullable Long ownId) {
+      return new Visit(call.peer(), callee, today, depth + 1, walk, ownId);
+    }
+  }
 
   /**
-   * @param mapper the node that gathers the edges
-   * @param callerId the id of the subgoal that made the call
+   * The reply to a mapping's visit, which is repeated whenever there is more to say.
+   *
+   * @param height how many calls between peers can follow this one, if they are few
+   * @param path the callee and the links beyond it, or nothing if it is no link
    */
-  record Mapped(int mapper, long callerId) {}
-
-  /** To the caller's primary, from the callee's: the id of what it called. */
-  record Named(SubgoalId caller, Call call, long id) implements WalkStep {}
-
-  /** To the mapper. */
-  record Edge(long walk, SubgoalId caller, SubgoalId callee) implements WalkStep {}
-
-  /** From the mapper: this is a link. With nothing beyond, it keeps any path that it has. */
-  record Keep(SubgoalId link, List<SubgoalId> beyond) implements WalkStep {}
+  record Beyond(long callerId, Call call, int height, List<SubgoalId> path) implements WalkStep {}
 
   /** From a primary to its replica. */
   record Copy(Link link) implements WalkStep {}
 
   default void writeTo(ByteWriter out) {
     switch (this) {
-      case Visit(int caller, Call call, Date today, int depth, long walk, Mapped mapped) -> {
-        call.writeTo(out.putByte(mapped == null ? VISIT : MAPPING_VISIT).putVarint(caller));
-        out.putValue(today).putVarint(depth).putLong(walk);
-        if (mapped != null) {
-          out.putVarint(mapped.mapper).putLong(mapped.callerId);
+      case Visit(int caller, Call call, Date today, int depth, long walk, Long callerId) -> {
+        call.writeTo(out.putByte(VISIT).putVarint(caller));
+        out.putValue(today).putVarint(depth).putLong(walk).putByte(callerId == null ? 0 : 1);
+        if (callerId != null) {
+          out.putLong(callerId);
         }
       }
-      case Named(SubgoalId caller, Call call, long id) ->
-          call.writeTo(caller.writeTo(out.putByte(NAMED))).putLong(id);
-      case Edge(long walk, SubgoalId caller, SubgoalId callee) ->
-          callee.writeTo(caller.writeTo(out.putByte(EDGE).putLong(walk)));
-      case Keep(SubgoalId link, List<SubgoalId> beyond) ->
-          SubgoalId.writeAll(beyond, link.writeTo(out.putByte(KEEP)));
+      case Beyond(long callerId, Call call, int height, List<SubgoalId> path) ->
+          SubgoalId.writeAll(
+              path, call.writeTo(out.putByte(BEYOND).putLong(callerId)).putVarint(height));
       case Copy(Link link) -> link.writeTo(out.putByte(COPY));
     }
   }
 
   static WalkStep readFrom(ByteReader in) {
-    int kind = in.getByte();
-    return switch (kind) {
-      case VISIT, MAPPING_VISIT ->
+    return switch (in.getByte()) {
+      case VISIT ->
           new Visit(
               in.getInt(),
               Call.readFrom(in),
               Terms.readDate(in),
               in.getInt(),
               in.getLong(),
-              kind == VISIT ? null : new Mapped(in.getInt(Codec.MAX_NODE), in.getLong()));
-      case NAMED -> new Named(SubgoalId.readFrom(in), Call.readFrom(in), in.getLong());
-      case EDGE -> new Edge(in.getLong(), SubgoalId.readFrom(in), SubgoalId.readFrom(in));
-      case KEEP -> new Keep(SubgoalId.readFrom(in), SubgoalId.readAll(in));
+              in.getInt(1) == 0 ? null : in.getLong());
+      case BEYOND ->
+          new Beyond(
+              in.getLong(), Call.readFrom(in), in.getInt(Short.MAX_VALUE), SubgoalId.readAll(in));
       case COPY -> new Copy(Link.readFrom(in));
       default -> throw new MalformedException("an unknown step of a walk");
     };

@@ -2,6 +2,7 @@ package org.peerlog.engine.path;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -9,24 +10,19 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.path.WalkStep.Beyond;
 import org.peerlog.engine.path.WalkStep.Copy;
-import org.peerlog.engine.path.WalkStep.Edge;
-import org.peerlog.engine.path.WalkStep.Keep;
-import org.peerlog.engine.path.WalkStep.Mapped;
-import org.peerlog.engine.path.WalkStep.Named;
 import org.peerlog.engine.path.WalkStep.Visit;
 import org.peerlog.engine.wire.Message;
-import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.MalformedException;
-import org.peerlog.value.Row;
 
 /**
  * Learns paths for the peers whose primaries are on this node, while no query has work here.
  *
  * <p>A <i>walk</i> follows all the tail calls below one subgoal, and leaves nothing behind. Nearly
- * all end within a few hops. One that goes deep becomes a {@link Mapping}, in which each subgoal
- * tells its caller and the mapper its id. The mapper then tells the links what lies beyond them.
+ * all end within a few hops. One that goes deep becomes a <i>mapping</i>, which follows the same
+ * calls, but makes each subgoal a {@link Candidate} that replies to its callers.
  */
 public final class Walker {
   /** The asker's name in the disclosure log. No token can have it. */
@@ -38,10 +34,10 @@ public final class Walker {
   private static final int STEP_FUEL = 4;
 
   private static final int MOST_WAITING_BYTES = 8 << 20;
-  private static final int MOST_CANDIDATES = 8192;
-  private static final int MOST_MAPPINGS = 64;
+  private static final int MOST_CANDIDATES = 16_384;
+  private static final int DEEPEST_MAPPING = 512;
 
-  /** A subgoal that has been mapped begins no other mapping for this long. */
+  /** For this long, a candidate answers other mappings with what it has found. */
   private static final long REMAP_MILLIS = 60_000;
 
   private static final long LOG_MILLIS = 10_000;
@@ -53,26 +49,21 @@ public final class Walker {
   private final WalkContext context;
   private final Sweeps sweeps;
 
-  /** Walks are many and can wait. Mappings are few, and until one ends others may repeat it. */
+  /** Walks are many and can wait. Mappings are few and long. */
   private final WalkOutbox forWalks = new WalkOutbox(1000, this::send);
 
   private final WalkOutbox forMappings = new WalkOutbox(10, this::send);
   private final ArrayDeque<Frame> waiting = new ArrayDeque<>();
-  private final SequencedMap<SubgoalId, Candidate> candidates = new LinkedHashMap<>();
-  private final Map<Long, Mapping> mappings = new LinkedHashMap<>();
+  private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
   private final Map<Logged, Long> unlogged = new LinkedHashMap<>();
   private final RecentVisits recent = new RecentVisits();
 
   private long waitingBytes;
-  private long mappingEndsAt = Long.MAX_VALUE;
   private long logAt = Long.MAX_VALUE;
   private long now;
   private int fuel;
 
   private record Frame(int sender, ByteReader steps, int bytes) {}
-
-  /** A subgoal that a mapping has reached, and that may turn out to be a link. */
-  private record Candidate(Link link, long mappedAt) {}
 
   private record Logged(Peer peer, Peer caller, String relation) {}
 
@@ -93,9 +84,7 @@ public final class Walker {
   /** When it next has work, which may be in the past, or {@link Long#MAX_VALUE}. */
   public long wakesAt() {
     long sendAt = Math.min(forWalks.dueAt(), forMappings.dueAt());
-    return waiting.isEmpty()
-        ? Math.min(Math.min(sendAt, sweeps.dueAt()), Math.min(mappingEndsAt, logAt))
-        : Long.MIN_VALUE;
+    return waiting.isEmpty() ? Math.min(Math.min(sendAt, sweeps.dueAt()), logAt) : Long.MIN_VALUE;
   }
 
   /** Works for one slice. If that throws, only the step in hand is lost. */
@@ -110,9 +99,6 @@ public final class Walker {
       if (nextStep(frame) instanceof WalkStep step) {
         take(frame.sender, step);
       }
-    }
-    if (fuel > 0 && mappingEndsAt <= now) {
-      endMappings();
     }
     while (fuel > 0 && sweeps.next(now) instanceof Visit first) {
       fuel -= STEP_FUEL;
@@ -135,19 +121,13 @@ public final class Walker {
   private void take(int sender, WalkStep step) {
     switch (step) {
       case Visit visit -> visit(sender, visit);
-      case Named(SubgoalId caller, Call call, long id) -> {
-        if (peerWithPrimary(call.peer(), sender) != null
-            && candidates.get(caller) instanceof Candidate(Link link, long _)
-            && link.successors().size() < TailCalls.MOST) {
-          link.successors().put(call, id);
+      case Beyond reply -> {
+        if (peerWithPrimary(reply.call().peer(), sender) != null
+            && candidates.get(reply.callerId()) instanceof Candidate candidate
+            && candidate.take(reply)) {
+          announce(candidate);
         }
       }
-      case Edge(long walk, SubgoalId caller, SubgoalId callee) -> {
-        if (mappings.get(walk) instanceof Mapping mapping) {
-          mapping.add(caller, callee, now);
-        }
-      }
-      case Keep keep -> keep(keep);
       case Copy(Link link) -> {
         if (peerWithPrimary(link.subgoal().peer(), sender) instanceof Peer peer
             && peer.replica() == context.node()
@@ -159,109 +139,91 @@ public final class Walker {
   }
 
   private void visit(int sender, Visit visit) {
+    if (!(context.directory().peer(visit.caller()) instanceof Peer caller
+        && caller.livesOn(sender))) {
+      return;
+    }
+    if (visit.callerId() instanceof Long id) {
+      map(visit, caller, new Candidate.Caller(sender, id));
+    } else if (visit.depth() >= hints.settings().deep()) {
+      // A query asks for a mapping if its own copy lacks the link, which this one may have.
+      if (caller.id() == visit.call().peer() || hints.find(visit.call()) == null) {
+        long walk = context.randomLong();
+        map(new Visit(caller.id(), visit.call(), visit.today(), 0, walk, null), caller, null);
+      }
+    } else if (hints.find(visit.call()) == null) {
+      Set<Call> callees = calleesOf(visit, caller);
+      if (visit.depth() > 0 || callees.size() <= MOST_FIRST_CALLS) {
+        callees.forEach(callee -> forward(forWalks, visit.next(callee, null)));
+      }
+    }
+  }
+
+  /**
+   * @param from null where a mapping begins
+   */
+  private void map(Visit visit, Peer caller, Candidate.@Nullable Caller from) {
+    long id = hints.idOf(visit.call());
+    if (candidates.get(id) instanceof Candidate known && now < known.mappedAt + REMAP_MILLIS) {
+      if (from != null) { // It can't wait for its callees, since one may be this very caller.
+        known.addCaller(from);
+        forMappings.add(from.node(), known.replyTo(from), now);
+      }
+      return;
+    }
+    Set<Call> callees = visit.depth() < DEEPEST_MAPPING ? calleesOf(visit, caller) : Set.of();
+    if (callees.isEmpty()) {
+      if (from != null) {
+        forMappings.add(from.node(), new Beyond(from.id(), visit.call(), 0, List.of()), now);
+      }
+      return;
+    }
+    int few = Math.ceilDiv(hints.settings().deep(), 3);
+    var candidate = new Candidate(id, visit.call(), callees, few, now);
+    candidates.putLast(id, candidate);
+    if (candidates.size() > MOST_CANDIDATES) {
+      candidates.pollFirstEntry();
+    }
+    callees.forEach(callee -> forward(forMappings, visit.next(callee, id)));
+    if (from != null) {
+      candidate.addCaller(from);
+    } else {
+      hints.counter(Hints.Event.MAPPINGS).increment();
+    }
+  }
+
+  private void announce(Candidate candidate) {
+    candidate.callers.forEach(each -> forMappings.add(each.node(), candidate.replyTo(each), now));
+    Link link = candidate.link();
+    if (candidate.isLink() && context.directory().peer(link.name().peer()) instanceof Peer peer) {
+      hints.keep(link);
+      forWalks.add(peer.replica(), new Copy(link), now);
+    }
+  }
+
+  /** The calls to follow from a visit: none if it is refused, or is a repeat. */
+  private Set<Call> calleesOf(Visit visit, Peer caller) {
     Call call = visit.call();
     if (!(peerWithPrimary(call.peer(), context.node()) instanceof Peer peer
         && hints.settings().includes(peer)
-        && context.directory().peer(visit.caller()) instanceof Peer caller
-        && caller.livesOn(sender)
-        && context.open(peer, visit.today()) instanceof PeerContext at)) {
-      return;
-    }
-    boolean isOwn = caller.id() == peer.id();
-    // A walk stops at a link. A query asks for a mapping only if its copy lacks the link.
-    boolean isNews =
-        visit.mapped() != null
-            || (isOwn && visit.depth() > 0)
-            || (hints.find(call) == null && recent.admits(visit));
-    if (!isNews || !(TailCalls.of(at, call) instanceof TailCalls calls)) {
-      return;
+        && recent.admits(visit)
+        && context.open(peer, visit.today()) instanceof PeerContext at
+        && TailCalls.of(at, call) instanceof TailCalls calls)) {
+      return Set.of();
     }
     fuel -= calls.fuel();
     hints.counter(Hints.Event.VISITS).increment();
     unlogged.merge(new Logged(peer, caller, call.goal().relation()), 1L, Long::sum);
     logAt = Math.min(logAt, now + LOG_MILLIS);
     sweeps.request(at, call.goal(), visit.today(), now);
-    Set<Call> leaving = calls.leaving();
-    if (leaving.isEmpty()) {
-      return;
-    }
-    if (visit.mapped() instanceof Mapped mapped) {
-      SubgoalId name = map(visit, mapped.mapper(), leaving);
-      var from = new SubgoalId(caller.id(), mapped.callerId());
-      forMappings.add(sender, new Named(from, call, name.id()), now);
-      forMappings.add(mapped.mapper(), new Edge(visit.walk(), from, name), now);
-    } else if (visit.depth() >= hints.settings().deep()) {
-      beginMapping(visit, leaving);
-    } else if (visit.depth() > 0 || leaving.size() <= MOST_FIRST_CALLS) {
-      forward(visit, leaving, null);
-    }
+    calls.leaving().removeIf(callee -> !isReachable(callee));
+    return calls.leaving();
   }
 
-  private void beginMapping(Visit visit, Set<Call> leaving) {
-    var name = new SubgoalId(visit.call().peer(), hints.idOf(visit.call()));
-    if (mappings.size() < MOST_MAPPINGS
-        && !(candidates.get(name) instanceof Candidate known
-            && now < known.mappedAt + REMAP_MILLIS)) {
-      var first =
-          new Visit(name.peer(), visit.call(), visit.today(), 0, context.randomLong(), null);
-      var mapping = new Mapping(map(first, context.node(), leaving), now);
-      mappings.put(first.walk(), mapping);
-      mappingEndsAt = Math.min(mappingEndsAt, mapping.endsAt());
-      hints.counter(Hints.Event.MAPPINGS).increment();
-    }
-  }
-
-  /** Makes the visited subgoal a candidate, and returns its name. */
-  private SubgoalId map(Visit visit, int mapper, Set<Call> leaving) {
-    Call call = visit.call();
-    var link = new Link(hints.idOf(call), call, new LinkedHashMap<>(2), Row.EMPTY);
-    if (recent.admits(visit)) {
-      if (candidates.get(link.name()) instanceof Candidate known) {
-        link.successors().putAll(known.link.successors());
-        link.successors().keySet().retainAll(leaving);
-      }
-      candidates.putLast(link.name(), new Candidate(link, now));
-      if (candidates.size() > MOST_CANDIDATES) {
-        candidates.pollFirstEntry();
-      }
-      if (visit.depth() < Mapping.MOST_DEPTH) {
-        forward(visit, leaving, new Mapped(mapper, link.id()));
-      }
-    }
-    return link.name();
-  }
-
-  private void forward(Visit from, Set<Call> leaving, @Nullable Mapped mapped) {
-    for (Call call : leaving) {
-      var next =
-          new Visit(from.call().peer(), call, from.today(), from.depth() + 1, from.walk(), mapped);
-      toPrimary(mapped == null ? forWalks : forMappings, call.peer(), next);
-    }
-  }
-
-  /** Ends at most one, since that may take a millisecond. */
-  private void endMappings() {
-    if (mappings.values().stream().filter(each -> each.endsAt() <= now).findFirst().orElse(null)
-        instanceof Mapping ended) {
-      mappings.values().remove(ended);
-      int few = Math.ceilDiv(hints.settings().deep(), 3);
-      ended.links(few).forEach(keep -> toPrimary(forMappings, keep.link().peer(), keep));
-    }
-    mappingEndsAt =
-        mappings.values().stream().mapToLong(Mapping::endsAt).min().orElse(Long.MAX_VALUE);
-  }
-
-  private void keep(Keep keep) {
-    if (candidates.get(keep.link()) instanceof Candidate(Link found, long _)
-        && keep.beyond().size() < Mapping.LONGEST_PATH
-        && peerWithPrimary(keep.link().peer(), context.node()) instanceof Peer peer) {
-      Row old = hints.find(found.subgoal()) instanceof Link known ? known.path() : Row.EMPTY;
-      var link =
-          new Link(found.id(), found.subgoal(), new LinkedHashMap<>(found.successors()), old);
-      Link kept = keep.beyond().isEmpty() ? link : link.withPath(keep.beyond());
-      hints.keep(kept);
-      forWalks.add(peer.replica(), new Copy(kept), now);
-    }
+  /** A candidate would wait in vain for one that is not. */
+  private boolean isReachable(Call callee) {
+    return context.directory().peer(callee.peer()) instanceof Peer peer
+        && context.canSendTo(peer.primary());
   }
 
   private void logIfDue() {
@@ -282,14 +244,15 @@ public final class Walker {
         : null;
   }
 
-  private void toPrimary(WalkOutbox outbox, int peerId, WalkStep step) {
-    if (context.directory().peer(peerId) instanceof Peer peer) {
-      outbox.add(peer.primary(), step, now);
+  private void forward(WalkOutbox outbox, Visit visit) {
+    if (context.directory().peer(visit.call().peer()) instanceof Peer peer) {
+      outbox.add(peer.primary(), visit, now);
     }
   }
 
   private void send(int node, Message.Walk walk) {
-    if (context.send(node, walk)) {
+    if (context.canSendTo(node)) {
+      context.send(node, walk);
       hints.counter(Hints.Event.FRAMES).increment();
     }
   }

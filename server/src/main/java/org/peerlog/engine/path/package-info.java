@@ -18,6 +18,7 @@
  * <p>So a query only makes sooner some calls that it would have made anyway, whatever a path says.
  *
  * <p>The {@code Walker} learns the paths in idle time. A {@code Sweep} tells it where to begin
- * walks, and a {@code Mapping} works out the paths once a walk or a query has gone deep.
+ * walks, and once a walk or a query has gone deep, each {@code Candidate} on the chain works out
+ * its path.
  */
 package org.peerlog.engine.path;

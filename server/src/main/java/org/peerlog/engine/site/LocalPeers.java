@@ -17,6 +17,7 @@ import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.exchange.Outbox;
+import org.peerlog.engine.path.Call;
 import org.peerlog.engine.table.GoalTable;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
@@ -127,7 +128,11 @@ final class LocalPeers {
   }
 
   /** Tells each peer's owner what this attempt took. */
-  void disclose(long queryId) {
+  void disclose(long queryId, List<Call> onlyChecked) {
+    for (Call call : onlyChecked) {
+      Peer peer = requireNonNull(directory.peer(call.peer()));
+      disclose(queryId, peer, query.origin(), call.goal().relation(), 1, 0);
+    }
     for (PeerTables each : peers.values()) {
       for (GoalTable table : each.tables()) {
         String relation = table.plan().goal().relation();

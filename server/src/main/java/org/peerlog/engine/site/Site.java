@@ -217,7 +217,7 @@ public final class Site {
 
   /** Tells each peer's owner what this attempt took. */
   public void close() {
-    peers.disclose(query);
+    peers.disclose(query, paths.onlyChecked());
   }
 
   /** Stops as soon as may be, and sends what there is. */
