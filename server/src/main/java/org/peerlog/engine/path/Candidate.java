@@ -1,6 +1,7 @@
 package org.peerlog.engine.path;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,9 +15,6 @@ import org.peerlog.value.Row;
  * what lies beyond it once all its callees have told it, and again whenever that grows. On a loop
  * the news therefore goes round twice, backwards.
  *
- * <p>Where mappings meet, the one with the greatest id goes on and the others wait for it, as in
- * the echo algorithm with extinction. Otherwise each would send its own news round the loop.
- *
  * <p>Invariant: it listens only to its own callees. Whoever is on a path hears of the queries that
  * reach it, so a member that those queries would not reach must have no say in it.
  */
@@ -29,9 +27,8 @@ final class Candidate {
   final List<Caller> callers = new ArrayList<>(1);
 
   private final int few;
-  private final Map<Call, Boolean> hasReplied = new LinkedHashMap<>(2);
+  private final Map<Call, Boolean> hasReplied = new HashMap<>(2);
   private Link link;
-  private long mapping = Long.MIN_VALUE;
   private int height = 1;
   private int updates;
   private boolean hasNews = true;
@@ -50,27 +47,10 @@ final class Candidate {
     callees.forEach(callee -> hasReplied.put(callee, false));
   }
 
-  /** Returns false if there are too many for it to be told later. */
-  boolean addCaller(Caller caller) {
+  void addCaller(Caller caller) {
     if (callers.size() < MOST_CALLERS && !callers.contains(caller)) {
       callers.add(caller);
     }
-    return callers.contains(caller);
-  }
-
-  /** The callees that this mapping should go on to, which are none unless it is the greatest. */
-  Set<Call> join(long visiting) {
-    if (updates > 0 || visiting <= mapping) {
-      return Set.of();
-    }
-    mapping = visiting;
-    hasReplied.replaceAll((_, _) -> false);
-    return hasReplied.keySet();
-  }
-
-  /** A mapping that has come round to this candidate again can't wait for it. */
-  boolean repliesAtOnce(long visiting) {
-    return updates > 0 || visiting == mapping;
   }
 
   /**

@@ -164,31 +164,19 @@ public final class Walker {
    */
   private void map(Visit visit, Peer caller, Candidate.@Nullable Caller from) {
     long id = hints.idOf(visit.call());
-    Candidate candidate = candidates.get(id);
-    if (candidate == null || now >= candidate.mappedAt + REMAP_MILLIS) {
-      candidate = addCandidate(id, visit, caller);
-    } else if (from == null) {
+    if (candidates.get(id) instanceof Candidate known && now < known.mappedAt + REMAP_MILLIS) {
+      if (from != null) { // It can't wait for its callees, since one may be this very caller.
+        known.addCaller(from);
+        forMappings.add(from.node(), known.replyTo(from), now);
+      }
       return;
     }
-    if (candidate == null) {
+    Set<Call> callees = visit.depth() < DEEPEST_MAPPING ? calleesOf(visit, caller) : Set.of();
+    if (callees.isEmpty()) {
       if (from != null) {
         forMappings.add(from.node(), new Beyond(from.id(), visit.call(), 0, List.of()), now);
       }
       return;
-    }
-    if (from == null) {
-      hints.counter(Hints.Event.MAPPINGS).increment();
-    } else if (!candidate.addCaller(from) || candidate.repliesAtOnce(visit.walk())) {
-      forMappings.add(from.node(), candidate.replyTo(from), now);
-    }
-    candidate.join(visit.walk()).forEach(callee -> forward(forMappings, visit.next(callee, id)));
-  }
-
-  /** Null if the subgoal has no calls to follow. */
-  private @Nullable Candidate addCandidate(long id, Visit visit, Peer caller) {
-    Set<Call> callees = calleesOf(visit, caller);
-    if (callees.isEmpty()) {
-      return null;
     }
     int few = Math.ceilDiv(hints.settings().deep(), 3);
     var candidate = new Candidate(id, visit.call(), callees, few, now);
@@ -196,7 +184,12 @@ public final class Walker {
     if (candidates.size() > MOST_CANDIDATES) {
       candidates.pollFirstEntry();
     }
-    return candidate;
+    callees.forEach(callee -> forward(forMappings, visit.next(callee, id)));
+    if (from != null) {
+      candidate.addCaller(from);
+    } else {
+      hints.counter(Hints.Event.MAPPINGS).increment();
+    }
   }
 
   private void announce(Candidate candidate) {
@@ -213,7 +206,6 @@ public final class Walker {
     Call call = visit.call();
     if (!(peerWithPrimary(call.peer(), context.node()) instanceof Peer peer
         && hints.settings().includes(peer)
-        && visit.depth() < DEEPEST_MAPPING
         && recent.admits(visit)
         && context.open(peer, visit.today()) instanceof PeerContext at
         && TailCalls.of(at, call) instanceof TailCalls calls)) {
