@@ -1,12 +1,17 @@
 package org.peerlog.engine.path;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.value.Row;
 
@@ -21,17 +26,22 @@ import org.peerlog.value.Row;
 final class Candidate {
   private static final int LONGEST_PATH = 256;
   private static final int MOST_CALLERS = 16;
-  private static final int MOST_UPDATES = 32;
 
   final long mappedAt;
-  final List<Caller> callers = new ArrayList<>(1);
 
+  private final Call subgoal;
   private final int few;
+  private final List<Caller> callers = new ArrayList<>(1);
   private final Map<Call, Boolean> hasReplied = new HashMap<>(2);
-  private Link link;
+  private final Map<Call, Long> successors = new LinkedHashMap<>(2);
+
+  // The path, which starts with this subgoal and only ever grows.
+  private final IntList peers = new IntArrayList(1);
+  private final LongList ids = new LongArrayList(1);
+
   private int height = 1;
-  private int updates;
-  private boolean hasNews = true;
+  private int toldHeight;
+  private int toldLinks = 1;
 
   /** A subgoal on that node, which made a visit. */
   record Caller(int node, long id) {}
@@ -41,9 +51,11 @@ final class Candidate {
    *     that hang from a loop, which take no longer than a check and a start would.
    */
   Candidate(long id, Call subgoal, Set<Call> callees, int few, long now) {
-    this.link = new Link(id, subgoal, Map.of(), Row.EMPTY).withPath(List.of());
+    this.subgoal = subgoal;
     this.few = few;
     this.mappedAt = now;
+    peers.add(subgoal.peer());
+    ids.add(id);
     callees.forEach(callee -> hasReplied.put(callee, false));
   }
 
@@ -55,22 +67,27 @@ final class Candidate {
 
   /**
    * @param reply from the primary of the peer that it is about
-   * @return whether the callers should now be told
+   * @param tell is given what is new for each caller, and that caller's node
    */
-  boolean take(WalkStep.Beyond reply) {
+  void take(WalkStep.Beyond reply, ObjIntConsumer<WalkStep.Beyond> tell) {
     if (hasReplied.replace(reply.call(), true) == null) {
-      return false;
+      return;
     }
-    if (height < few && reply.height() >= height) {
-      height = Math.min(few, reply.height() + 1);
-      hasNews = true;
-    }
+    height = Math.clamp(reply.height() + 1L, height, few);
     if (!reply.path().isEmpty()) {
-      extend(reply.call(), reply.path());
+      successors.put(reply.call(), reply.path().getFirst().id());
     }
-    boolean tells = hasNews && !hasReplied.containsValue(false) && updates++ < MOST_UPDATES;
-    hasNews &= !tells;
-    return tells;
+    for (SubgoalId link : reply.path()) {
+      if (ids.size() < LONGEST_PATH && !ids.contains(link.id())) {
+        peers.add(link.peer());
+        ids.add(link.id());
+      }
+    }
+    if ((height > toldHeight || ids.size() > toldLinks) && !hasReplied.containsValue(false)) {
+      callers.forEach(caller -> tell.accept(replyTo(caller, toldLinks), caller.node));
+      toldHeight = height;
+      toldLinks = ids.size();
+    }
   }
 
   boolean isLink() {
@@ -79,25 +96,27 @@ final class Candidate {
 
   /** A short path would save no time, so the link is kept only for others' paths to go through. */
   Link link() {
-    return path().size() > few ? link : link.withPath(Row.EMPTY);
+    var link = new Link(ids.getLong(0), subgoal, new LinkedHashMap<>(successors), Row.EMPTY);
+    return ids.size() > few ? link.withPath(pathFrom(1)) : link;
   }
 
+  /** All that is known so far. */
   WalkStep.Beyond replyTo(Caller caller) {
-    return new WalkStep.Beyond(caller.id, link.subgoal(), height, isLink() ? path() : List.of());
+    return replyTo(caller, 1);
   }
 
-  private void extend(Call callee, List<SubgoalId> beyond) {
-    Map<Call, Long> successors = new LinkedHashMap<>(link.successors());
-    hasNews |= successors.put(callee, beyond.getFirst().id()) == null;
-    var path = new LinkedHashSet<>(path());
-    for (SubgoalId each : beyond) {
-      hasNews |= path.size() < LONGEST_PATH && path.add(each);
+  private WalkStep.Beyond replyTo(Caller caller, int firstNew) {
+    List<SubgoalId> path = new ArrayList<>();
+    if (isLink()) {
+      path.add(new SubgoalId(subgoal.peer(), ids.getLong(0)));
+      path.addAll(pathFrom(firstNew));
     }
-    path.removeFirst();
-    link = new Link(link.id(), link.subgoal(), successors, Row.EMPTY).withPath(List.copyOf(path));
+    return new WalkStep.Beyond(caller.id, subgoal, height, path);
   }
 
-  private List<SubgoalId> path() {
-    return SubgoalId.readAll(link.path().reader());
+  private List<SubgoalId> pathFrom(int first) {
+    return IntStream.range(first, ids.size())
+        .mapToObj(i -> new SubgoalId(peers.getInt(i), ids.getLong(i)))
+        .toList();
   }
 }

@@ -27,7 +27,7 @@ public final class SitePaths {
   /** A deep query asks for a mapping at one hop in so many, since one mapping covers a chain. */
   private static final int HOPS_PER_MAPPING = 8;
 
-  private static final int MOST_UNHINTED = 16;
+  private static final int MOST_UNHINTED = 8;
 
   private final Hints hints;
   private final Directory directory;

@@ -33,7 +33,7 @@ sealed interface WalkStep {
    * The reply to a mapping's visit, which is repeated whenever there is more to say.
    *
    * @param height how many calls between peers can follow this one, if they are few
-   * @param path the callee and the links beyond it, or nothing if it is no link
+   * @param path the callee and then the links beyond it that are news, or nothing if it is no link
    */
   record Beyond(long callerId, Call call, int height, List<SubgoalId> path) implements WalkStep {}
 

@@ -40,6 +40,9 @@ public final class Walker {
   /** For this long, a candidate answers other mappings with what it has found. */
   private static final long REMAP_MILLIS = 60_000;
 
+  /** A candidate becomes a link once it has heard nothing for this long. */
+  private static final long SETTLE_MILLIS = 500;
+
   private static final long LOG_MILLIS = 10_000;
 
   /** A walk from a subgoal with more calls than this would cover a whole airframe. */
@@ -55,6 +58,7 @@ public final class Walker {
   private final WalkOutbox forMappings = new WalkOutbox(10, this::send);
   private final ArrayDeque<Frame> waiting = new ArrayDeque<>();
   private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
+  private final SequencedMap<Candidate, Long> settlesAt = new LinkedHashMap<>();
   private final Map<Logged, Long> unlogged = new LinkedHashMap<>();
   private final RecentVisits recent = new RecentVisits();
 
@@ -84,7 +88,9 @@ public final class Walker {
   /** When it next has work, which may be in the past, or {@link Long#MAX_VALUE}. */
   public long wakesAt() {
     long sendAt = Math.min(forWalks.dueAt(), forMappings.dueAt());
-    return waiting.isEmpty() ? Math.min(Math.min(sendAt, sweeps.dueAt()), logAt) : Long.MIN_VALUE;
+    return waiting.isEmpty()
+        ? Math.min(Math.min(sendAt, sweeps.dueAt()), Math.min(nextSettlesAt(), logAt))
+        : Long.MIN_VALUE;
   }
 
   /** Works for one slice. If that throws, only the step in hand is lost. */
@@ -94,6 +100,10 @@ public final class Walker {
     forMappings.sendIfDue(now);
     logIfDue();
     fuel = SLICE_FUEL;
+    while (fuel > 0 && nextSettlesAt() <= now) {
+      fuel -= STEP_FUEL;
+      keep(settlesAt.pollFirstEntry().getKey().link());
+    }
     while (fuel > 0 && waiting.peek() instanceof Frame frame) {
       fuel -= STEP_FUEL;
       if (nextStep(frame) instanceof WalkStep step) {
@@ -104,6 +114,10 @@ public final class Walker {
       fuel -= STEP_FUEL;
       visit(context.node(), first);
     }
+  }
+
+  private long nextSettlesAt() {
+    return settlesAt.isEmpty() ? Long.MAX_VALUE : settlesAt.firstEntry().getValue();
   }
 
   private @Nullable WalkStep nextStep(Frame frame) {
@@ -123,9 +137,11 @@ public final class Walker {
       case Visit visit -> visit(sender, visit);
       case Beyond reply -> {
         if (peerWithPrimary(reply.call().peer(), sender) != null
-            && candidates.get(reply.callerId()) instanceof Candidate candidate
-            && candidate.take(reply)) {
-          announce(candidate);
+            && candidates.get(reply.callerId()) instanceof Candidate candidate) {
+          candidate.take(reply, (news, node) -> forMappings.add(node, news, now));
+          if (candidate.isLink()) {
+            settlesAt.putLast(candidate, now + SETTLE_MILLIS);
+          }
         }
       }
       case Copy(Link link) -> {
@@ -182,7 +198,7 @@ public final class Walker {
     var candidate = new Candidate(id, visit.call(), callees, few, now);
     candidates.putLast(id, candidate);
     if (candidates.size() > MOST_CANDIDATES) {
-      candidates.pollFirstEntry();
+      settlesAt.remove(candidates.pollFirstEntry().getValue());
     }
     callees.forEach(callee -> forward(forMappings, visit.next(callee, id)));
     if (from != null) {
@@ -192,11 +208,9 @@ public final class Walker {
     }
   }
 
-  private void announce(Candidate candidate) {
-    candidate.callers.forEach(each -> forMappings.add(each.node(), candidate.replyTo(each), now));
-    Link link = candidate.link();
-    if (candidate.isLink() && context.directory().peer(link.name().peer()) instanceof Peer peer) {
-      hints.keep(link);
+  private void keep(Link link) {
+    hints.keep(link);
+    if (context.directory().peer(link.subgoal().peer()) instanceof Peer peer) {
       forWalks.add(peer.replica(), new Copy(link), now);
     }
   }
