@@ -291,8 +291,8 @@ final class CallRouter implements Router {
 
     @Override
     public void hint(CallHeader header, long tag, Row path) {
-      if (header.address().node() != node) {
-        throw new MalformedException("a hint for another's call");
+      if (header.address().node() != node || header.kind() == CallHeader.Kind.OFFER) {
+        throw new MalformedException("a hint for another's call, or for an offer");
       }
       inbox(header.address().inbox());
       if (!(directory.peer(header.address().peer()) instanceof Peer peer && peer.livesOn(node))) {
@@ -307,6 +307,9 @@ final class CallRouter implements Router {
           && directory.peer(header.address().peer()) instanceof Peer caller
           && caller.livesOn(sender))) {
         throw new MalformedException("a start from a node that did not make the call");
+      }
+      if (header.kind() == CallHeader.Kind.OFFER) {
+        throw new MalformedException("a start for an offer, whose goal is not that of its answers");
       }
       if (paths.started(header, tag, link) instanceof Call call) {
         add(
