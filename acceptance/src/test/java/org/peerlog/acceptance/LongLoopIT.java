@@ -1,0 +1,74 @@
+package org.peerlog.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.acceptance.harness.LocalCluster;
+import org.peerlog.acceptance.harness.LocalNode;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Changes;
+
+/**
+ * Verified paths, with the usual settings, on a loop through 90 peers on 3 nodes. It counts the
+ * longest chain of messages that the verdict reports, and never the time.
+ */
+class LongLoopIT {
+  private static final SupplyRing RING = new SupplyRing(LocalCluster.peers(90));
+
+  /** Neighbours on the loop may be served by one node, so not every step is a hop. */
+  private static final long MANY_HOPS = 55;
+
+  private static final long FEW_HOPS = 20;
+
+  @Test
+  void aLoopTakesFewHopsOnceItIsLearnedAndStillDoesAfterARestart(@TempDir Path scratch)
+      throws Exception {
+    try (var cluster = LocalCluster.start(scratch, RING.peers(), 3)) {
+      RING.install(cluster);
+      assertThat(hops(cluster, "p0", RING.answer())).isGreaterThan(MANY_HOPS);
+
+      Instant limit = Instant.now().plus(Duration.ofMinutes(2));
+      while (hops(cluster, "p0", RING.answer()) > FEW_HOPS) {
+        assertThat(Instant.now()).as("the loop is learned").isBefore(limit);
+        Thread.sleep(200);
+      }
+
+      // The hints still describe the whole loop.
+      cluster.owner("p59").write(new Changes().remove("bom", "part-p59", "part-p60", "p60"));
+      assertThat(hops(cluster, "p0", sourcesUpTo(59))).isLessThanOrEqualTo(FEW_HOPS);
+      cluster.owner("p59").write(new Changes().add("bom", "part-p59", "part-p60", "p60"));
+
+      for (LocalNode node : cluster.nodes()) {
+        node.stop();
+      }
+      cluster.up();
+      // Nobody has asked about this subject, and no audit has run since the restart.
+      assertThat(hops(cluster, "p44", RING.answer())).isLessThanOrEqualTo(FEW_HOPS);
+    }
+  }
+
+  private static long hops(LocalCluster cluster, String peer, Set<List<Object>> expected)
+      throws IOException {
+    Answer answer = cluster.auditor(peer).ask(SupplyRing.audit(peer));
+    long hops = answer.requireComplete().stats().hops();
+    assertThat(answer.rows()).containsExactlyInAnyOrderElementsOf(expected);
+    System.out.println("The audit at " + peer + " took " + hops + " hops");
+    return hops;
+  }
+
+  /** The answer at p0 when the loop is broken after that peer. */
+  private static Set<List<Object>> sourcesUpTo(int last) {
+    var rows = new HashSet<>(RING.answer());
+    rows.removeIf(row -> RING.peers().indexOf((String) row.get(1)) > last);
+    rows.remove(List.of("part-p0", "p0"));
+    return rows;
+  }
+}
