@@ -124,6 +124,7 @@ public final class Forgeries {
     public final List<Message.SealedBatch> sealedBatches = new ArrayList<>();
     public int[] waiting = {};
     public byte[] batch = {};
+    public Message.PathNotes paths = Message.PathNotes.NONE;
 
     public static Report copyOf(Message.Report honest) {
       var copy = new Report();
@@ -134,6 +135,7 @@ public final class Forgeries {
       copy.sealedBatches.addAll(honest.sealedBatches());
       copy.waiting = honest.waiting();
       copy.batch = honest.batch();
+      copy.paths = honest.paths();
       return copy;
     }
 
@@ -153,7 +155,7 @@ public final class Forgeries {
           0,
           batch,
           sealedBatches,
-          Message.PathNotes.NONE,
+          paths,
           List.of());
     }
   }

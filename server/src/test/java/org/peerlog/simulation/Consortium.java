@@ -69,6 +69,10 @@ final class Consortium {
   }
 
   private Program drawProgram(Peer peer) {
+    return drawProgram(peer, secrecy);
+  }
+
+  private Program drawProgram(Peer peer, double secrecy) {
     var text = new StringBuilder(workload.rules(name(peer))).append('\n');
     for (String relation : workload.relations()) {
       if (!dice.chance(secrecy)) {
@@ -89,6 +93,33 @@ final class Consortium {
 
   void writeFacts(Peer peer) {
     write(peer, /* mayChangeRules= */ false);
+  }
+
+  /** Takes away one of the links that its rules follow to other peers, and nothing else. */
+  void breakLink(Peer peer) {
+    History history = history(peer);
+    List<Fact> facts = new ArrayList<>(history.facts());
+    List<Fact> links = facts.stream().filter(fact -> fact.relation().matches("link|bom")).toList();
+    if (!links.isEmpty()) {
+      facts.remove(dice.pick(links));
+      history.write(history.program(), facts);
+    }
+  }
+
+  /** Draws all its facts anew, which puts back the links that a supply graph should have. */
+  void mendLinks(Peer peer) {
+    History history = history(peer);
+    if (history.latest() > 0) {
+      history.write(history.program(), workload.facts(name(peer)));
+    }
+  }
+
+  /** Installs other rules, which keep about half of its relations from some peers or from all. */
+  void restrict(Peer peer) {
+    History history = history(peer);
+    if (history.latest() > 0) {
+      history.write(drawProgram(peer, 0.5), history.facts());
+    }
   }
 
   private void write(Peer peer, boolean mayChangeRules) {

@@ -40,6 +40,9 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
 
   static Coverage ofLies(List<Audit> audits, Liar liar) {
     var run = new Coverage(new TreeMap<>(), 0);
+    if (liar.falseWalks() > 0) {
+      run.count("lies: " + Liar.Lie.WALK, liar.falseWalks());
+    }
     for (Audit audit : audits) {
       if (liar.hasLiedTo(audit.id) && audit.verdict instanceof Verdict verdict) {
         run.count(verdict.isComplete() ? "lied to, and complete" : "lied to, and incomplete", 1);

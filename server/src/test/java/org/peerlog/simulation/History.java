@@ -78,6 +78,10 @@ final class History {
     return versions.getLast().facts();
   }
 
+  List<Fact> facts(long version) {
+    return versions.get((int) version).facts();
+  }
+
   PeerState at(long version) {
     return at(version, latest());
   }

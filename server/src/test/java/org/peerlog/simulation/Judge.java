@@ -19,6 +19,8 @@ import org.peerlog.simulation.oracle.CallPatterns;
 import org.peerlog.simulation.oracle.Dependencies;
 import org.peerlog.simulation.oracle.NaiveFixpoint;
 import org.peerlog.simulation.oracle.PeerState;
+import org.peerlog.simulation.workload.LongChains;
+import org.peerlog.simulation.workload.Workload;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 
@@ -56,6 +58,10 @@ record Judge(
     if (liar == null || verdict.isComplete()) {
       checkRows(audit, verdict, states);
     }
+    if ((liar == null || liar.hasOnlyForgedReplies(audit.id))
+        && consortium.workload instanceof LongChains chains) {
+      checkThatOnlyPeersItCallsAreNamed(audit, verdict, chains);
+    }
     audit.proofs.stream()
         .limit(PROOFS_JUDGED)
         .forEach(proof -> ProofJudge.judge(audit, states, proof));
@@ -66,6 +72,35 @@ record Judge(
       boolean isExcused = liar != null && isTheLiars(audit, missing, liar);
       audit.require(isExcused || isJust(audit, missing, patterns), "the blame is unjust", missing);
     }
+  }
+
+  /** So a peer that only a stale or false hint names is never blamed, even if it is dead. */
+  private void checkThatOnlyPeersItCallsAreNamed(Audit audit, Verdict verdict, LongChains chains) {
+    Set<String> callable = chains.mayCall(audit.text, name -> readableFacts(audit, verdict, name));
+    Stream.concat(
+            verdict.versions().keySet().stream(), verdict.missing().stream().map(Missing::peer))
+        .filter(
+            name ->
+                !name.equals(Consortium.name(audit.question.origin()))
+                    && !name.equals(Workload.GHOST))
+        .forEach(
+            name ->
+                audit.require(
+                    callable.contains(name), "it names a peer that it never calls", name));
+  }
+
+  /** Of the verdict's version, or else of every version that the query may have read. */
+  private List<Workload.Fact> readableFacts(Audit audit, Verdict verdict, String name) {
+    History history = consortium.history(requireNonNull(consortium.directory.peer(Value.of(name))));
+    if (verdict.versions().get(name) instanceof Long version) {
+      return history.facts(version);
+    }
+    long first =
+        audit.question.asOf().getOrDefault(name, audit.acknowledged.getOrDefault(name, 0L));
+    return LongStream.rangeClosed(first, history.latest())
+        .mapToObj(history::facts)
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Whether an entry is about the liar's own peer, or names its node, or need not. */

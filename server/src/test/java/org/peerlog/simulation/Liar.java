@@ -3,6 +3,7 @@ package org.peerlog.simulation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +16,21 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.Forgeries;
 import org.peerlog.engine.Forgeries.Call;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.path.Link;
+import org.peerlog.engine.path.WalkForgeries;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
+import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.plan.Continuation;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.store.Pin;
 import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Dates;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
@@ -62,7 +67,18 @@ final class Liar {
     /** Makes a call that resembles an honest one, so that the latter may be dropped as a repeat. */
     CALL_FIRST,
     /** Makes a site fail. */
-    BREAK_SITE
+    BREAK_SITE,
+    /** Gives a false path for a call to another peer. */
+    HINT,
+    /** Replies to a check of another peer's link, and says that it calls every link there is. */
+    REPLY_TO_CHECK,
+    /** Starts links for another's call, or tells that call's site to. */
+    START,
+    /** Repeats the steps of others' walks, with false ids and paths. */
+    WALK;
+
+    static final List<Lie> WITHOUT_PATHS = List.copyOf(EnumSet.range(POSE_AS_ORIGIN, BREAK_SITE));
+    static final List<Lie> ABOUT_PATHS = List.copyOf(EnumSet.range(HINT, WALK));
   }
 
   private record Key(long query, long attempt) {}
@@ -92,6 +108,7 @@ final class Liar {
 
   private final Scheduler scheduler;
   private final Network network;
+  private final Consortium consortium;
   private final Directory directory;
   private final Dice dice;
   private final List<Lie> lies;
@@ -102,16 +119,21 @@ final class Liar {
   private final Codec codec = new Codec();
   private final Map<Key, Known> attempts = new HashMap<>();
   private final Map<Long, List<Lie>> told = new HashMap<>();
+  private long falseWalks;
 
-  Liar(Scheduler scheduler, Network network, Directory directory, Dice dice) {
+  Liar(Scheduler scheduler, Network network, Consortium consortium, List<Lie> choices, Dice dice) {
     this.scheduler = scheduler;
     this.network = network;
-    this.directory = directory;
+    this.consortium = consortium;
+    this.directory = consortium.directory;
     this.dice = dice;
     Peer own = dice.pick(directory.peers());
     ownPeer = own.id();
     node = dice.chance(0.5) ? own.primary() : own.replica();
-    lies = dice.shuffled(List.of(Lie.values())).subList(0, dice.pick(1, 1, 1, 2, 4));
+    boolean prefersPaths = choices.contains(Lie.WALK) && dice.chance(0.75);
+    lies =
+        dice.shuffled(prefersPaths ? Lie.ABOUT_PATHS : choices)
+            .subList(0, dice.pick(1, 1, 1, 2, 4));
     eagerness = dice.pick(10, 40, 100) / 100.0;
     liesPerQuery = dice.pick(1, 1, 3, 10);
   }
@@ -126,12 +148,24 @@ final class Liar {
 
   /** Whether the origin can trace to this node every failure that its lies to a query may cause. */
   boolean isTraceable(long query) {
-    return Set.of(Lie.POSE_AS_ORIGIN, Lie.ACCUSE).containsAll(liesTo(query));
+    return Set.of(Lie.POSE_AS_ORIGIN, Lie.ACCUSE, Lie.REPLY_TO_CHECK).containsAll(liesTo(query));
+  }
+
+  /** If so, it has made no call, and so no peer can have taken part on its account. */
+  boolean hasOnlyForgedReplies(long query) {
+    return liesTo(query).stream().allMatch(Lie.REPLY_TO_CHECK::equals);
+  }
+
+  long falseWalks() {
+    return falseWalks;
   }
 
   /** Sees every frame as it is sent, and returns the one that is to go in its place. */
   byte[] onSend(int from, int to, byte[] frame) {
     Message message = Codec.decode(frame);
+    if (message instanceof Message.Walk walk && from != node && to != node) {
+      repeatFalsely(walk, to);
+    }
     var key = new Key(message.query(), message.attempt());
     if (message instanceof Message.Opening opening
         && opening.terms().length > 0
@@ -147,6 +181,10 @@ final class Liar {
     if (message instanceof Message.Work work) {
       overhear(new Overheard(known, message, from, to, work.id()), work.batch());
     } else if (message instanceof Message.Bundle bundle) {
+      var checks = new Overheard(known, message, from, to, 0);
+      if (lies.contains(Lie.REPLY_TO_CHECK) && !bundle.checks().isEmpty() && wantsToLie(checks)) {
+        tellAndNote(Lie.REPLY_TO_CHECK, checks, new byte[0]);
+      }
       for (Message.SealedBatch each : bundle.sealedBatches()) {
         if (each.node() != node) {
           var in = new ByteReader(each.sealed());
@@ -184,14 +222,20 @@ final class Liar {
   }
 
   private void overhear(Overheard heard, byte[] batch) {
-    long query = heard.message.query();
-    if (heard.to == node
-        || !network.nodes.get(node).isRunning()
-        || liesTo(query).size() >= liesPerQuery
-        || !dice.chance(eagerness)) {
-      return;
+    if (wantsToLie(heard)) {
+      tellAndNote(dice.pick(lies), heard, batch);
     }
-    Lie lie = dice.pick(lies);
+  }
+
+  private boolean wantsToLie(Overheard heard) {
+    return heard.to != node
+        && network.nodes.get(node).isRunning()
+        && liesTo(heard.message.query()).size() < liesPerQuery
+        && dice.chance(eagerness);
+  }
+
+  private void tellAndNote(Lie lie, Overheard heard, byte[] batch) {
+    long query = heard.message.query();
     List<Call> calls =
         forge.callsIn(batch).stream()
             .filter(call -> !requireNonNull(directory.peer(call.callee())).livesOn(node))
@@ -226,6 +270,18 @@ final class Liar {
       }
       case CALL_FIRST -> {
         return !calls.isEmpty() && callFirst(heard, dice.pick(calls));
+      }
+      case HINT -> {
+        return !calls.isEmpty() && hint(heard, dice.pick(calls));
+      }
+      case START -> {
+        return !calls.isEmpty() && start(heard, dice.pick(calls));
+      }
+      case REPLY_TO_CHECK -> {
+        return replyToChecks(heard);
+      }
+      case WALK -> {
+        return false;
       }
     }
     return true;
@@ -342,6 +398,64 @@ final class Liar {
         heard,
         heard.to,
         it -> it.call(call.header(), ownPeer, call.callee(), call.guessedTag(), call.row()));
+  }
+
+  private boolean hint(Overheard heard, Call call) {
+    Row path = SubgoalId.writeAll(falsePath(), new ByteWriter(64)).asRow();
+    return send(
+        heard, call.address().node(), it -> it.hint(call.header(), call.guessedTag(), path));
+  }
+
+  private boolean start(Overheard heard, Call call) {
+    List<SubgoalId> links = falsePath();
+    if (dice.chance(0.5)) {
+      Message like = heard.message;
+      inject(
+          call.address().node(),
+          new Message.Start(like.query(), like.attempt(), dice.bits(), 0, links));
+      return true;
+    }
+    return send(
+        heard,
+        heard.to,
+        it -> links.forEach(link -> it.start(call.header(), call.guessedTag(), link)));
+  }
+
+  /** With the version that the true reply will most likely have. */
+  private boolean replyToChecks(Overheard heard) {
+    if (!(heard.message instanceof Message.Bundle bundle) || bundle.checks().isEmpty()) {
+      return false;
+    }
+    List<SubgoalId> all = network.links().stream().map(Link::name).distinct().limit(64).toList();
+    List<Message.Checked> replies = new ArrayList<>();
+    for (SubgoalId link : bundle.checks()) {
+      Peer peer = requireNonNull(directory.peer(link.peer()));
+      if (!peer.livesOn(node)) {
+        replies.add(new Message.Checked(link, consortium.history(peer).latest(), 1, all));
+      }
+    }
+    report(heard, it -> it.paths = new Message.PathNotes(List.of(), replies));
+    return true;
+  }
+
+  /** Before or after the true frame. */
+  private void repeatFalsely(Message.Walk walk, int to) {
+    if (lies.contains(Lie.WALK) && dice.chance(eagerness)) {
+      falseWalks++;
+      byte[] frame = codec.encode(WalkForgeries.falsify(walk, this::otherId, this::falsePath));
+      scheduler.after(
+          dice.below(4 * network.latency), () -> network.nodes.get(to).receiveLie(node, frame));
+    }
+  }
+
+  private long otherId(org.peerlog.engine.path.Call call) {
+    List<Link> atPeer =
+        network.links().stream().filter(link -> link.subgoal().peer() == call.peer()).toList();
+    return atPeer.isEmpty() ? dice.bits() : dice.pick(atPeer).id();
+  }
+
+  private List<SubgoalId> falsePath() {
+    return PathFaults.falsePath(network.links(), dice);
   }
 
   private Row madeUp(int width) {

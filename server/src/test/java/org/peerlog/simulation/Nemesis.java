@@ -38,14 +38,36 @@ final class Nemesis {
   private final Set<Integer> doomedNodes = new HashSet<>();
   private final Set<List<Integer>> doomedCopies = new HashSet<>();
   private final List<Fault> lasting = new ArrayList<>();
+  private List<Peer> targets = List.of();
   private long calmAt;
 
-  Nemesis(Scheduler scheduler, Network network, Directory directory, Dice dice) {
+  /**
+   * @param isHarsh whether to let peers die for good more often
+   */
+  Nemesis(Scheduler scheduler, Network network, Directory directory, boolean isHarsh, Dice dice) {
     this.scheduler = scheduler;
     this.network = network;
     this.directory = directory;
     this.dice = dice;
-    weather = Weather.values()[dice.pick(0, 0, 0, 1, 1, 1, 1, 2, 2, 3)];
+    weather =
+        Weather.values()[
+            isHarsh ? dice.pick(0, 0, 1, 1, 1, 2, 3, 3) : dice.pick(0, 0, 0, 1, 1, 1, 1, 2, 2, 3)];
+  }
+
+  /** Most of the faults that are planned from now on concern these peers. */
+  void aimAt(List<Peer> peers) {
+    targets = peers;
+  }
+
+  /** Begins one more fault that heals, within the given time, unless the weather is fair. */
+  boolean strike(Peer peer, SimulatedNode node, long window) {
+    if (weather != Weather.FAIR) {
+      calmAt = Math.max(calmAt, scheduler.now() + window + LONGEST_FAULT);
+      beginAndHeal(
+          dice.pick(List.of(crash(node), pause(node), isolate(node), stopCopy(peer, node))),
+          window);
+    }
+    return weather != Weather.FAIR;
   }
 
   /** Faults begin within the given time from now. */
@@ -57,25 +79,28 @@ final class Nemesis {
     for (long left = dice.magnitude(1, 12) - (weather == Weather.PASSING ? 0 : 1);
         left > 0;
         left--) {
-      Fault fault = passingFault();
-      long start = begin(fault, window);
-      // The shortest are the most treacherous: a node is back before anyone has missed it.
-      long length =
-          dice.chance(0.3)
-              ? dice.below(3 * network.latency)
-              : dice.magnitude(MILLISECOND / 10, LONGEST_FAULT);
-      scheduler.after(
-          start + length,
-          () -> {
-            scheduler.trace(() -> "HEALED " + fault.name());
-            fault.end().run();
-          });
+      beginAndHeal(passingFault(), window);
     }
     if (weather == Weather.LASTING && dice.chance(0.35)) {
       beginForGood(cut(), window);
     } else if (weather != Weather.PASSING) {
       doomCopies(window);
     }
+  }
+
+  private void beginAndHeal(Fault fault, long window) {
+    long start = begin(fault, window);
+    // The shortest are the most treacherous: a node is back before anyone has missed it.
+    long length =
+        dice.chance(0.3)
+            ? dice.below(3 * network.latency)
+            : dice.magnitude(MILLISECOND / 10, LONGEST_FAULT);
+    scheduler.after(
+        start + length,
+        () -> {
+          scheduler.trace(() -> "HEALED " + fault.name());
+          fault.end().run();
+        });
   }
 
   /** Whether some fault puts both of its copies out of reach for good. */
@@ -155,6 +180,9 @@ final class Nemesis {
 
   /** The first few peers are the likeliest to be asked, however many there are. */
   private Peer somePeer() {
+    if (!targets.isEmpty() && dice.chance(0.8)) {
+      return dice.pick(targets);
+    }
     int count = directory.peers().size();
     return directory
         .peers()

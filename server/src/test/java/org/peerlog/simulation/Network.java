@@ -88,6 +88,9 @@ final class Network {
     void send(byte[] honest) {
       byte[] frame = liar == null ? honest : liar.onSend(from.id, to.id, honest);
       used = true;
+      if (keyWatch != null) {
+        keyWatch.onFrame(to.id, frame);
+      }
       Wiretap.Passage passage = wiretap.sent(from.id, to.id, frame);
       if (dice.chance(lossRate) || (down && dice.chance(0.5))) {
         drop();
@@ -196,6 +199,7 @@ final class Network {
   final long latency;
   double lossRate;
   @Nullable Liar liar;
+  @Nullable KeyWatch keyWatch;
 
   private final Scheduler scheduler;
   private final Wiretap wiretap;
@@ -255,6 +259,11 @@ final class Network {
         }
       }
     }
+  }
+
+  /** What all the nodes have learned about paths. */
+  List<org.peerlog.engine.path.Link> links() {
+    return nodes.stream().flatMap(node -> node.hints().links().stream()).toList();
   }
 
   boolean isQuiet() {

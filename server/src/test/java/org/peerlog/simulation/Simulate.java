@@ -47,6 +47,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--liar", description = "Have one node break the protocol.")
   boolean liar;
 
+  @Option(names = "--paths", description = "Have nodes learn paths; goes with --modes and --liar.")
+  boolean paths;
+
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -93,6 +96,9 @@ final class Simulate implements Callable<Integer> {
   }
 
   private Coverage run(long seed) {
+    if (paths) {
+      return Simulation.runWithPaths(seed, modes, liar, trace);
+    }
     if (liar) {
       return Simulation.runWithLiar(seed, trace);
     }
@@ -112,7 +118,12 @@ final class Simulate implements Callable<Integer> {
   private synchronized void report(long seed, Throwable failure) {
     System.out.printf(
         "Seed %d FAILED: %s%nReplay it with: tools/simulate %1$d --trace%3$s%n",
-        seed, failure, liar ? " --liar" : proofs ? " --proofs" : "");
+        seed,
+        failure,
+        (paths ? " --paths" : "")
+            + (modes ? " --modes" : "")
+            + (liar ? " --liar" : "")
+            + (proofs ? " --proofs" : ""));
     if (trace || failure.getCause() != null || !(failure instanceof AssertionError)) {
       failure.printStackTrace(System.out);
     }

@@ -51,6 +51,8 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   /** What fell due while it was paused. */
   private final List<Runnable> deferred = new ArrayList<>();
 
+  private final PathSettings pathSettings;
+  private Hints hints;
   private Engine engine;
   private int incarnation;
   private int crashes;
@@ -73,6 +75,8 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     copies = new Copies(id, consortium, tuning.pageRows());
     turnNanos = tuning.turnNanos() * dice.pick(1, 1, 1, 1, 5);
     clockOffset = dice.below(1L << 40) - (1L << 39);
+    pathSettings = tuning.paths();
+    hints = new Hints(pathSettings, id);
     Map<Program, Planner> planners = new HashMap<>();
     context =
         budget ->
@@ -86,7 +90,7 @@ final class SimulatedNode implements EngineHost, Links, Seals {
                 budget,
                 // From a cache that holds next to nothing, to one that seldom drops an entry.
                 new ExpansionCache(id % 4 == 3 ? 256 << id % 7 : 1 << 17, id),
-                new Hints(PathSettings.OFF, 0));
+                hints());
     memoryBytes = tuning.memoryBytes();
     memory = new MemoryBudget(memoryBytes);
     engine = new Engine(context.apply(memory), this);
@@ -154,12 +158,26 @@ final class SimulatedNode implements EngineHost, Links, Seals {
     if (crashes++ == 0) {
       incarnation++;
       memory = new MemoryBudget(memoryBytes);
+      restartHints();
       engine = new Engine(context.apply(memory), this);
       turnPlanned = false;
       alarmAt = Long.MAX_VALUE;
       audits.forEach(audit -> audit.abandoned = true);
       network.crashed(this, silently);
     }
+  }
+
+  /** Two crashes in three leave the file of hints. Without it, the node names its links anew. */
+  private void restartHints() {
+    byte[] saved = hints.encode();
+    hints = new Hints(pathSettings, (long) incarnation << 32 | id);
+    if ((id + incarnation) % 3 != 0) {
+      hints.load(saved);
+    }
+  }
+
+  Hints hints() {
+    return hints;
   }
 
   void restart() {

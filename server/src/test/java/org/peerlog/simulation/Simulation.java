@@ -6,6 +6,7 @@ import static org.peerlog.simulation.Scheduler.SECOND;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.peerlog.engine.api.Verdict;
 import org.peerlog.language.Query;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.simulation.workload.Dice;
+import org.peerlog.simulation.workload.LongChains;
 import org.peerlog.simulation.workload.WithModes;
 import org.peerlog.simulation.workload.Workload;
 import org.peerlog.value.Dates;
@@ -32,6 +34,9 @@ import org.peerlog.value.Value;
 final class Simulation {
   private static final int QUERIES_REPEATED = 2;
   private static final int REPETITIONS = 3;
+  private static final int QUERIES_TO_LEARN_FROM = 6;
+  private static final long TIME_TO_LEARN = 5 * SECOND;
+  private static final long TIME_FOR_WALKS_TO_END = 120 * SECOND;
 
   private final Dice dice;
   private final Scheduler scheduler;
@@ -39,13 +44,27 @@ final class Simulation {
   private final Wiretap wiretap;
   private final Network network;
   private final Nemesis nemesis;
+  private final PathFaults pathFaults;
   private final Judge judge;
   private final boolean proving;
   private final List<Audit> audits = new ArrayList<>();
+
+  /** Those that the nodes have learned paths from, which are asked again more often than not. */
+  private final List<String> familiarQueries = new ArrayList<>();
+
   private int proofsToAsk;
 
   private Simulation(
       long seed, Function<Dice, Workload> workloads, boolean proving, boolean tracing) {
+    this(seed, workloads, proving, /* learnsPaths= */ false, tracing);
+  }
+
+  private Simulation(
+      long seed,
+      Function<Dice, Workload> workloads,
+      boolean proving,
+      boolean learnsPaths,
+      boolean tracing) {
     this.proving = proving;
     dice = new Dice(seed);
     scheduler = new Scheduler(tracing);
@@ -53,12 +72,16 @@ final class Simulation {
     wiretap = new Wiretap(scheduler);
     var extras = new Dice(~seed);
     network = new Network(scheduler, wiretap, dice.split(), extras);
-    Tuning tuning = Tuning.draw(dice.split(), extras.split());
+    Tuning drawn = Tuning.draw(dice.split(), extras.split());
+    Tuning tuning =
+        learnsPaths ? drawn.withPaths(extras.split(), consortium.workload.peers()) : drawn;
     for (int id = 0; id < consortium.directory.nodes().size(); id++) {
       network.nodes.add(
           new SimulatedNode(id, scheduler, network, consortium, tuning, dice.split()));
     }
-    nemesis = new Nemesis(scheduler, network, consortium.directory, dice.split());
+    nemesis = new Nemesis(scheduler, network, consortium.directory, learnsPaths, dice.split());
+    pathFaults = new PathFaults(scheduler, network, consortium, nemesis, extras.split());
+    wiretap.pathListener = pathFaults;
     judge = new Judge(scheduler, consortium, network, wiretap, nemesis, tuning);
     scheduler.trace(
         () ->
@@ -89,15 +112,40 @@ final class Simulation {
   /** One node breaks the protocol. */
   static Coverage runWithLiar(long seed, boolean tracing) {
     var run = new Simulation(seed, Workload::draw, /* proving= */ false, tracing);
-    var liar =
-        new Liar(run.scheduler, run.network, run.consortium.directory, new Dice(seed + (1L << 40)));
-    run.network.liar = liar;
+    Liar liar = run.addLiar(seed, Liar.Lie.WITHOUT_PATHS);
     return run.run().plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  /**
+   * The nodes learn paths before the usual run begins, and the hints are then spoiled.
+   *
+   * @param hasLiar whether one node breaks the protocol, while they learn too
+   */
+  static Coverage runWithPaths(long seed, boolean hasModes, boolean hasLiar, boolean tracing) {
+    Function<Dice, Workload> workloads =
+        hasModes
+            ? dice -> new WithModes(dice.split(), Workload.draw(dice))
+            : Workload::drawForPaths;
+    var run =
+        new Simulation(seed, workloads, /* proving= */ false, /* learnsPaths= */ true, tracing);
+    if (run.consortium.workload instanceof LongChains chains && chains.hidesKeys()) {
+      run.network.keyWatch = new KeyWatch(run.consortium, chains);
+    }
+    Liar liar = hasLiar ? run.addLiar(seed, List.of(Liar.Lie.values())) : null;
+    run.learnPaths();
+    run.pathFaults.begin();
+    Coverage coverage = run.run();
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
   }
 
   /** The seed chooses everything but the rules, facts and queries. */
   static Coverage run(long seed, Workload workload) {
     return new Simulation(seed, _ -> workload, /* proving= */ false, /* tracing= */ false).run();
+  }
+
+  private Liar addLiar(long seed, List<Liar.Lie> lies) {
+    network.liar = new Liar(scheduler, network, consortium, lies, new Dice(seed + (1L << 40)));
+    return network.liar;
   }
 
   private Coverage run() {
@@ -110,17 +158,44 @@ final class Simulation {
     for (int left = dice.pick(0, 0, 3, 12); left > 0; left--) {
       scheduler.after(dice.below(2 * window), () -> consortium.write(dice.pick(peers())));
     }
-    scheduler.runUntil(window, () -> false);
+    scheduler.runUntil(scheduler.now() + window, () -> false);
     awaitVerdicts();
+    pathFaults.end();
     nemesis.healAll();
     checkThatAllIsFreed();
-    Coverage amidFaults = Coverage.of(peers().size(), nemesis.weather, audits, wiretap);
+    Coverage amidFaults =
+        Coverage.of(peers().size(), nemesis.weather, audits, wiretap)
+            .plus(pathFaults.coverage(audits));
 
     int asked = audits.size();
     List<Audit> queries = audits.stream().filter(audit -> !audit.question.wantsProof()).toList();
     dice.shuffled(queries).stream().limit(QUERIES_REPEATED).forEach(this::repeatBetweenWrites);
     checkThatAllIsFreed();
     return amidFaults.plus(Coverage.ofRepeats(audits.subList(asked, audits.size())));
+  }
+
+  /** Amid no faults, the deepest of a few queries are repeated, with time for walks in between. */
+  private void learnPaths() {
+    if (dice.chance(0.7)) {
+      peers().forEach(consortium::mendLinks);
+    }
+    for (int left = QUERIES_TO_LEARN_FROM; left > 0; left--) {
+      ask();
+    }
+    awaitVerdicts();
+    audits.stream()
+        .sorted(
+            Comparator.comparingInt(
+                audit -> audit.verdict == null ? 0 : -audit.verdict.stats().hops()))
+        .limit(dice.between(1, 3))
+        .forEach(audit -> familiarQueries.add(audit.text));
+    // Only some of a deep query's hops ask for a mapping, so a short chain needs several tries.
+    for (int round = 0; round < 8 && (round < 2 || network.links().isEmpty()); round++) {
+      familiarQueries.forEach(this::ask);
+      awaitVerdicts();
+      scheduler.runUntil(scheduler.now() + TIME_TO_LEARN, () -> false);
+    }
+    audits.clear();
   }
 
   private void awaitVerdicts() {
@@ -160,7 +235,7 @@ final class Simulation {
     try {
       return Query.parse(text, history.at(version).program(), isOwner);
     } catch (InvalidException e) {
-      if (consortium.workload instanceof WithModes
+      if ((consortium.workload instanceof WithModes || consortium.workload instanceof LongChains)
           && e.diagnostic().code().equals("fits_no_mode")) {
         return null;
       }
@@ -169,6 +244,13 @@ final class Simulation {
   }
 
   private void ask() {
+    ask(familiarQueries.isEmpty() || dice.chance(0.25) ? null : dice.pick(familiarQueries));
+  }
+
+  /**
+   * @param wanted null for a new query
+   */
+  private void ask(@Nullable String wanted) {
     Peer origin = dice.pick(peers());
     SimulatedNode node = network.nodes.get(dice.chance(0.5) ? origin.primary() : origin.replica());
     History history = consortium.history(origin);
@@ -178,7 +260,7 @@ final class Simulation {
     Map<String, Long> acknowledged = acknowledged();
     Map<String, Long> asOf = dice.chance(0.2) ? drawVersions(acknowledged, origin) : Map.of();
     boolean isOwner = dice.chance(0.4);
-    String text = consortium.workload.query();
+    String text = wanted != null ? wanted : consortium.workload.query();
     Query query = parse(text, origin, asOf, isOwner);
     if (query == null) {
       return;
@@ -276,6 +358,9 @@ final class Simulation {
       }
     }
     scheduler.runUntil(scheduler.now() + SECOND, () -> false);
+    if (!familiarQueries.isEmpty()) {
+      scheduler.runUntil(scheduler.now() + TIME_FOR_WALKS_TO_END, () -> false);
+    }
     for (SimulatedNode node : network.nodes) {
       if (node.isEmpty() && node.hasTimers()) {
         throw new AssertionError("n" + node.id + " holds nothing, and yet wants to wake");

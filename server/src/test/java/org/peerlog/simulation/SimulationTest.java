@@ -2,6 +2,7 @@ package org.peerlog.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,34 @@ class SimulationTest {
             .reduce(Coverage.NONE, Coverage::plus);
 
     assertThat(coverage.counts().get("lied to, and complete")).isGreaterThan(200);
-    for (Liar.Lie lie : Liar.Lie.values()) {
+    for (Liar.Lie lie : Liar.Lie.WITHOUT_PATHS) {
+      assertThat(coverage.counts()).containsKey("lies: " + lie);
+    }
+  }
+
+  /** A third of the seeds have a liar, and a sixth have more modes. */
+  @Test
+  void noHintChangesAnAnswerOrBlamesAPeerThatIsNotNeeded() {
+    Coverage coverage =
+        LongStream.range(0, 120)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithPaths(seed, seed % 6 == 1, seed % 3 == 0, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("paths: seeds that started links")).isGreaterThan(15);
+    assertThat(coverage.counts().get("paths: keys seen in frames")).isGreaterThan(1000);
+    for (String met :
+        List.of(
+            "checked a peer that they never called",
+            "checked among false paths",
+            "met a fault during a check",
+            "met a write during a check",
+            "started below a negation or aggregate",
+            "started in a traced call",
+            "started with a continuation")) {
+      assertThat(coverage.counts()).containsKey("paths: complete queries that " + met);
+    }
+    for (Liar.Lie lie : Liar.Lie.ABOUT_PATHS) {
       assertThat(coverage.counts()).containsKey("lies: " + lie);
     }
   }

@@ -2,7 +2,10 @@ package org.peerlog.simulation;
 
 import static org.peerlog.simulation.Scheduler.MICROSECOND;
 
+import java.util.List;
+import java.util.Set;
 import org.peerlog.engine.api.EngineLimits;
+import org.peerlog.engine.path.PathSettings;
 import org.peerlog.simulation.workload.Dice;
 
 /**
@@ -11,7 +14,8 @@ import org.peerlog.simulation.workload.Dice;
  *
  * @param turnNanos how long a turn of work takes on an ordinary node
  */
-record Tuning(EngineLimits limits, long memoryBytes, int pageRows, long turnNanos) {
+record Tuning(
+    EngineLimits limits, long memoryBytes, int pageRows, long turnNanos, PathSettings paths) {
   private static final long AMPLE_BYTES = 1L << 30;
 
   /**
@@ -33,7 +37,20 @@ record Tuning(EngineLimits limits, long memoryBytes, int pageRows, long turnNano
                 // Work takes no time here, so either all askers are heavy or none is.
                 sealedBatches.chance(0.3) ? 0 : usual.heavyMillis());
     return new Tuning(
-        limits, memory, dice.pick(1, 2, 3, 8, 1024), dice.magnitude(MICROSECOND, 30 * MICROSECOND));
+        limits,
+        memory,
+        dice.pick(1, 2, 3, 8, 1024),
+        dice.magnitude(MICROSECOND, 30 * MICROSECOND),
+        PathSettings.OFF);
+  }
+
+  /** Chains of a few hops count as long, so that small graphs have paths. */
+  Tuning withPaths(Dice dice, List<String> peers) {
+    long bytes = dice.chance(0.1) ? dice.magnitude(1_000, 50_000) : 1 << 24;
+    Set<String> optedOut = dice.chance(0.1) ? Set.of(dice.pick(peers)) : Set.of();
+    var settings =
+        new PathSettings(bytes, dice.pick(0, 20, 200), dice.pick(1, 2, 2, 3, 4, 6), optedOut);
+    return new Tuning(limits, memoryBytes, pageRows, turnNanos, settings);
   }
 
   boolean isShortOfMemory() {

@@ -1,5 +1,7 @@
 package org.peerlog.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.CallHeader;
@@ -24,6 +27,13 @@ import org.peerlog.value.Row;
 /** Sees every frame, and so knows what no node can: whether any is still on its way. */
 final class Wiretap {
   private record Attempt(long query, long id) {}
+
+  /** Hears of the checks and the starts that go to another node, as they are sent. */
+  interface PathListener {
+    void checked(long query, int node, List<SubgoalId> links);
+
+    void started(long query, int node, CallHeader header, SubgoalId link);
+  }
 
   /** One frame, from when it is sent until the first of its duplicates reaches an engine. */
   final class Passage {
@@ -80,6 +90,8 @@ final class Wiretap {
     }
   }
 
+  @Nullable PathListener pathListener;
+
   private final Scheduler scheduler;
   private final Map<Attempt, Set<Passage>> underway = new HashMap<>();
 
@@ -88,6 +100,9 @@ final class Wiretap {
 
   /** The id of each attempt that has left its origin, by the low byte of its number. */
   private final Map<Attempt, Long> ids = new HashMap<>();
+
+  /** Pairs of an attempt and a node that it has sent checks to. */
+  private final Set<List<Long>> checkedNodes = new HashSet<>();
 
   private final Offers offers = new Offers();
   private long frames;
@@ -107,9 +122,11 @@ final class Wiretap {
     Message message = Codec.decode(frame);
     var passage = new Passage(from, to, message);
     scheduler.trace(() -> "sent " + passage);
-    if (message instanceof Message.Ledgered
-        || message instanceof Message.Bundle
-        || message instanceof Message.Report) {
+    if (message instanceof Message.Bundle bundle && !bundle.checks().isEmpty()) {
+      checkedNodes.add(List.of(bundle.attempt(), (long) to));
+      requireNonNull(pathListener).checked(bundle.query(), to, bundle.checks());
+    }
+    if (mustArrive(from, message)) {
       underway(message.query(), message.attempt()).add(passage);
     }
     if (message instanceof Message.Opening opening && opening.terms().length > 0) {
@@ -119,7 +136,7 @@ final class Wiretap {
       }
     }
     if (message instanceof Message.Work work) {
-      offers.read(work);
+      offers.read(work, to);
     }
     if (message instanceof Message.Report report) {
       report.sealedBatches().forEach(sealedBatch -> sent(from, report, sealedBatch));
@@ -143,7 +160,22 @@ final class Wiretap {
     var passage = new Passage(from, sealedBatch.node(), work);
     sealedBatches.put(sealedBatch.id(), passage);
     underway(work.query(), work.attempt()).add(passage);
-    offers.read(work);
+    offers.read(work, sealedBatch.node());
+  }
+
+  /** A query may end before a frame that has only checks, or only the replies to them. */
+  private boolean mustArrive(int from, Message message) {
+    return switch (message) {
+      case Message.Ledgered _ -> true;
+      case Message.Bundle bundle -> !bundle.sealedBatches().isEmpty() || bundle.checks().isEmpty();
+      case Message.Report report ->
+          report.consumed().length > 0
+              || !report.produced().isEmpty()
+              || !report.peers().isEmpty()
+              || !report.failures().isEmpty()
+              || !checkedNodes.contains(List.of(report.attempt(), (long) from));
+      default -> false;
+    };
   }
 
   void countUnopened() {
@@ -184,12 +216,15 @@ final class Wiretap {
     return underway.computeIfAbsent(new Attempt(query, attempt), _ -> new LinkedHashSet<>());
   }
 
-  private static final class Offers implements Batch {
+  private final class Offers implements Batch {
     final Set<Long> queries = new HashSet<>();
     private final MemoryAccount memory = new MemoryBudget(1L << 60).open(new Asker(0, "wiretap"));
     private long query;
 
-    void read(Message.Work work) {
+    private int node;
+
+    void read(Message.Work work, int to) {
+      node = to;
       query = work.query();
       BatchReader.read(work.batch(), new CallHeaders(memory), this);
     }
@@ -215,6 +250,8 @@ final class Wiretap {
     public void hint(CallHeader header, long tag, Row path) {}
 
     @Override
-    public void start(CallHeader header, long tag, SubgoalId link) {}
+    public void start(CallHeader header, long tag, SubgoalId link) {
+      requireNonNull(pathListener).started(query, node, header, link);
+    }
   }
 }

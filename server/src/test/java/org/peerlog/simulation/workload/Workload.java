@@ -32,6 +32,12 @@ public interface Workload {
     return new SupplyChains(dice, names((int) peers), flaws);
   }
 
+  /** Mostly long chains, and otherwise any other workload. */
+  static Workload drawForPaths(Dice dice) {
+    var flaws = new Flaws(dice.chance(0.12), dice.chance(0.15), /* paradoxes= */ false);
+    return dice.chance(0.75) ? new LongChains(dice, flaws) : draw(dice);
+  }
+
   private static List<String> names(int count) {
     return IntStream.range(0, count).mapToObj(i -> "m" + i).toList();
   }
