@@ -40,6 +40,9 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
 
   static Coverage ofLies(List<Audit> audits, Liar liar) {
     var run = new Coverage(new TreeMap<>(), 0);
+    if (liar.hasFalseLinks()) {
+      run.count("lies: " + Liar.Lie.OWN_LINKS, 1);
+    }
     if (liar.falseWalks() > 0) {
       run.count("lies: " + Liar.Lie.WALK, liar.falseWalks());
     }

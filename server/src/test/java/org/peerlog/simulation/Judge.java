@@ -48,6 +48,9 @@ record Judge(
         verdict.stats().rows() == (audit.question.wantsProof() ? audit.proofs : audit.rows).size(),
         "rows are miscounted",
         audit.rows.size());
+    if (network.liar != null && network.liar.mayHaveMisled(verdict)) {
+      return;
+    }
     Liar liar = network.liar != null && network.liar.hasLiedTo(audit.id) ? network.liar : null;
     if (verdict.isComplete() && liar == null) {
       var inFlight = wiretap.inFlight(audit.id, verdict.stats().attempts() - 1);

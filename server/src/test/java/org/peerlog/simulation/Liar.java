@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,8 @@ import org.peerlog.directory.Peer;
 import org.peerlog.engine.Forgeries;
 import org.peerlog.engine.Forgeries.Call;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.path.Link;
 import org.peerlog.engine.path.WalkForgeries;
 import org.peerlog.engine.wire.Batch;
@@ -75,10 +78,15 @@ final class Liar {
     /** Starts links for another's call, or tells that call's site to. */
     START,
     /** Repeats the steps of others' walks, with false ids and paths. */
-    WALK;
+    WALK,
+    /**
+     * Gives its own links false successors and paths. That is lying about its own facts, so only
+     * the answers that do not rest on its peers can be judged.
+     */
+    OWN_LINKS;
 
     static final List<Lie> WITHOUT_PATHS = List.copyOf(EnumSet.range(POSE_AS_ORIGIN, BREAK_SITE));
-    static final List<Lie> ABOUT_PATHS = List.copyOf(EnumSet.range(HINT, WALK));
+    static final List<Lie> ABOUT_PATHS = List.copyOf(EnumSet.range(HINT, OWN_LINKS));
   }
 
   private record Key(long query, long attempt) {}
@@ -120,6 +128,7 @@ final class Liar {
   private final Map<Key, Known> attempts = new HashMap<>();
   private final Map<Long, List<Lie>> told = new HashMap<>();
   private long falseWalks;
+  private boolean hasFalseLinks;
 
   Liar(Scheduler scheduler, Network network, Consortium consortium, List<Lie> choices, Dice dice) {
     this.scheduler = scheduler;
@@ -154,6 +163,33 @@ final class Liar {
   /** If so, it has made no call, and so no peer can have taken part on its account. */
   boolean hasOnlyForgedReplies(long query) {
     return liesTo(query).stream().allMatch(Lie.REPLY_TO_CHECK::equals);
+  }
+
+  /** To be called once the nodes have learned. Not even a path's first link stays true. */
+  void falsifyOwnLinks() {
+    Hints own = network.nodes.get(node).hints();
+    for (Link link : lies.contains(Lie.OWN_LINKS) ? own.links() : List.<Link>of()) {
+      var successors = new LinkedHashMap<>(link.successors());
+      successors.replaceAll((call, _) -> otherId(call));
+      Row path = SubgoalId.writeAll(falsePath(), new ByteWriter(64)).asRow().copy();
+      own.keep(new Link(link.id(), link.subgoal(), successors, path));
+      hasFalseLinks = true;
+    }
+  }
+
+  boolean hasFalseLinks() {
+    return hasFalseLinks;
+  }
+
+  /** Whether the verdict may be wrong, or blame anybody, because of its false links. */
+  boolean mayHaveMisled(Verdict verdict) {
+    return hasFalseLinks
+        && (!verdict.isComplete()
+            || directory.peers().stream()
+                .anyMatch(
+                    peer ->
+                        peer.livesOn(node)
+                            && verdict.versions().containsKey(Consortium.name(peer))));
   }
 
   long falseWalks() {
@@ -280,7 +316,7 @@ final class Liar {
       case REPLY_TO_CHECK -> {
         return replyToChecks(heard);
       }
-      case WALK -> {
+      case WALK, OWN_LINKS -> {
         return false;
       }
     }

@@ -61,6 +61,9 @@ final class PathFaults implements Wiretap.PathListener {
     if (consortium.workload instanceof LongChains chains) {
       network.links().forEach(link -> checkThatItsPathLiesBeyond(link, chains));
     }
+    if (network.liar != null) {
+      network.liar.falsifyOwnLinks();
+    }
     nemesis.aimAt(onPaths);
     blowsLeft = dice.pick(0, 1, 2, 4);
     for (int left = dice.pick(0, 1, 1, 2, 4); left > 0; left--) {
