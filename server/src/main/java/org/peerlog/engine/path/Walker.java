@@ -25,7 +25,7 @@ import org.peerlog.value.MalformedException;
  * calls, but makes each subgoal a {@link Candidate} that replies to its callers.
  */
 public final class Walker {
-  /** The asker's name in the disclosure log. No token can have it. */
+  /** The asker's name in the disclosure log. */
   public static final String ASKER = "(walk)";
 
   private static final int SLICE_FUEL = 512;
