@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
@@ -133,8 +134,23 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   }
 
   @Override
+  public void progress(int node, Load load) {
+    client().progress(node, load);
+  }
+
+  @Override
+  public void busy(int node, long sinceMillis, boolean isOverShare) {
+    client().busy(node, sinceMillis, isOverShare);
+  }
+
+  @Override
   public void waiting(List<Wait> peers) {
     client().waiting(peers);
+  }
+
+  @Override
+  public void awaitsPeer() {
+    client().awaitsPeer();
   }
 
   private Queries.Client client() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -69,14 +70,38 @@ class SortedRowsTest {
   @Test
   void rowsThatAreDroppedForOthersSakeMakeACompleteAnswerIncomplete() {
     SummaryAnswer answer = ask("order by N");
-    for (int n = 0; memory.heldBytes() < memory.limitBytes() - (190 << 10); n++) {
-      answer.rows(List.of(Row.of(Value.of(n), Value.of(0))));
+    var _ = giveRowsAndTakeTheirMemory(answer);
+    assertThatThrownBy(() -> giveRows(answer, 1)).isInstanceOf(MemoryLimitException.class);
+    assertThat(finish(answer).missing()).map(Missing::reason).containsExactly(Missing.Reason.BUSY);
+  }
+
+  @Test
+  void anAnswerThatLosesItsMemoryAfterItsLastRowIsWholeOrIncomplete() {
+    SummaryAnswer answer = ask("order by N");
+    int rows = giveRowsAndTakeTheirMemory(answer);
+    Verdict verdict = finish(answer);
+    assertThat(verdict.isComplete()).isEqualTo(client.firsts.size() == rows);
+  }
+
+  @Test
+  void noEventIsLostToADefaultMethod() throws NoSuchMethodException {
+    for (Method event : Queries.Client.class.getMethods()) {
+      assertThat(SummaryAnswer.class.getMethod(event.getName(), event.getParameterTypes()))
+          .matches(method -> !method.isDefault());
+    }
+  }
+
+  /** Returns how many rows it gave. */
+  private int giveRowsAndTakeTheirMemory(SummaryAnswer answer) {
+    int rows = 0;
+    while (memory.heldBytes() < memory.limitBytes() - (190 << 10)) {
+      answer.rows(List.of(Row.of(Value.of(rows++), Value.of(0))));
     }
     try (MemoryAccount other = memory.open(new Asker(7, "other"))) {
       other.reserve(200 << 10);
     }
-    assertThatThrownBy(() -> giveRows(answer, 1)).isInstanceOf(MemoryLimitException.class);
-    assertThat(finish(answer).missing()).map(Missing::reason).containsExactly(Missing.Reason.BUSY);
+    assertThat(account.isRevoked()).isTrue();
+    return rows;
   }
 
   private SummaryAnswer ask(String ending) {
