@@ -126,6 +126,7 @@ class AdmissionQueueTest {
       ask(i, DEADLINE, 0);
     }
     pass(DEADLINE);
+    assertThat(clients).allMatch(client -> client.wasServed() || client.wasRefusedPromptly());
     assertThat(clients)
         .filteredOn(Client::wasAdmitted)
         .isNotEmpty()
