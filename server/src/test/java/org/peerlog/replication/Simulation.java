@@ -49,6 +49,7 @@ final class Simulation {
   private boolean stormy = true;
   private boolean hasOperator = true;
   private boolean rolesWereSwapped;
+  private boolean metadataWasLost;
   private int thinning = 1;
   private int writes;
   private int acknowledgements;
@@ -239,7 +240,8 @@ final class Simulation {
       return;
     }
     // Without its metadata, an old disk can't show that its stranded write was never read.
-    boolean isLikeABackup = tampered != null && tampered.disk().metadata().length == 0;
+    boolean isLikeABackup =
+        metadataWasLost && tampered != null && tampered.disk().metadata().length == 0;
     check(
         hasOperator || isLikeABackup,
         "%s and %s are in conflict, though the replica never died",
@@ -336,7 +338,10 @@ final class Simulation {
         node,
         switch (random.nextInt(5)) {
           case 0 -> disk.setAside(node.status().version());
-          case 1 -> disk.withoutMetadata();
+          case 1 -> {
+            metadataWasLost = true;
+            yield disk.withoutMetadata();
+          }
           default -> disk.withoutLast(oneOf(1, 1, 2, 1000));
         });
   }
