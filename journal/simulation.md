@@ -153,3 +153,26 @@ Now the first batch that can't be opened makes the query's later attempts send d
 | 960c7d0 | `0 100000`, in two parts | 414,991 | 310,348 | 58,372 | 0 |
 | 960c7d0 | `0 10000 --proofs` | 74,942 | 64,062 | 7,215 | 0 |
 | 960c7d0 | `0 10000 --modes` | 41,088 | 26,232 | 5,122 | 0 |
+
+## After verified paths
+
+The old workloads seldom have a chain long enough to learn: with paths on, about 2% of the small random programs start a link. So `LongChains` writes random
+programs around loops of up to 40 links. All its calls follow one stored relation, which gives two oracles that evaluate no rule. A plain search says which peers a
+verdict may name, and a search of each frame's bytes says who was shown a key. Both held for 1,500 seeds on the engine without paths, before they were used on it with them.
+The old check on blame could not do the first job, since it accepts any dead peer.
+
+| found by | what | mended by |
+|---|---|---|
+| the simulation | A liar's hint with an offer's header made an honest site send batches that its peers refused | refusing such a hint or start |
+| reading | A walk had no deadline, so an endless recursion kept the walkers busy for ever | a limit for each walk at each node, and `RunawayWalkTest` |
+| reading | Any member could write itself into a link's path, and was then told of every audit that reached that part | taking a path only from the link's own callees, which is now an invariant |
+| reading | A failed read in a check was reported as a fault | dropping that check |
+
+The simulation catches all 16 planted bugs. It catches 15 within 200 seeds. The last, in which a check's version does not become the query's, needs a write and a failover
+between a check and its start, and took 520. So the 120 seeds of `mvn verify` would not notice it.
+
+Three things were wrong with the simulation at first.
+
+- No fault ever met a check. The window for faults was counted from time 0, and the learning had used it up. Every seed passed, and only a missing line among the counts showed it.
+- One planted bug survived because its text matched an earlier line, where it did nothing. For some minutes that was taken to mean that such a fault is harmless.
+- The offer's header first showed up while a bug was planted, and was counted as catching that bug. Every planted bug was run again once the true one was mended.
