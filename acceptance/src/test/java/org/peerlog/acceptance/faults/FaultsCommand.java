@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.peerlog.acceptance.faults.check.Checker;
@@ -39,6 +40,8 @@ public final class FaultsCommand {
   private static final int CROWD = 2400;
   private static final Duration CROWD_LEAD = Duration.ofSeconds(4);
   private static final Duration CROWD_STAY = Duration.ofSeconds(8);
+  private static final List<Duration> CROWD_DEADLINES =
+      List.of(Duration.ofSeconds(1), Duration.ofSeconds(4), Duration.ofSeconds(10));
   private static final Duration BETWEEN_LINES = Duration.ofSeconds(2);
 
   public static void main(String[] arguments) {
@@ -67,6 +70,47 @@ public final class FaultsCommand {
                 Files.createDirectory(scratch),
                 (nemesis, _) -> nemesis.atRandom(new Random(seed), faults));
     System.out.print(result);
+    return exitCode(result.findings());
+  }
+
+  @Command(
+      description = "Random faults and damaged files, with learned paths and long facts in use.")
+  int loops(
+      @Option(names = "--seed", required = true) long seed,
+      @Option(names = "--faults", defaultValue = "20") int faults,
+      @Option(names = "--wide", description = "Ten nodes that sort, and a stream of writes.")
+          boolean isWide,
+      @Option(
+              names = "--crowd",
+              defaultValue = "0",
+              description = "Askers with deadlines of 1 to 10 s, who arrive before each fault.")
+          int crowd,
+      @Parameters(paramLabel = "SCRATCH", description = "A new folder for the cluster.")
+          Path scratch)
+      throws IOException, InterruptedException {
+    Trial.Script script =
+        (nemesis, load) -> {
+          var random = new Random(seed);
+          Patience.pause(WARM_UP);
+          for (int i = 0; i < faults; i++) {
+            nemesis.beforeNextFault(
+                () -> {
+                  load.crowd(nemesis.others(Set.of()), crowd, CROWD_STAY, CROWD_DEADLINES);
+                  Patience.pause(Duration.ofSeconds(1));
+                });
+            nemesis.atRandomWithDamage(random);
+          }
+        };
+    Trial.Result result =
+        (isWide ? Trial.wide(seed) : Trial.brisk(seed))
+            .withLongLoop()
+            .run(Files.createDirectory(scratch), script);
+    new Timings(result.history()).judgeVerdicts(result.findings());
+    System.out.print(result);
+    if (result.history().uses.stream()
+        .noneMatch(use -> use.mechanism() == History.Mechanism.PATH_STARTS && use.times() > 0)) {
+      throw new IllegalStateException("no query used a path, so the run shows nothing about them");
+    }
     return exitCode(result.findings());
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import org.peerlog.acceptance.faults.check.Checker;
 import org.peerlog.acceptance.faults.check.Coverage;
 import org.peerlog.acceptance.faults.check.Findings;
@@ -15,6 +16,8 @@ import org.peerlog.acceptance.faults.history.History;
 import org.peerlog.acceptance.faults.load.Load;
 import org.peerlog.acceptance.faults.load.Pace;
 import org.peerlog.acceptance.faults.load.StalledException;
+import org.peerlog.acceptance.faults.model.Graph;
+import org.peerlog.acceptance.faults.model.Loop;
 import org.peerlog.acceptance.faults.model.Ring;
 import org.peerlog.acceptance.faults.model.Web;
 import org.peerlog.acceptance.faults.nemesis.Nemesis;
@@ -29,6 +32,7 @@ import org.peerlog.acceptance.harness.LocalCluster;
  * @param relayed whether links pass through a {@link Network}, without which there are no cuts
  * @param leastHold how long a fault lasts at the least
  * @param isWide whether it stands for a large consortium: see {@link #wide}
+ * @param hasLongLoop whether the graph is a {@link Loop}
  */
 record Trial(
     int nodes,
@@ -37,7 +41,8 @@ record Trial(
     boolean relayed,
     String javaOptions,
     long seed,
-    boolean isWide) {
+    boolean isWide,
+    boolean hasLongLoop) {
   private static final int PEERS = 32;
   private static final int STREAMED_WRITES_PER_SECOND = 400;
   private static final Duration DEADLINE = Duration.ofSeconds(60);
@@ -57,12 +62,12 @@ record Trial(
   /** Light enough for two cores. */
   static Trial gentle(long seed) {
     var pace = new Pace(2, 1, Duration.ofMillis(50), DEADLINE);
-    return new Trial(4, pace, HOLD, true, Launcher.QUICK_START, seed, false);
+    return new Trial(4, pace, HOLD, true, Launcher.QUICK_START, seed, false, false);
   }
 
   static Trial brisk(long seed) {
     var pace = new Pace(4, 2, Duration.ofMillis(10), DEADLINE);
-    return new Trial(5, pace, HOLD, true, Launcher.QUICK_START, seed, false);
+    return new Trial(5, pace, HOLD, true, Launcher.QUICK_START, seed, false, false);
   }
 
   /**
@@ -71,14 +76,25 @@ record Trial(
    */
   static Trial wide(long seed) {
     var pace = new Pace(2, 1, Duration.ofMillis(50), DEADLINE);
-    return new Trial(10, pace, HOLD, true, Launcher.QUICK_START, seed, true);
+    return new Trial(10, pace, HOLD, true, Launcher.QUICK_START, seed, true, false);
   }
 
   /** For timing: direct links, the JVM as it ships, and three cores for each node. */
   static Trial timed(long seed) {
     var pace = new Pace(4, 2, Duration.ofMillis(10), Duration.ofSeconds(30));
     return new Trial(
-        8, pace, Duration.ofSeconds(4), false, "-Xmx2g -XX:ActiveProcessorCount=3", seed, false);
+        8,
+        pace,
+        Duration.ofSeconds(4),
+        false,
+        "-Xmx2g -XX:ActiveProcessorCount=3",
+        seed,
+        false,
+        false);
+  }
+
+  Trial withLongLoop() {
+    return new Trial(nodes, pace, leastHold, relayed, javaOptions, seed, isWide, true);
   }
 
   Result run(Path scratch, Script script) throws IOException, InterruptedException {
@@ -89,13 +105,14 @@ record Trial(
       configure(cluster, network);
       cluster.up();
       var history = new History();
-      var load =
-          new Load(cluster.description(), isWide ? Web::new : Ring::new, history, pace, seed);
+      var load = new Load(cluster.description(), this::graph, history, pace, seed);
       try {
         try {
           load.start();
           if (isWide) {
             load.stream(STREAMED_WRITES_PER_SECOND);
+          }
+          if (isWide || hasLongLoop) {
             load.meter();
           }
           script.follow(new Nemesis(cluster, network, load, history, leastHold), load);
@@ -110,6 +127,10 @@ record Trial(
       checker.checkAgainstFaults(cluster.description());
       return new Result(history, checker.findings());
     }
+  }
+
+  private Graph graph(List<String> peers) {
+    return hasLongLoop ? new Loop(peers) : isWide ? new Web(peers) : new Ring(peers);
   }
 
   /** Odd nodes keep a short log, so their partners catch up from a checkpoint. */

@@ -30,7 +30,12 @@ public record Timings(History history) {
           fault.recovery().length().compareTo(RECOVERY) <= 0,
           fault::toString);
     }
-    for (Read read : incomplete()) {
+    judgeVerdicts(findings);
+  }
+
+  /** Judges complete answers and 429s too, unless the node that was asked was itself paused. */
+  public void judgeVerdicts(Findings findings) {
+    for (Read read : decided()) {
       findings.check(
           Promise.VERDICT_TIME, lateness(read).compareTo(AFTER_DEADLINE) <= 0, read::toString);
     }
@@ -58,7 +63,7 @@ public record Timings(History history) {
               longest(reads.stream().map(read -> delay(read, fault)).toList()),
               seconds(fault.recovery().length())));
     }
-    List<Duration> late = incomplete().stream().map(Timings::lateness).toList();
+    List<Duration> late = decided().stream().map(Timings::lateness).toList();
     return text + "latest verdict after a deadline: " + longest(late) + "\n";
   }
 
@@ -69,8 +74,17 @@ public record Timings(History history) {
         .toList();
   }
 
-  private List<Read> incomplete() {
-    return history.reads.stream().filter(read -> read.ending() == Read.Ending.INCOMPLETE).toList();
+  private List<Read> decided() {
+    return history.reads.stream()
+        .filter(read -> read.hasVerdict() || read.ending() == Read.Ending.BUSY)
+        .filter(read -> !wasPaused(read))
+        .toList();
+  }
+
+  private boolean wasPaused(Read read) {
+    return history.faults.stream()
+        .filter(fault -> fault.name().startsWith("pause") && fault.nodes().contains(read.node()))
+        .anyMatch(fault -> fault.held().overlaps(read.span()));
   }
 
   /** From the fault, or from the request if that came later. */

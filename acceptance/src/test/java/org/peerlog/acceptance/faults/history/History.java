@@ -51,6 +51,7 @@ public final class History {
     BUNDLES("peerlog_query_bundles_total"),
     SUSPICIONS("peerlog_links_suspicions_total"),
     WITHDRAWN("peerlog_query_withdrawn_total"),
+    PATH_STARTS("peerlog_paths_starts_total"),
     CHECKPOINTS("peerlog_replication_checkpoints_total");
 
     public final String metric;

@@ -55,7 +55,7 @@ final class Owner {
 
   /** One write in ten replaces the rules, and three name the version that they expect. */
   boolean write(RandomGenerator random) {
-    String id = "w" + writes.incrementAndGet();
+    String id = graph.id(writes.incrementAndGet());
     int kind = random.nextInt(10);
     Set<Link> oldStamps = Set.copyOf(stamps);
     Change change =

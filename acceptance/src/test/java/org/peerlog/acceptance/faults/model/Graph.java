@@ -10,6 +10,11 @@ public interface Graph {
 
   List<Question.Kind> kinds();
 
+  /** Names a peer's write. */
+  default String id(long number) {
+    return "w" + number;
+  }
+
   PeerState initial(String peer, String id, RandomGenerator random);
 
   Change.Rules rules(String peer, String id, RandomGenerator random);

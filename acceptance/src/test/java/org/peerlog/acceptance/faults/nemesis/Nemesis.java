@@ -17,6 +17,7 @@ import org.peerlog.acceptance.faults.history.Span;
 import org.peerlog.acceptance.faults.load.Load;
 import org.peerlog.acceptance.faults.load.Patience;
 import org.peerlog.acceptance.faults.load.StalledException;
+import org.peerlog.acceptance.faults.model.Ring;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.client.Cluster;
@@ -206,6 +207,33 @@ public final class Nemesis {
       throws IOException, InterruptedException {
     for (int i = 0; i < faults; i++) {
       atRandom(random);
+    }
+  }
+
+  /** Kills a node, does one kind of {@link Damage} to its files, and starts it. */
+  public void damage(int node, Damage damage, RandomGenerator random)
+      throws IOException, InterruptedException {
+    LocalNode victim = cluster.node(node);
+    damage.prepare(cluster, node);
+    fault(
+        "kill n%d, %s".formatted(node, damage),
+        names(node),
+        () -> {
+          kill(node);
+          holdWithout(node);
+          damage.inflict(victim, oldDisk(node), random);
+        });
+  }
+
+  /** Every other fault is a {@link #damage}, and one in ten kills all nodes. */
+  public void atRandomWithDamage(RandomGenerator random) throws IOException, InterruptedException {
+    int draw = random.nextInt(10);
+    if (draw < 5) {
+      damage(random.nextInt(cluster.nodes().size()), Ring.any(Damage.ALL, random), random);
+    } else if (draw < 9) {
+      atRandom(random);
+    } else {
+      killAll();
     }
   }
 
