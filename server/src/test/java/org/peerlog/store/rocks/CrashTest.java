@@ -2,11 +2,9 @@ package org.peerlog.store.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.store.rocks.Fixtures.add;
-import static org.peerlog.store.rocks.Fixtures.fact;
 import static org.peerlog.store.rocks.Fixtures.install;
 import static org.peerlog.store.rocks.Fixtures.latest;
 import static org.peerlog.store.rocks.Fixtures.read;
-import static org.peerlog.store.rocks.Fixtures.row;
 import static org.peerlog.store.rocks.Fixtures.write;
 
 import java.io.IOException;
@@ -36,7 +34,7 @@ import org.peerlog.store.Write;
 import org.peerlog.store.rocks.database.StoreFolder;
 
 /**
- * A crash is a copy of a store's files while they are open. Each version adds its own fact, so a
+ * A crash is a copy of a store's files while they are open. Each version adds its own facts, so a
  * state shows if it has a hole.
  */
 class CrashTest {
@@ -206,13 +204,20 @@ class CrashTest {
 
   private Store create(String name) {
     Store store = stores.open(live.resolve(name));
-    install(store, ".decl n(version: int).");
+    install(store, ".decl n(version: text).");
     return store;
   }
 
-  /** Each in a bucket of its own, since the rewrite of a shared one would paper over a hole. */
   private static Write next(Store store) {
-    return add("n", row(100 * (store.lastVersion() + 1)));
+    return add("n", textsOf(store.lastVersion() + 1).map(Fixtures::row).toList());
+  }
+
+  /**
+   * One for each column family. Each has a bucket of its own, since the rewrite of a shared one
+   * would paper over a hole.
+   */
+  private static Stream<String> textsOf(long version) {
+    return Stream.of(version + " is short", version + " is long".repeat(40));
   }
 
   private static void grow(Store store, long version) {
@@ -226,7 +231,12 @@ class CrashTest {
     long version = store.lastVersion();
     if (version > 0) {
       assertThat(read(latest(store), "n"))
-          .isEqualTo(LongStream.rangeClosed(2, version).mapToObj(n -> fact(100 * n)).toList());
+          .containsExactlyInAnyOrderElementsOf(
+              LongStream.rangeClosed(2, version)
+                  .boxed()
+                  .flatMap(CrashTest::textsOf)
+                  .map(Fixtures::fact)
+                  .toList());
     }
     return version;
   }

@@ -63,6 +63,9 @@ public final class Tuning implements AutoCloseable {
             // Power loss may tear the last record. Damage further back looks like an old disk,
             // which a copy finds out when it meets its partner.
             .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+            // Or else a manifest that lost its end could keep one column family's table and
+            // forget another's, and the store would open with half of some writes.
+            .setAtomicFlush(true)
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 4))
             .setMaxFileOpeningThreads(1)
             .setAllowFAllocate(false)
