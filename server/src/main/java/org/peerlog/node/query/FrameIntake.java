@@ -12,17 +12,28 @@ import java.util.function.LongSupplier;
  * worker takes them in rounds, between which it runs queries.
  *
  * <p>Invariant: one node's events keep their order, and get about {@link #ROUND_NANOS} of a round.
- * So a node that floods this one delays only its own frames, until the quota drops its link.
+ * So a node that floods this one delays only its own frames. While a node's events have cost
+ * little, they may take as long as the last round did, so that they don't pile up behind long
+ * turns.
  */
 final class FrameIntake<T> {
   static final long ROUND_NANOS = 1_000_000;
 
   private static final int MOST_ARRIVALS_IN_A_ROUND = 1 << 16;
 
+  private static final long LITTLE_NANOS = 100 * ROUND_NANOS;
+
+  private static final class Sender<T> {
+    final Queue<T> events = new ArrayDeque<>(2);
+
+    /** Since it last had none waiting. */
+    long spentNanos;
+  }
+
   private record Arrival<T>(int node, T event) {}
 
   private final Queue<Arrival<T>> arrivals = new ConcurrentLinkedQueue<>();
-  private final Int2ObjectLinkedOpenHashMap<Queue<T>> byNode = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<Sender<T>> byNode = new Int2ObjectLinkedOpenHashMap<>();
   private final LongSupplier nanoClock;
 
   FrameIntake(LongSupplier nanoClock) {
@@ -37,21 +48,27 @@ final class FrameIntake<T> {
     return byNode.isEmpty() && arrivals.isEmpty();
   }
 
-  void takeRound(Consumer<T> handler) {
+  /**
+   * @param lastRoundNanos with the work that followed it; 0 if the worker has been idle since
+   */
+  void takeRound(long lastRoundNanos, Consumer<T> handler) {
     for (int i = 0;
         i < MOST_ARRIVALS_IN_A_ROUND && arrivals.poll() instanceof Arrival<T> next;
         i++) {
-      byNode.computeIfAbsent(next.node, _ -> new ArrayDeque<>(2)).add(next.event);
+      byNode.computeIfAbsent(next.node, _ -> new Sender<>()).events.add(next.event);
     }
     for (int nodes = byNode.size(); nodes > 0; nodes--) {
       int node = byNode.firstIntKey();
-      Queue<T> events = byNode.removeFirst();
+      Sender<T> sender = byNode.removeFirst();
+      long allowed =
+          Math.max(ROUND_NANOS, Math.min(lastRoundNanos, LITTLE_NANOS - sender.spentNanos));
       long start = nanoClock.getAsLong();
       do {
-        handler.accept(events.remove());
-      } while (!events.isEmpty() && nanoClock.getAsLong() - start < ROUND_NANOS);
-      if (!events.isEmpty()) {
-        byNode.put(node, events);
+        handler.accept(sender.events.remove());
+      } while (!sender.events.isEmpty() && nanoClock.getAsLong() - start < allowed);
+      if (!sender.events.isEmpty()) {
+        sender.spentNanos += nanoClock.getAsLong() - start;
+        byNode.put(node, sender);
       }
     }
   }

@@ -46,6 +46,7 @@ final class Worker implements EngineHost, Jobs.Job {
   private final Jobs.Waker waker;
   private volatile boolean running = true;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
+  private long lastRoundNanos;
   private long nextTick = System.nanoTime();
 
   private volatile boolean isTicking;
@@ -105,7 +106,7 @@ final class Worker implements EngineHost, Jobs.Job {
   void stop() {
     running = false;
     synchronized (this) {
-      events.takeRound(_ -> {});
+      events.takeRound(0, _ -> {});
     }
   }
 
@@ -128,7 +129,7 @@ final class Worker implements EngineHost, Jobs.Job {
     monitor.beginTurn(nowMillis());
     do {
       long began = now;
-      events.takeRound(this::guarded);
+      events.takeRound(lastRoundNanos, this::guarded);
       now = System.nanoTime();
       long worksUntil = now + (now - began) / Engine.EVENT_TIME_PER_WORK;
       do {
@@ -143,6 +144,7 @@ final class Worker implements EngineHost, Jobs.Job {
         }
       }
       isIdle = !engine.hasWork() && events.isEmpty();
+      lastRoundNanos = isIdle ? 0 : now - began;
     } while (!isIdle && now - start < TURN_NANOS);
     links.flush();
     monitor.endTurn(nowMillis());

@@ -15,12 +15,25 @@ class FrameIntakeTest {
     IntStream.range(0, 1000).forEach(n -> intake.add(1, n));
     intake.add(2, -1);
 
-    intake.takeRound(taken::add);
+    intake.takeRound(0, taken::add);
     assertThat(taken).hasSize(11).endsWith(-1);
 
     while (!intake.isEmpty()) {
-      intake.takeRound(taken::add);
+      intake.takeRound(0, taken::add);
     }
     assertThat(taken).filteredOn(n -> n >= 0).hasSize(1000).isSorted();
+  }
+
+  @Test
+  void afterALongRoundAFewFramesAllGetTheirTurnButAFloodGainsNothing() {
+    List<Integer> taken = new ArrayList<>();
+    var intake = new FrameIntake<Integer>(() -> taken.size() * FrameIntake.ROUND_NANOS);
+    IntStream.range(0, 1000).forEach(n -> intake.add(1, n));
+    intake.takeRound(Long.MAX_VALUE, taken::add);
+    assertThat(taken).hasSize(100);
+
+    IntStream.range(0, 20).forEach(_ -> intake.add(2, -1));
+    intake.takeRound(50 * FrameIntake.ROUND_NANOS, taken::add);
+    assertThat(taken).hasSize(121).filteredOn(n -> n < 0).hasSize(20);
   }
 }
