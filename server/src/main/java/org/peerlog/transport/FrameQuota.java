@@ -59,6 +59,11 @@ public final class FrameQuota {
       }
     }
 
+    /** Whether so much is held for the node that it should be slowed before it loses its link. */
+    public boolean isFilling() {
+      return heldBytes.get() > freeBytes.get() / 4;
+    }
+
     public void release(long bytes) {
       heldBytes.addAndGet(-bytes);
       freeBytes.addAndGet(bytes);

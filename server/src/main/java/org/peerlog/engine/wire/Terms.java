@@ -79,6 +79,7 @@ public record Terms(
     long allowedMillis = in.getVarint();
     Date today = readDate(in);
     int flags = in.getInt(AS_WRITTEN | NO_RELAY);
+    int pins = in.getCount();
     var terms =
         new Terms(
             nonce,
@@ -86,10 +87,10 @@ public record Terms(
             token,
             allowedMillis,
             today,
-            new Int2ObjectOpenHashMap<>(0),
+            new Int2ObjectOpenHashMap<>(pins),
             (flags & AS_WRITTEN) != 0,
             (flags & NO_RELAY) == 0);
-    for (int left = in.getCount(); left > 0; left--) {
+    for (int left = pins; left > 0; left--) {
       terms.pins.put(
           in.getInt(),
           switch (in.getInt(2)) {

@@ -1,7 +1,10 @@
 package org.peerlog.transport.netty;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelConfig;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.netty.handshake.Candidate;
 import org.peerlog.transport.netty.handshake.Gossip;
@@ -19,7 +22,10 @@ final class Session implements Connection.Owner, IoThread.Watched {
   /** After this many, other links and the sockets get a turn. */
   private static final int WRITES_IN_A_TURN = 4;
 
+  private static final long PAUSE_NANOS = Duration.ofMillis(10).toNanos();
+
   private final Link link;
+  private final FrameQuota.Share share;
   private final LaneLinks lane;
   private final Candidate chosen;
   private final Connection connection;
@@ -33,6 +39,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
   Session(Link link, LaneLinks lane, Candidate chosen, SendQueue sendQueue, AtomicBoolean probed) {
     this.link = link;
     this.lane = lane;
+    this.share = lane.quota().of(link.node());
     this.chosen = chosen;
     this.connection = chosen.connection();
     this.sendQueue = sendQueue;
@@ -47,7 +54,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
 
   void begin() {
     connection.allowFrames(lane.lane().mostFrameBytes());
-    connection.chargeTo(lane.quota().of(link.node()));
+    connection.chargeTo(share);
     connection.adopt(this);
     if (lane.lane() == Lane.QUERY) {
       send(link.sealKeys().issue());
@@ -117,6 +124,13 @@ final class Session implements Connection.Owner, IoThread.Watched {
     lane.metrics().bytesReceived().increment(bytes);
     if (liveness.heard(bytes, thread.now())) {
       send(Frame.READING);
+    }
+    // A flood is held back by TCP, and not decrypted only to be dropped. Reading never stops for
+    // long, since the other end may be waiting for us in the same way.
+    ChannelConfig socket = connection.channel().config();
+    if (lane.lane() != Lane.REPLICATION && share.isFilling() && socket.isAutoRead()) {
+      socket.setAutoRead(false);
+      thread.after(PAUSE_NANOS, () -> socket.setAutoRead(true));
     }
   }
 
