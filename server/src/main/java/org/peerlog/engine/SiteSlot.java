@@ -48,7 +48,9 @@ final class SiteSlot {
    */
   TimerQueue.@Nullable Timer reminder;
 
-  /** The site has work, but gets no turn until a congested link has drained. */
+  /**
+   * The site has work, but gets no turn until a congested link has drained, or a pause has ended.
+   */
   boolean isHeldBack;
 
   boolean isQueued;
