@@ -203,6 +203,15 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   @Override
   public void received(int from, byte[] frame) {
+    Runnable release = links.quota().of(from).hold(frame);
+    later( // A long list takes too long to read on a link's thread.
+        () -> {
+          release.run();
+          read(from, frame);
+        });
+  }
+
+  private void read(int from, byte[] frame) {
     KeyringMessage message;
     try {
       message = KeyringMessage.decode(frame);
@@ -216,12 +225,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       LOG.warn("node {} sent tokens for a peer whose other copy it does not hold", from);
       return;
     }
-    Runnable release = links.quota().of(from).hold(frame);
-    later(
-        () -> {
-          release.run();
-          take(exchange, peer, message);
-        });
+    take(exchange, peer, message);
   }
 
   @Override
