@@ -29,6 +29,9 @@ final class RunQueue {
   /** A heavy asker's frames take about as long again, and that time is charged to no lane. */
   private static final int HEAVY_PRICE = 4;
 
+  /** Behind so many small sites, each new one costs its asker a millisecond at once. */
+  private static final int FLOOD_SITES = 512;
+
   /** A site is large once it has worked for this long. */
   private static final long LARGE_MILLIS = 20;
 
@@ -96,6 +99,8 @@ final class RunQueue {
 
   /** For a site that has its first work. Returns where it is counted until its first turn. */
   Backlog open(SiteSlot slot, long now) {
+    // A flood of sites must make its asker heavy before it passes for everyone's backlog.
+    usage.add(slot.asker, small.size > FLOOD_SITES ? 1 : 0, now);
     slot.openedAt = now;
     slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
     slot.backlog.arrive(now);

@@ -127,12 +127,21 @@ class RunQueueTest {
 
   @Test
   void aFloodStandsAsideOnceItsAskerIsKnownToBeHeavy() {
-    for (int query = 1; query <= 1000; query++) {
+    for (int query = 1; query <= 100; query++) {
       open(query, new Asker(1, "flood"));
     }
     open(0, AUDITOR);
     queue.countWork(next(), 400, now);
     assertThat(List.of(next().query, next().query)).contains(0L);
+  }
+
+  @Test
+  void aFloodOfSitesIsHeavyBeforeAnyHasHadATurn() {
+    for (int query = 1; query <= 1000; query++) {
+      open(query, new Asker(1, "flood"));
+    }
+    open(0, AUDITOR);
+    assertThat(next().query).isZero();
   }
 
   /** At 10 ms each. */
