@@ -4,10 +4,18 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +46,12 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
     if (name().equals("epoll")) {
       return new EpollTransport() {
         @Override
+        public EventLoopGroup eventLoopGroup(
+            int type, int count, ThreadFactory threads, int ratio) {
+          return new ShortQuantumLoops(count, threads, ioHandlerFactory());
+        }
+
+        @Override
         public void configure(TcpConfig config, boolean isDomainSocket, ServerBootstrap server) {
           super.configure(config, isDomainSocket, server);
           intercept(server);
@@ -46,11 +60,39 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
     }
     return new NioTransport() {
       @Override
+      public EventLoopGroup eventLoopGroup(int type, int count, ThreadFactory threads, int ratio) {
+        return new ShortQuantumLoops(count, threads, ioHandlerFactory());
+      }
+
+      @Override
       public void configure(TcpConfig config, boolean isDomainSocket, ServerBootstrap server) {
         super.configure(config, isDomainSocket, server);
         intercept(server);
       }
     };
+  }
+
+  /**
+   * Netty's loops run tasks for up to a second before they look at their sockets. In a flood of
+   * connections, a client could then lose its own before its request had been read.
+   */
+  private static final class ShortQuantumLoops extends MultiThreadIoEventLoopGroup {
+    private static final long TASK_QUANTUM_MILLIS = 2;
+
+    ShortQuantumLoops(int count, ThreadFactory threads, IoHandlerFactory handlers) {
+      super(count, threads, handlers);
+    }
+
+    @Override
+    protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
+      return new SingleThreadIoEventLoop(
+          this,
+          executor,
+          handlers,
+          Integer.MAX_VALUE,
+          RejectedExecutionHandlers.reject(),
+          TASK_QUANTUM_MILLIS);
+    }
   }
 
   private void intercept(ServerBootstrap server) {
