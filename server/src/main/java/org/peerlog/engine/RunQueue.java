@@ -250,14 +250,15 @@ final class RunQueue {
   }
 
   /**
-   * When memory is short, whatever a heavy token allocates pauses everyone in the collector. So
-   * while others are about, it gets no more than its share even if the worker would be idle.
+   * When memory is short, whatever a token that holds much of it allocates pauses everyone in the
+   * collector. So while others are about, it gets no more than its share even if the worker would
+   * be idle.
    */
   private boolean isPaced(SiteSlot slot, long now) {
     if (slot.memory == null || !slot.memory.isMemoryShort()) {
       return false;
     }
-    boolean isModest = usage.of(slot.asker, now) < HEAVY_MILLIS;
+    boolean isModest = !slot.memory.isOfLargeHolder();
     sharedUntil = isModest ? now + SHARED_MILLIS : sharedUntil;
     return !isModest && now < sharedUntil;
   }
