@@ -52,11 +52,6 @@ final class RunQueue {
   /** Among no more heavy tokens than this, the least served does not wait for long. */
   private static final int FEW_TOKENS = 8;
 
-  /** For this long after a modest token's turn, another such turn is expected. */
-  private static final long SHARED_MILLIS = 500;
-
-  private static final long MOST_PAUSE_MILLIS = 2000;
-
   private static final Comparator<SiteSlot> ORDER =
       Comparator.<SiteSlot>comparingLong(slot -> slot.dueAt)
           .thenComparingLong(slot -> slot.arrival);
@@ -90,8 +85,6 @@ final class RunQueue {
   private long arrivals;
   private long turns;
   private int closedSlots;
-  private long pacedUntil = Long.MIN_VALUE;
-  private long sharedUntil = Long.MIN_VALUE;
 
   RunQueue(long heavyMillis) {
     this.heavyMillis = heavyMillis;
@@ -232,35 +225,12 @@ final class RunQueue {
     slot.add(new Load(0, millis));
     slot.workedMillis += millis;
     usage.add(slot.asker, millis, now);
-    if (isPaced(slot, now)) {
-      pacedUntil =
-          Math.min(Math.max(pacedUntil, now) + (1 + HEAVY_PRICE) * millis, now + MOST_PAUSE_MILLIS);
-    }
     if (slot.lane != null) {
       // The turn that shows an asker to be heavy is not held against the modest ones.
       Lane payer = millis > 0 && isHeavy(slot, now) ? heavy : slot.lane;
       boolean isBehind = payer == large && now - slot.openedAt > BEHIND_MILLIS;
       payer.charged += (isBehind ? 1 : BEHIND_DISCOUNT * payer.price) * millis;
     }
-  }
-
-  /** When a site that has just had a turn may have another. */
-  long nextTurnAt(SiteSlot slot, long now) {
-    return isPaced(slot, now) ? pacedUntil : now;
-  }
-
-  /**
-   * When memory is short, whatever a token that holds much of it allocates pauses everyone in the
-   * collector. So while others are about, it gets no more than its share even if the worker would
-   * be idle.
-   */
-  private boolean isPaced(SiteSlot slot, long now) {
-    if (slot.memory == null || !slot.memory.isMemoryShort()) {
-      return false;
-    }
-    boolean isModest = !slot.memory.isOfLargeHolder();
-    sharedUntil = isModest ? now + SHARED_MILLIS : sharedUntil;
-    return !isModest && now < sharedUntil;
   }
 
   boolean isEmpty() {

@@ -48,9 +48,7 @@ final class SiteSlot {
    */
   TimerQueue.@Nullable Timer reminder;
 
-  /**
-   * The site has work, but gets no turn until a congested link has drained, or a pause has ended.
-   */
+  /** The site has work, but gets no turn until a congested link has drained. */
   boolean isHeldBack;
 
   boolean isQueued;

@@ -288,12 +288,7 @@ final class Sites {
     long millis = host.nowMillis() - now;
     runQueue.countWork(slot, millis, now);
     if (slot.site != null && site.hasWork()) {
-      long nextTurnAt = runQueue.nextTurnAt(slot, now + millis);
-      if (nextTurnAt > now + millis) {
-        holdBack(slot, nextTurnAt);
-      } else {
-        continueUnlessCongested(slot);
-      }
+      continueUnlessCongested(slot);
     }
   }
 
@@ -480,17 +475,14 @@ final class Sites {
     if (slot.site == null) {
       return;
     }
-    if (slot.site.usedLinks().intStream().anyMatch(host.links()::isCongested)) {
-      holdBack(slot, host.nowMillis() + CONGESTION_RETRY_MILLIS);
+    slot.isHeldBack = slot.site.usedLinks().intStream().anyMatch(host.links()::isCongested);
+    if (slot.isHeldBack) {
+      timers
+          .newTimer(() -> continueUnlessCongested(slot))
+          .runNoLaterThan(host.nowMillis() + CONGESTION_RETRY_MILLIS);
     } else {
-      slot.isHeldBack = false;
       schedule(slot);
     }
-  }
-
-  private void holdBack(SiteSlot slot, long until) {
-    slot.isHeldBack = true;
-    timers.newTimer(() -> continueUnlessCongested(slot)).runNoLaterThan(until);
   }
 
   /** The origin watches its own links, so it is told only of those between two other nodes. */

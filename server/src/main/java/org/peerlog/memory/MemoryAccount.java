@@ -115,11 +115,6 @@ public final class MemoryAccount implements AutoCloseable {
     return budget.heldBytes() > budget.limitBytes() / 2;
   }
 
-  /** Whether its asker holds over an eighth of the node's memory, in all accounts. */
-  public boolean isOfLargeHolder() {
-    return budget.heldBy(asker) > budget.limitBytes() / 8;
-  }
-
   /** Whether it holds so much that what can spill to disk should begin to. */
   public boolean shouldSpill() {
     return taken > budget.limitBytes() / SPILL_DIVISOR / (isMemoryShort() ? SPILL_DIVISOR : 1);

@@ -104,10 +104,6 @@ public final class MemoryBudget {
     }
   }
 
-  synchronized long heldBy(Asker asker) {
-    return held.of(asker);
-  }
-
   /** How far ahead of need an account takes bytes. */
   long stepBytes(MemoryAccount account) {
     return Math.clamp(account.taken / 16, smallestStepBytes, LARGEST_STEP_BYTES);
