@@ -225,11 +225,10 @@ final class RunQueue {
     slot.add(new Load(0, millis));
     slot.workedMillis += millis;
     usage.add(slot.asker, millis, now);
-    if (slot.lane != null) {
-      // The turn that shows an asker to be heavy is not held against the modest ones.
-      Lane payer = millis > 0 && isHeavy(slot, now) ? heavy : slot.lane;
-      boolean isBehind = payer == large && now - slot.openedAt > BEHIND_MILLIS;
-      payer.charged += (isBehind ? 1 : BEHIND_DISCOUNT * payer.price) * millis;
+    // A turn that is enough to make its asker heavy is not held against the others in its lane.
+    if (slot.lane != null && (slot.lane == heavy || millis < heavyMillis)) {
+      boolean isBehind = slot.lane == large && now - slot.openedAt > BEHIND_MILLIS;
+      slot.lane.charged += (isBehind ? 1 : BEHIND_DISCOUNT * slot.lane.price) * millis;
     }
   }
 
