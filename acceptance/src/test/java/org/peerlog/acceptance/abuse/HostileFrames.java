@@ -20,6 +20,8 @@ import org.peerlog.access.HostileKeyringFrames;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.path.Call;
+import org.peerlog.engine.path.HostileWalkFrames;
 import org.peerlog.engine.wire.BatchWriter;
 import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.CallHeader;
@@ -54,6 +56,8 @@ final class HostileFrames {
 
   private static final int MOST_DEADLINE_MILLIS = 10_000;
 
+  private static final Date TODAY = Date.of(LocalDate.of(2027, 1, 1));
+
   static final SequencedMap<String, Function<HostileFrames, Volley>> KINDS = new LinkedHashMap<>();
 
   static {
@@ -65,6 +69,7 @@ final class HostileFrames {
     KINDS.put("member-control", HostileFrames::control);
     KINDS.put("member-replication", HostileFrames::replication);
     KINDS.put("member-tokens", HostileFrames::tokens);
+    KINDS.put("member-walks", HostileFrames::walks);
   }
 
   /** Any number of frames for one link. */
@@ -213,6 +218,19 @@ final class HostileFrames {
         });
   }
 
+  /** Walks from parts of the product that is being audited. */
+  private Volley walks() {
+    Peer callee = peer(sizes.pick(Target.PEERS));
+    var goal = new Goal("source", new Adornment(new byte[] {Adornment.BOUND, 0, 1}), Evidence.NONE);
+    List<Call> calls =
+        random
+            .ints(sizes.size(1, 10_000), 0, Target.PARTS)
+            .mapToObj(part -> new Call(callee.id(), goal, Row.of(Value.of("P" + part))))
+            .toList();
+    return queryVolley(
+        callee.primary(), () -> HostileWalkFrames.visits(origin.id(), calls, TODAY, random));
+  }
+
   private Volley replication() {
     Peer shared = peer(sizes.pick(Target.ON_HOSTILE_NODE));
     int node = shared.partnerOf(folder.id());
@@ -266,8 +284,7 @@ final class HostileFrames {
     for (int peer = 0; peer < pins; peer++) {
       pinned.put(peer, new Pin.Latest());
     }
-    Date today = Date.of(LocalDate.of(2027, 1, 1));
-    return new Terms(1, route, token, MOST_DEADLINE_MILLIS, today, pinned, false, true).encode();
+    return new Terms(1, route, token, MOST_DEADLINE_MILLIS, TODAY, pinned, false, true).encode();
   }
 
   private byte[] report(int consumed, int produced, List<Message.Failure> failures, int batch) {

@@ -1,0 +1,23 @@
+package org.peerlog.engine.path;
+
+import java.util.List;
+import java.util.Random;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Date;
+
+/** Frames for the fuzzer's hostile member. It is in this package because their classes are. */
+public final class HostileWalkFrames {
+  private HostileWalkFrames() {}
+
+  /** Each call is visited at any depth, by a new walk or a new mapping. */
+  public static Message visits(int caller, List<Call> calls, Date today, Random random) {
+    var out = new ByteWriter(256);
+    for (Call call : calls) {
+      Long callerId = random.nextBoolean() ? random.nextLong() : null;
+      new WalkStep.Visit(caller, call, today, random.nextInt(64), random.nextLong(), callerId)
+          .writeTo(out);
+    }
+    return new Message.Walk(out.toArray());
+  }
+}
