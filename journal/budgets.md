@@ -100,8 +100,6 @@ Lookups are now charged for their keys (2154c47). `--only wide-call --seconds 45
 
 ## Still open
 
-- All the versions of one very large fact that a scan needs are read at once, outside any account.
-- Ordered and CSV answers keep a copy of a long text for each row, so they meet `limit` sooner.
-- Each copy keeps up to eight earlier programs parsed, with their plans, outside any account.
-- In the failed run, the node that survived had 3.2 GiB resident beside its heap of 512 MiB. We did not find out what held it.
+[Limits on sizes](size-limits.md) came next. That entry has the later runs, and a likely cause for the 3.2 GiB that the failed run's surviving node had resident.
+
 - Nothing limits the rate of cheap requests, which share the HTTP threads.
