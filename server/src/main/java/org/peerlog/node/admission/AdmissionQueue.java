@@ -44,12 +44,14 @@ final class AdmissionQueue {
   /** An overload is noticed about this long after it has ceased to be a burst. */
   private static final long NOTICE_MILLIS = 100;
 
-  /** For this long after its start, a node's code is being compiled and its links dialled. */
+  /**
+   * A node's code is compiled, and its links are dialled, by its first queries. Until it has had
+   * queries for this long, that looks like their own work. Idle time does not count.
+   */
   private static final long COLD_MILLIS = 60_000;
 
   private final Forecast forecast;
   private final int firstWindow;
-  private final long coldUntil;
   private final Map<Asker, Window> windows = new HashMap<>();
   private final Map<Ticket, Window> running = new LinkedHashMap<>();
 
@@ -58,6 +60,7 @@ final class AdmissionQueue {
 
   private long tickedAt;
   private long sites;
+  private long usedMillis;
   private long cheapUntil = Long.MIN_VALUE;
 
   /**
@@ -66,7 +69,6 @@ final class AdmissionQueue {
   AdmissionQueue(Forecast forecast, int firstWindow, long now) {
     this.forecast = forecast;
     this.firstWindow = firstWindow;
-    coldUntil = now + COLD_MILLIS;
     tickedAt = now;
   }
 
@@ -130,6 +132,7 @@ final class AdmissionQueue {
     sites = sitesNow;
     long millis = now - tickedAt;
     tickedAt = now;
+    usedMillis += sites > 0 ? Math.min(millis, TICK_MILLIS) : 0; // An idle node does not tick.
     windows.values().forEach(window -> window.pass(millis, now));
     List.copyOf(running.keySet()).forEach(ticket -> review(ticket, now));
     waiting.removeIf(ticket -> givesUp(ticket, now));
@@ -145,12 +148,13 @@ final class AdmissionQueue {
     if (ticket.isConfirmed) {
       return;
     }
+    boolean isCold = usedMillis < COLD_MILLIS;
     // A query that is slow in itself must get a verdict that says so: asking again would not help.
     boolean isHeldUp =
         ticket.wasWarned
             || ticket.lostMillis(now) > (now - ticket.arrivedAt) / 3
             || forecast.millis(now) > 0
-            || (now < coldUntil && sites >= FEW_SITES);
+            || (isCold && sites >= FEW_SITES);
     boolean isDue = ticket.deadline - now <= TICK_MILLIS;
     ticket.isAlone &= sites <= running.size() && running.size() <= 2;
     boolean isExcess =
@@ -158,9 +162,7 @@ final class AdmissionQueue {
     if ((isDue && isHeldUp) || isExcess) {
       withdraw(ticket);
     } else if (isDue
-        || (!isHeldUp
-            && waiting.size() == 0
-            && ticket.isUnlikelyToBeQueued(now < coldUntil, now))) {
+        || (!isHeldUp && waiting.size() == 0 && ticket.isUnlikelyToBeQueued(isCold, now))) {
       ticket.isConfirmed = true;
       ticket.decision.confirm();
     }

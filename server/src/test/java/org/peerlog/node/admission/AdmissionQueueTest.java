@@ -24,7 +24,7 @@ class AdmissionQueueTest {
 
   private final SplittableRandom ids = new SplittableRandom(2);
   private final Forecast forecast = new Forecast(0);
-  private final AdmissionQueue admissionQueue = new AdmissionQueue(forecast, 4, -60_000);
+  private AdmissionQueue admissionQueue = startedAMinuteAgo(/* sites= */ 1);
   private final List<Client> clients = new ArrayList<>();
   private final List<Client> running = new ArrayList<>();
   private long now;
@@ -264,6 +264,15 @@ class AdmissionQueueTest {
     assertThat(client.refusals).isZero();
   }
 
+  /** Compiling counts as the query's own work, however long ago the node started. */
+  @Test
+  void butNotOnANodeThatHasBeenIdleSinceItStarted() {
+    admissionQueue = startedAMinuteAgo(/* sites= */ 0);
+    Client client = run(100, 0.1);
+    assertThat(client.confirmations).isZero();
+    assertThat(client.refusals).isOne();
+  }
+
   @Test
   void aQueryThatHearsNothingIsLeftToNameThePeerThatFailed() {
     Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
@@ -290,6 +299,14 @@ class AdmissionQueueTest {
       }
     }
     assertThat(clients).allMatch(client -> client.refusals == 0);
+  }
+
+  private AdmissionQueue startedAMinuteAgo(int sites) {
+    var started = new AdmissionQueue(forecast, 4, -60_000);
+    for (long at = -60_000; at <= 0; at += 25) {
+      started.tick(sites, at);
+    }
+    return started;
   }
 
   /**
