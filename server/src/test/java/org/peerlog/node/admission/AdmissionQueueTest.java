@@ -131,6 +131,7 @@ class AdmissionQueueTest {
         .filteredOn(Client::wasAdmitted)
         .isNotEmpty()
         .allMatch(client -> client.endsAt <= client.deadline);
+    assertThat(clients).allMatch(client -> client.wasServed() || client.wasRefusedPromptly());
   }
 
   @Test
