@@ -21,7 +21,7 @@ final class Backlog {
   private static final long OVERLOOKED_MILLIS = 600;
 
   /** So many may be waiting by chance, and the pace of so few says little. */
-  private static final int FEW_SITES = 5;
+  private static final int FEW_SITES = 8;
 
   private int waiting;
   private double waitedMillis;

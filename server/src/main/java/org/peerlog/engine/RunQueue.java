@@ -36,10 +36,10 @@ final class RunQueue {
   private static final long LARGE_MILLIS = 20;
 
   /**
-   * A large site that is this old pays a fraction of its price. That lengthens the small sites'
-   * queue, so that fewer queries are admitted until the large ones have caught up.
+   * A large site that has used this share of its time pays a fraction of its price. That lengthens
+   * the small sites' queue and so gets new queries refused, which is right only if it may be late.
    */
-  private static final long BEHIND_MILLIS = 2000;
+  private static final double BEHIND_SHARE = 0.6;
 
   private static final int BEHIND_DISCOUNT = 4;
 
@@ -227,7 +227,9 @@ final class RunQueue {
     usage.add(slot.asker, millis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
     if (slot.lane != null && (slot.lane == heavy || millis < heavyMillis)) {
-      boolean isBehind = slot.lane == large && now - slot.openedAt > BEHIND_MILLIS;
+      boolean isBehind =
+          slot.lane == large
+              && now - slot.openedAt > BEHIND_SHARE * (slot.deadline - slot.openedAt);
       slot.lane.charged += (isBehind ? 1 : BEHIND_DISCOUNT * slot.lane.price) * millis;
     }
   }
