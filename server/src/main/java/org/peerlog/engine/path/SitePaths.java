@@ -72,7 +72,7 @@ public final class SitePaths {
     }
     Row binding = view.wrap(row).keepFirst(header.goal().adornment().given());
     var call = new Call(callee, header.goal(), binding);
-    if (hints.find(call) instanceof Link link) {
+    if (hints.find(call) instanceof Link link && takesPart(callee)) {
       return arrives(new Arrival(header, tag, link.id())) && link.hasPath() ? link.path() : null;
     }
     if (isDeep
@@ -113,7 +113,7 @@ public final class SitePaths {
    */
   public int check(SubgoalId name, PeerContext peer) {
     if (!(hints.find(name) instanceof Link link
-        && hints.settings().includes(peer.peer())
+        && takesPart(peer.id())
         && TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
       return 0;
     }
@@ -180,6 +180,11 @@ public final class SitePaths {
     frames.forEach((node, steps) -> sink.send(node, new Message.Walk(steps.toArray())));
     hints.counter(Hints.Event.FRAMES).add(frames.size());
     unhinted.clear();
+  }
+
+  /** A peer may have opted out since its links were saved. */
+  private boolean takesPart(int peerId) {
+    return directory.peer(peerId) instanceof Peer peer && hints.settings().includes(peer);
   }
 
   private boolean arrives(Arrival arrival) {

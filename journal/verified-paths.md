@@ -1,0 +1,106 @@
+# Verified paths
+
+## The problem
+
+At 40 ms between members the audit's p99 was 2.6 s on 100 machines, against a goal of 1 s. About half of the audits meet a supply loop, which is 30 to 60
+tail calls, one after another. Without its loops, the Keelworks graph needs 10 hops at p99. The [relay](relay-rounds.md) can't help, since a chain has nothing to merge.
+
+Remembering the answers below a loop would copy other members' facts, and would be stale after any write. So we remember only *where the chain went*, and have each query
+confirm it.
+
+## How a query uses a path
+
+A subgoal on a long chain is a **link**. Its peer gives it an id, which is a keyed hash. The link's **successors** are its tail calls to other links, each with the id that the
+callee itself gave. Its **path** is the ids of up to 256 links beyond it.
+
+1. **Hint.** A call reaches a link, and is evaluated as ever. The site also sends the path to the call's return address, whose site reports it to the origin.
+2. **Check.** In the relay's next round the origin asks every link on the path which successors it calls now. The link pins its peer, expands the subgoal, and replies with ids.
+3. **Start.** The origin follows the replies from the link that was really called. It makes their versions the query's, and tells the site of the return address, which calls all those
+   links by id. When that site is the origin's own, as in the audit, the starts leave with the next round.
+
+A start is a call that the chain would have made anyway, and the later real call is dropped as a repeat. So the answer rests on one thing besides the checks: that a
+successor's id stands for that subgoal. That came from the successor's own primary, and no write can make it untrue. The path is only a list of whom to ask.
+
+| trap | what we do |
+|---|---|
+| A peer on a stale path learns a tag, and can then [add rows](lying-member.md) | A check has no tag and no return address. Only a start has |
+| The check and the start read different versions | A check pins the snapshot that a later call uses |
+| A row leaves before the version that led to it is known, and failover reads another | The origin adopts each reply's version before it starts what lies beyond |
+| A peer that was only checked is in the verdict, or is blamed | Its pin is not reported, checks are outside the ledger, and its faults are ignored until a call reaches it |
+| A start brings back a continuation that the chain would have dropped | Only a relation that is exported to all and joins no other peer's answers can be a link. Each check tests that again |
+| The origin learns the tag of another peer's call | The return address's own site makes the starts, at the cost of one more round trip if it is not the origin's |
+| Failover uses the other copy | Only the primary makes ids, and it copies each link to the replica |
+
+## How paths are learnt
+
+Queries alone teach too slowly: in a model of full size, 7% of audits still met an unknown loop after ten minutes. So there is one mechanism with two triggers.
+
+- A **walk** follows all the tail calls below one subgoal, with no answers and no return address. It follows all, since on a loop that carries sub-assemblies a random walk falls off
+  at once. The mean walk makes about ten visits. It stops at a link.
+- A walk that is 12 hops deep becomes a **mapping**, and a query that is 20 hops deep asks for one. In a mapping each subgoal replies to its callers with what lies beyond it, so
+  the paths grow backwards along the chain, and twice round a loop. Subgoals with fewer than four hops below them are left out.
+- Once a walk has brought a goal to a peer, that peer **sweeps** it: it begins walks from a random eighth of the keys that the goal's rules look up. A loop of 30 links is then
+  missed with a chance of under 2%, before counting the walks that enter it from above. A consortium whose queries never go deep never walks.
+
+All of it runs only while the worker has no query to run. The links and the list of finished sweeps are saved in `data/paths`.
+
+## Measured
+
+`RelayBenchmark` runs the real engine on a made-up network and clock: 100 nodes, 400 peers, 20 million facts, 100 audits a second, 40 ms. Each cell is one run of 600 audits, so a p99 rests on
+six. The audits are of subjects never asked before, from streams that we had not run while tuning; the graph's seed is the one that we tuned on. Nothing is written during a run. The lossy network has 10 ms of jitter, and holds 0.5% of
+the frames for 200 ms. Cells are p50 / p90 / p99 in ms, and then the frames for an audit, those of learning included.
+
+```sh
+tools/test-java -Dstream=21 -Dsubjects=FRESH [-DnoPaths=true] [-DmanyLoops=true] \
+  org.peerlog.engine.RelayBenchmark DIR 100 100,40,0,0,200 100,40,0,0,200 100,40,10,0.5,200
+```
+
+| graph | | without paths | with |
+|---|---|---|---|
+| the main job | from cold | 394 / 1,467 / 1,755; 640 | 402 / 1,407 / 1,776; 981 |
+| | learnt | 403 / 1,479 / 1,723; 668 | **368 / 563 / 785; 531** |
+| | learnt, lossy | 776 / 2,037 / 2,661; 724 | 638 / 1,003 / 1,340; 616 |
+| [thousands of loops](workload.md) | from cold | 393 / 3,078 / 5,451; 1,220 | @1 |
+| | learnt | 406 / 3,133 / 5,352; 1,313 | **@2** |
+| | learnt, lossy | 893 / 4,442 / 6,562; 1,332 | @3 |
+
+Learning the main job's graph took 33 s, 390,000 walks, 3.7 million visits and 210,000 frames, and the fullest node held 5.9 MB. Afterwards it was 0.1% of the frames, and 1.5% on the lossy network.
+**The graph with thousands of loops misses the goals** in this model. Its slow audits are the large ones, which meet dozens of loops, so that one loop that is only partly mapped is enough.
+The model charges nothing for a walk's CPU.
+
+On real processes at 40 ms (one machine, 5 nodes, 100 peers, 2 million facts, seed 9, 10 audits and 100 writes a second, about 300 audits a run, none wrong), a minute after the first audit:
+
+| | the graph's hops at p99 | p50 / p99, ms | with `--fresh` |
+|---|---|---|---|
+| the `upstream` form under the standard rules | 59 | 176 / 387 | 174 / 320 |
+| thousands of loops, which writes break and mend | 143 | 282 / 666 | 284 / 646 |
+
+[The simulation](simulation.md#after-verified-paths) covers stale, false and hostile hints.
+
+## What we tried, and what went wrong
+
+Each is named by the subject of its commit. The figures are p99 once learnt, on the main job and on thousands of loops, with the audits that we tuned on.
+
+| mapping | p99, ms | |
+|---|---|---|
+| The node that begins it gathers the edges, and sends each link its path ("Cross long chains of tail calls by verified paths") | 711; 924 | Any member could begin one, and so write itself into an honest link's path. It would then have heard of every audit that reached that part. Mappings that met also repeated each other: 33 million visits, where 4.5 million do now |
+| Whole paths go backwards, at most 32 times for a link ("Take a link's path only from its own callees") | 824; 1,182 | In the guard's braid of 20,000 parts every link begins a mapping at once. The replies overflowed the walkers' queues, and other loops lost steps |
+| Of mappings that meet, only the greatest goes on ("Let the greatest of the mappings that meet go on alone") | 1,261; 2,004 | The queues still overflowed, and one lost step now stopped a whole loop |
+| **Only what is new goes backwards** ("Send only what is new along a mapped chain") | 787; 1,012 | Kept. The queues still overflow while the braid is mapped, and under 1% of the links are left with short paths until a deep query has them mapped again |
+
+So we gave up about 80 ms at p99 to close that leak. Some of that may be because the first design also mapped from queries of 16 hops, and the others from 20.
+
+- **Walks had no bound on their work at first.** A rule that counts upwards with two tail calls would have kept the walkers busy for ever. Each walk and mapping now has a limit at each node.
+- **A wrong guess: that paths would add traffic.** A link is visited three times, by its check, its start and the repeated real call, where it was visited once. We had planned to suppress the
+  third. But the audit's frames *fell* by a fifth, because all the loops of a large audit now share a few rounds. So we did not build that, and the answer never depends on a call being left out.
+
+Rejected by argument, with no figures:
+
+| option | why not |
+|---|---|
+| Start every link at once, and hold the rows until the edges are confirmed | It saves a round, but moves facts that the query does not need, and gives the tag to peers that it does not reach |
+| The link that is reached makes the checks itself | It spares the origin, but the origin would have only that link's word for other peers' versions |
+| A link's id is a plain hash of its subgoal | No successors would need storing, but anyone could test a guess of a binding |
+| Walks are ordinary queries with no rows | They would have ledgers, retries and blame, none of which a hint needs, and the walk's origin would hand out the paths |
+
+The cost is about 2,200 lines of the server, twice what we aimed at. Nothing became needless, since a chain that is not known is still followed hop by hop.

@@ -1,0 +1,59 @@
+package org.peerlog.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.engine.path.Call;
+import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.Link;
+import org.peerlog.engine.path.PathSettings;
+import org.peerlog.engine.wire.SubgoalId;
+import org.peerlog.plan.Adornment;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+class HintsFileTest {
+  private static final Goal SOURCE =
+      new Goal("source", new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
+  private static final Link LINK =
+      new Link(7, call(1, "wing"), Map.of(call(2, "spar"), 8L), Row.EMPTY)
+          .withPath(List.of(new SubgoalId(2, 8)));
+
+  /** Answers rest on a link's successors, so a file with one wrong bit must not be believed. */
+  @Test
+  void linksSurviveARestartUnlessTheFileIsDamaged(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("paths");
+    var hints = new Hints(PathSettings.usual(), 1);
+    var saved = new HintsFile(file, hints);
+    hints.keep(LINK);
+    saved.close();
+    assertThat(linksIn(file)).containsExactly(LINK);
+
+    byte[] whole = Files.readAllBytes(file);
+    for (int at = 0; at < whole.length; at += 7) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= 1;
+      assertThat(linksIn(Files.write(file, flipped))).isEmpty();
+      assertThat(linksIn(Files.write(file, Arrays.copyOf(whole, at)))).isEmpty();
+    }
+  }
+
+  private static List<Link> linksIn(Path file) {
+    var hints = new Hints(PathSettings.usual(), 2);
+    new HintsFile(file, hints).close();
+    return hints.links();
+  }
+
+  private static Call call(int peer, String part) {
+    return new Call(peer, SOURCE, Row.of(Value.of(part)));
+  }
+}
