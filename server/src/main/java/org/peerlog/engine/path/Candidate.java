@@ -67,9 +67,8 @@ final class Candidate {
 
   /**
    * @param reply from the primary of the peer that it is about
-   * @param tell is given what is new for each caller, and that caller's node
    */
-  void take(WalkStep.Beyond reply, ObjIntConsumer<WalkStep.Beyond> tell) {
+  void take(WalkStep.Beyond reply) {
     if (hasReplied.replace(reply.call(), true) == null) {
       return;
     }
@@ -83,6 +82,12 @@ final class Candidate {
         ids.add(link.id());
       }
     }
+  }
+
+  /**
+   * @param tell is given what is new for each caller, and that caller's node
+   */
+  void tellCallers(ObjIntConsumer<WalkStep.Beyond> tell) {
     if ((height > toldHeight || ids.size() > toldLinks) && !hasReplied.containsValue(false)) {
       callers.forEach(caller -> tell.accept(replyTo(caller, toldLinks), caller.node));
       toldHeight = height;

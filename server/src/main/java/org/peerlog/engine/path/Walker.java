@@ -2,6 +2,7 @@ package org.peerlog.engine.path;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -59,6 +60,7 @@ public final class Walker {
   private final ArrayDeque<Frame> waiting = new ArrayDeque<>();
   private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
   private final SequencedMap<Candidate, Long> settlesAt = new LinkedHashMap<>();
+  private final Set<Candidate> withNews = new LinkedHashSet<>();
   private final Map<Logged, Long> unlogged = new LinkedHashMap<>();
   private final RecentVisits recent = new RecentVisits();
 
@@ -110,6 +112,10 @@ public final class Walker {
         take(frame.sender, step);
       }
     }
+    if (waiting.isEmpty()) { // So the further behind it falls, the fewer replies it sends.
+      withNews.forEach(each -> each.tellCallers((news, node) -> forMappings.add(node, news, now)));
+      withNews.clear();
+    }
     while (fuel > 0 && sweeps.next(now) instanceof Visit first) {
       fuel -= STEP_FUEL;
       visit(context.node(), first);
@@ -138,7 +144,8 @@ public final class Walker {
       case Beyond reply -> {
         if (peerWithPrimary(reply.call().peer(), sender) != null
             && candidates.get(reply.callerId()) instanceof Candidate candidate) {
-          candidate.take(reply, (news, node) -> forMappings.add(node, news, now));
+          candidate.take(reply);
+          withNews.add(candidate);
           if (candidate.isLink()) {
             settlesAt.putLast(candidate, now + SETTLE_MILLIS);
           }
@@ -198,7 +205,9 @@ public final class Walker {
     var candidate = new Candidate(id, visit.call(), callees, few, now);
     candidates.putLast(id, candidate);
     if (candidates.size() > MOST_CANDIDATES) {
-      settlesAt.remove(candidates.pollFirstEntry().getValue());
+      Candidate oldest = candidates.pollFirstEntry().getValue();
+      settlesAt.remove(oldest);
+      withNews.remove(oldest);
     }
     callees.forEach(callee -> forward(forMappings, visit.next(callee, id)));
     if (from != null) {
