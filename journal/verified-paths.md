@@ -51,24 +51,24 @@ six. The audits are of subjects never asked before, from streams that we had not
 the frames for 200 ms. Cells are p50 / p90 / p99 in ms, and then the frames for an audit, those of learning included.
 
 ```sh
-tools/test-java -Dstream=21 -Dsubjects=FRESH [-DnoPaths=true] [-DmanyLoops=true] \
+tools/test-java -Dstream=31 -Dsubjects=FRESH [-DnoPaths=true] [-DmanyLoops=true] \
   org.peerlog.engine.RelayBenchmark DIR 100 100,40,0,0,200 100,40,0,0,200 100,40,10,0.5,200
 ```
 
 | graph | | without paths | with |
 |---|---|---|---|
-| the main job | from cold | 394 / 1,467 / 1,755; 640 | 402 / 1,407 / 1,776; 981 |
-| | learnt | 403 / 1,479 / 1,723; 668 | **368 / 563 / 785; 531** |
-| | learnt, lossy | 776 / 2,037 / 2,661; 724 | 638 / 1,003 / 1,340; 616 |
-| [thousands of loops](workload.md) | from cold | 393 / 3,078 / 5,451; 1,220 | @1 |
-| | learnt | 406 / 3,133 / 5,352; 1,313 | **@2** |
-| | learnt, lossy | 893 / 4,442 / 6,562; 1,332 | @3 |
+| the main job | from cold | 401 / 1,476 / 1,843; 653 | 388 / 1,374 / 1,818; 996 |
+| | learnt | 409 / 1,489 / 1,901; 696 | **373 / 566 / 825; 535** |
+| | learnt, lossy | 752 / 2,035 / 2,521; 680 | 636 / 1,001 / 1,368; 614 |
+| [thousands of loops](workload.md) | from cold | 412 / 3,085 / 5,658; 1,246 | 422 / 2,724 / 5,070; 2,947 |
+| | learnt | 415 / 3,165 / 5,736; 1,373 | **403 / 664 / 1,056; 631** |
+| | learnt, lossy | 820 / 4,388 / 6,200; 1,253 | 713 / 1,232 / 1,694; 744 |
 
-Learning the main job's graph took 33 s, 390,000 walks, 3.7 million visits and 210,000 frames, and the fullest node held 5.9 MB. Afterwards it was 0.1% of the frames, and 1.5% on the lossy network.
-**The graph with thousands of loops misses the goals** in this model. Its slow audits are the large ones, which meet dozens of loops, so that one loop that is only partly mapped is enough.
+Learning the main job's graph took 34 s, 390,000 walks, 4.2 million visits and 210,000 frames, and the fullest node held 5.9 MB. Afterwards it was 0.7% of the frames, and 1.3% on the lossy network.
+With thousands of loops it took 39 s, a million frames and 14 MB, and was afterwards 1.9% and 3.5%. **That graph misses both goals in this model,** which are 1 s, and 1.5 s with loss.
 The model charges nothing for a walk's CPU.
 
-On real processes at 40 ms (one machine, 5 nodes, 100 peers, 2 million facts, seed 9, 10 audits and 100 writes a second, about 300 audits a run, none wrong), a minute after the first audit:
+On real processes at 40 ms (one machine, 5 nodes, 100 peers, 2 million facts, seed 9, 10 audits and 100 writes a second, about 300 audits a run, none wrong), about a minute after the first audit, and before the last change below:
 
 | | the graph's hops at p99 | p50 / p99, ms | with `--fresh` |
 |---|---|---|---|
@@ -86,9 +86,10 @@ Each is named by the subject of its commit. The figures are p99 once learnt, on 
 | The node that begins it gathers the edges, and sends each link its path ("Cross long chains of tail calls by verified paths") | 711; 924 | Any member could begin one, and so write itself into an honest link's path. It would then have heard of every audit that reached that part. Mappings that met also repeated each other: 33 million visits, where 4.5 million do now |
 | Whole paths go backwards, at most 32 times for a link ("Take a link's path only from its own callees") | 824; 1,182 | In the guard's braid of 20,000 parts every link begins a mapping at once. The replies overflowed the walkers' queues, and other loops lost steps |
 | Of mappings that meet, only the greatest goes on ("Let the greatest of the mappings that meet go on alone") | 1,261; 2,004 | The queues still overflowed, and one lost step now stopped a whole loop |
-| **Only what is new goes backwards** ("Send only what is new along a mapped chain") | 787; 1,012 | Kept. The queues still overflow while the braid is mapped, and under 1% of the links are left with short paths until a deep query has them mapped again |
+| Only what is new goes backwards ("Send only what is new along a mapped chain") | 787; 1,012 | On audits that we had not tuned on, it gave 785 and **1,813**. Every reply caused one of its own, so the braid still filled the queues |
+| **The same, with one reply for all that have queued up** ("Answer all the replies that have queued up for a candidate") | 715; 902, on those same new audits | Kept. No queue overflows. The table above is from yet another stream |
 
-So we gave up about 80 ms at p99 to close that leak. Some of that may be because the first design also mapped from queries of 16 hops, and the others from 20.
+A step that is lost still leaves a loop partly mapped, until a walk or a deep query comes to the gap at least a minute later.
 
 - **Walks had no bound on their work at first.** A rule that counts upwards with two tail calls would have kept the walkers busy for ever. Each walk and mapping now has a limit at each node.
 - **A wrong guess: that paths would add traffic.** A link is visited three times, by its check, its start and the repeated real call, where it was visited once. We had planned to suppress the
