@@ -1,10 +1,14 @@
 package org.peerlog.acceptance.faults.check;
 
 import static java.util.Comparator.naturalOrder;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.peerlog.acceptance.faults.history.Span.seconds;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import org.peerlog.acceptance.faults.history.History;
 import org.peerlog.acceptance.faults.history.Read;
 import org.peerlog.acceptance.faults.history.Span;
@@ -64,7 +68,26 @@ public record Timings(History history) {
               seconds(fault.recovery().length())));
     }
     List<Duration> late = decided().stream().map(Timings::lateness).toList();
-    return text + "latest verdict after a deadline: " + longest(late) + "\n";
+    return text + "latest verdict after a deadline: " + longest(late) + "\n" + lateByNode();
+  }
+
+  /** Late replies come in clusters, which a few examples would not show. */
+  private String lateByNode() {
+    var text = new StringBuilder();
+    decided().stream()
+        .filter(read -> lateness(read).compareTo(AFTER_DEADLINE) > 0)
+        .collect(
+            groupingBy(
+                read ->
+                    "asked at %4d s on %s, %s"
+                        .formatted(read.span().from().toSeconds(), read.node(), read.ending()),
+                TreeMap::new,
+                mapping(Timings::lateness, toList())))
+        .forEach(
+            (group, times) ->
+                text.append(
+                    "  %s: %d, by up to %s%n".formatted(group, times.size(), longest(times))));
+    return text.toString();
   }
 
   private List<Read> affected(History.Fault fault) {
