@@ -296,3 +296,33 @@ Someone who had written none of them compared these with what they replaced.
 | `WideFaultsIT` no longer demands shared syncs around each fault, and `BadDiskIT` no longer damages the commit log. | Both mechanisms are gone. The faults, the load and the checks of promises are the same. |
 | `BadDiskIT` expects a copy with a damaged table to be rebuilt, where it expected it to stop. | Stricter. It then wipes the other copy, so every write must be in the rebuilt one. |
 | The replication simulation allows `conflict` when a damaged disk has lost its metadata, or when both copies are empty and no write was ever seen. | The first still demands a true fork, so it excuses only the new kind of damage. The second also excused a disk that was merely emptied, and now demands a store that was set aside. |
+
+## Learned paths, long facts and damaged files
+
+Again by someone who wrote none of it. The runs above could not meet the newest parts. Their loop has 32 calls and one peer in eight breaks the chain of tail calls, no fact is long, and no file
+is damaged under load. Their checker also timed only incomplete verdicts. So `tools/faults loops` was added, and the other runs keep their faults, load and seeds.
+
+| | |
+|---|---|
+| data | One loop of 96 tail calls, which one write in 50 breaks or diverts. Most writes hold a short fact and a text of 240 to 1,500 bytes, on both sides of the threshold for a long key |
+| faults | Half are new: in every copy of a killed node, one file gets a flipped bit, loses its end or is deleted, and so does `paths`; or `paths` is old; or every copy is restored from a backup that was taken under load. The rest are the usual ones |
+| also judged | `VERDICT_TIME`, for complete answers and 429s too, unless the node that was asked was paused. The run fails if no query used a path |
+
+Each row is one run, on seven shared cores, with its seed chosen beforehand.
+
+| run | faults | complete | incomplete | 429 | acknowledged writes | outcome |
+|---|---|---|---|---|---|---|
+| `--seed 71001` | 17 | 18,981 | 0 | 0 | 43,928 | passed |
+| `--seed 71002 --wide` | 12 | 6,860 | 46 | 0 | 82,526 | passed |
+| `--seed 71003 --crowd 600` | 10 | 15,068 | 3,127 | 41,596 | 23,727 | **`VERDICT_TIME` failed** for 312 of 59,791, by up to 3.0 s |
+| the same, to see which were late | 10 | 18,616 | 3,194 | 35,572 | 24,195 | **likewise,** for 344 of 57,382, by up to 2.0 s |
+
+### What was found
+
+- **A damaged manifest could leave half of a write, silently.** `CrashTest` used no long facts. Given one of each kind in every write, it failed at once: column families were flushed
+  one by one, so a manifest that ended between their records gave a store at version 10 with its short facts and none of its long ones. Its partner would have sent only later versions.
+  Flushes are now atomic. The real runs had not hit this, since they damage one random byte of one random file.
+- **A node's first second is not within its deadlines.** In the second run with a crowd, every late reply was to a request that was sent as its node began to listen. For two
+  late verdicts that we traced, the node counted 1.1 s and the client 2.1 s, so the time passed before the new JVM had read the request. It is not mended, and is in [the limits](../docs/limits.md#speed-and-size).
+- **An unrelated commit had undone three earlier ones:** the events that a sorted answer passes on, with their two tests; the strict line of one known miss; and the replication simulation's
+  narrower excuse for a disk without metadata. All three are back. That excuse is sound, but loose: one lost file excuses the rest of its run, though only for a true fork.
