@@ -19,6 +19,7 @@ import org.peerlog.http.format.QueryRequest;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.memory.Fuel;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
@@ -103,9 +104,15 @@ public final class QueryChecker {
 
   private static Attempt attempt(Call call, QueryRequest request) {
     Long version = request.asOf().get(call.peer().name().toString());
+    // An old program is parsed in one turn, and charged below. If many were parsed by turns, they
+    // would fill the memory together before any was refused, and displace queries that are running.
+    Reading reading =
+        version == null
+            ? call.copy().open(new Pin.Latest())
+            : Fuel.paidBy((_, _) -> {}, () -> call.copy().open(new Pin.AsOf(version)));
     return new Attempt(
         request,
-        switch (call.copy().open(version == null ? new Pin.Latest() : new Pin.AsOf(version))) {
+        switch (reading) {
           case Reading.Ready(Snapshot snapshot) -> {
             call.exchange().memory().reserve(snapshot.oldProgramBytes());
             yield new CheckedQuery.Sound(
