@@ -26,6 +26,7 @@ DAGOR, WeChat's overload control, is its nearest relative.
 
 ## Ten new seeds
 
+These two tables, and the figures on real processes, are from before the [later changes](#refusals-at-half-load).
 These are from the [load simulation](../docs/simulation.md#under-load), with deadlines of 10 s and overloads that begin in one step and last 30 s. For an overload, a cell gives the misses, and then goodput as a share
 of the peak. The peak is the nominal capacity, or the goodput at 1.5× if that is more. Bold cells break the bound of 0.1% missed or 90% of the peak. Other cells count the audits that were refused or late.
 
@@ -118,16 +119,73 @@ The rest were changes in a working copy, tried on seeds 1 to 9.
 
 We first guessed that the origin's caution would save the hub's time and so raise goodput. The hubs were 99% busy either way.
 
+## Refusals at half load
+
+On seed 111, with 40 nodes at half load, 35 of 500 audits were refused after the busiest node paused, and 33 of 986 at other origins beside a flood. We guessed that the pause had spoilt the measured pace.
+But 3 of 500 were refused with no fault at all. A trace of the hub showed that four very large audits arrive within five seconds on that seed. A large site that was 2 s old got four fifths of the worker,
+so first turns slowed from one in 15 ms to one in 60, and 15 waiting sites read as a backlog of 600 ms. New audits were refused to hurry large ones that had seconds to spare.
+
+Now a large site is favoured only once it has used three fifths of its time, whatever its deadline, and a `Backlog` overlooks eight waiting sites in place of five. These were tried on seeds 111 to 118:
+
+| tried | refused around the pause; beside the flood | otherwise |
+|---|---|---|
+| As it was | 35; 33 | |
+| Never favouring large sites | 1; 0 | 17 missed at 3× on seed 113 |
+| Overlooking 16 sites | 30; 22 | |
+| Tolerating twice the backlog | 40; 39 | |
+| Favouring them after 4, 5 or 6 s | 5; 25, then 1; 10, then 1; 0 | |
+| At three fifths, and tolerating half as much again | 0; 0 | up to a tenth less goodput where a link is the bottleneck |
+| **At three fifths, and overlooking eight sites** | 0; 0 | |
+
+Seeds 121 to 140 were first run after that, with 40 nodes at 40 ms with loss. The cells are as above, and the peak is always that of the new code.
+
+| seed | 121 | 122 | 123 | 124 | 125 | 126 | 127 | 128 | 129 | 130 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| the busiest node pauses | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| other origins, beside a flood | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 1.5× | 0; 100% | 0; 100% | 0; 100% | 1; 100% | 1; 100% | 0; 100% | 0; 100% | 0; 100% | 0; 100% | 0; 100% |
+| 3× | 0; 109% | 0; 98% | 0; 110% | 0; 100% | 0; 95% | 0; 93% | 1; 105% | 0; 95% | 0; 104% | 0; 106% |
+| 3×, before the change | 0; 113% | 1; 96% | 0; 110% | 0; 104% | 1; 94% | 1; 96% | 1; 112% | 0; 99% | 1; 102% | 0; 96% |
+| 10× | 0; 112% | 0; 94% | 0; 111% | 0; 107% | 0; 96% | **26; 90%** | 0; 105% | 0; 101% | 1; 100% | 0; 103% |
+| 10×, before the change | 0; 110% | 0; 102% | 0; 111% | 1; 106% | 0; 99% | **34; 84%** | 1; 107% | 1; 103% | 1; 104% | 0; 101% |
+
+| seed | 131 | 132 | 133 | 134 | 135 | 136 | 137 | 138 | 139 | 140 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| the busiest node pauses | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| other origins, beside a flood | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 1.5× | 0; 100% | 0; 100% | 0; 93% | 0; 100% | 0; 100% | 0; 100% | 0; 98% | 0; 100% | 0; 100% | 0; 100% |
+| 3× | 0; 112% | 0; 114% | 1; 101% | 0; 109% | 0; 114% | 0; 100% | 3; 104% | 2; 103% | 0; 104% | 1; 118% |
+| 10× | 0; 111% | 1; 109% | 0; 93% | 0; 107% | 0; 127% | 0; 103% | 0; 104% | 0; 97% | 0; 95% | 0; 117% |
+
+So the change costs nothing that we can see in an overload, and does not mend the sudden one: seed 126 misses as before, and seed 111 misses 19. On 111 the hub has 190 sites waiting by the time that it can refuse any,
+and needs 9 s for them. Seeds 112 and 114 now pass at 10×, but goodput on one seed moves by a tenth with any small change, so that may be chance. At 1.5×, seed 114 misses 8 of 3,149, and missed 4 before.
+We did not run the old code at half load on the new seeds, and have not run the new code on real processes.
+
+## A node that is idle stays cold
+
+On 100 real machines, 3 of the first 955 audits ended with `deadline`. All three were asked in the first 2 s of the first load, 15 minutes after the nodes had started. Compiling looks like a query's own work, and an origin
+that has finished no query has no forecast, so nothing said that load had held them up. The rule for cold nodes covers that, but it lapsed a minute after the start. Now only time in which the node has sites counts.
+
+This is the cause that we infer from the code, and the run has not been repeated. A query that works for a second among fewer than eight others is still confirmed, and a surge can then make it late.
+We also considered calling an origin cold until 48 of its queries have ended, but a small origin would then give a runaway 429 for hours.
+
+## A burst that can't fit
+
+We tried letting a node turn away a new site, even in a burst, if its queue was longer than the query's time left, or than half of it. With 2,000 audits that needed 40 s on 12 nodes, that changed nothing at all.
+No node saw so long a queue while the queries could still be refused, probably because most were waiting at their origins. A mend would have to work there.
+
+With 400 nodes, that burst also breaks the promise of a reply within a second of the deadline, on seeds 115 and 117 of 114 to 117, and before the changes above on seed 111 of 111 to 118.
+Near the deadline some nodes have turns of 1.4 to 3.6 s, with either code, and admission ticks only between turns. `LoadScenarios.burst(2000, 0.2)` at a capacity of 50 shows it.
+
 ## Known limits
 
-The first eight have tests that fail, which `-Dmisses` runs.
+The first seven have tests that fail, which `-Dmisses` runs.
 
-- On seed 111, with 40 nodes at half load, 35 of 500 audits are refused after the busiest node pauses, and 33 of 986 at other origins beside a flood under one name. Seed 112 and the seeds that we tuned on have none. We have not found why.
 - A burst is let in whatever its size, since the pace of its queue is not known until its queries have all arrived. Of 100 huge audits at once, 84 to 98 get 429 at their deadline, and so do 1,502 of 2,000 small ones that need 40 s.
 - Clients that each await their answer are refused once their queue is longer than about a second, even if all would be in time.
-- A queue in a link is seen only by frames that have waited in it, so that control oscillates, and goodput can be a quarter short.
+- A queue in a link is seen only by frames that have waited in it, so that control oscillates, and goodput can be a quarter short. At 10×, seeds 116 and 118 missed 18% and 21% of the admitted, 7 each with `deadline`.
 - A one-core origin that its own clients overload misses a few in a hundred.
-- Beside a flood at a one-core origin, others' p99 can rise by more than 300 ms, since a round of the flood's frames is sent and received in one piece.
+- Beside a flood at a one-core origin, others' p99 rose from 2.6 to 4.9 s on seed 113 and from 2.0 to 2.5 s on seed 114, since a round of the flood's frames is sent and received in one piece.
 - A member that floods under a new name for each query gets a window for each. It got from none to 18% of other origins' audits refused, though none that was admitted missed.
 - A step to 10× admits about half a second of it, which is half of a deadline of 10 s, and on some seeds that breaks the bounds. Steeper steps, shorter deadlines and new JVMs miss more.
 - A burst that takes over 0.3 s to be read is partly refused, even if it would fit. Overlooking more of a new queue mends that, and makes the last item worse.

@@ -226,6 +226,16 @@ class LoadTest {
         .check(LoadScenarios::surge, LoadTest::assertFewAreMissed);
   }
 
+  /** The cluster itself fails if a reply comes over a second after its deadline. */
+  @Test
+  @KnownMiss("Admission ticks between a worker's turns, which then last for seconds.")
+  void aBurstThatCannotFitGetsEveryReplyWithinASecondOfTheDeadline() {
+    new Setting(400, 50, Conditions.NEAR, 115, 117)
+        .check(
+            scenarios -> scenarios.burst(2000, 0.2),
+            burst -> assertThat(burst.count(Fate.LATE)).isZero());
+  }
+
   private static void assertAllOnTime(Outcome outcome) {
     assertThat(outcome.count(Fate.ON_TIME)).isEqualTo(outcome.audits().size());
   }
