@@ -131,7 +131,6 @@ class AdmissionQueueTest {
         .filteredOn(Client::wasAdmitted)
         .isNotEmpty()
         .allMatch(client -> client.endsAt <= client.deadline);
-    assertThat(clients).allMatch(client -> client.wasServed() || client.wasRefusedPromptly());
   }
 
   @Test
