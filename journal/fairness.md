@@ -37,7 +37,8 @@ Once the answer has begun, 429 can't be sent. The options were these, and the re
 | End with `limit` or `deadline` | It tells the auditor to change a query that is sound, and the interface says that load is never a reason. |
 | Hold back every answer until its verdict | Large answers would lose streaming, and take the very memory that is short. |
 | Always start again, and never refuse | A flood of large queries would run several times over, where one 429 each would have ended it. |
-| **Refuse while that is possible. After that, start again, and in the end close the connection with no verdict** | Kept. A stream with no verdict is already a failure to every client. |
+| Refuse while that is possible. After that, start again, and in the end close the connection with no verdict | Built first, since a stream with no verdict is already a failure to every client. But a live node promises a verdict, and on two cores a black-box check of long texts met the silence. The client also could not tell it from a crash. |
+| **The same, but end with `limit`, and a `detail` that says that others needed the memory** | Kept. In this one case load is a reason, which we prefer to breaking the promise of a verdict. |
 
 The pause before starting again doubles from 0.5 s. With a fixed pause, two large queries would displace each other until their deadlines, since it is the larger that is revoked.
 A query can't start again if what it lost is the origin's record of the rows already sent. That record, and the unsent rows, now go to disk eight times sooner when the node is over half full.

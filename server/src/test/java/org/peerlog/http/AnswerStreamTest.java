@@ -154,14 +154,18 @@ class AnswerStreamTest {
   }
 
   @Test
-  void ifItsAnswerHasBegunItGetsNoVerdictSinceLoadIsNeverAReason() throws Exception {
-    try (var api = new TestApi(folder, ROOMY);
-        Socket client = api.connectAndQuery()) {
+  void ifItsAnswerHasBegunItGetsAVerdictThatSaysWhoNeededTheMemory() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      var begun = api.query(QUERY);
       TestApi.Asked asked = api.asked();
-      assertThat(new String(client.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+      Iterator<JsonNode> lines = begun.get();
+      assertThat(lines.next().has("columns")).isTrue();
       asked.listener().verdict(CROWDED_OUT);
-      assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
-          .doesNotContain("status");
+      JsonNode verdict = lines.next();
+      assertThat(verdict.get("status").asText()).isEqualTo("incomplete");
+      assertThat(verdict.at("/missing/0/reason").asText()).isEqualTo("limit");
+      assertThat(verdict.at("/missing/0/detail").asText())
+          .contains("smelt", "according to node n2");
     }
   }
 

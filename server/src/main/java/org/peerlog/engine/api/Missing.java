@@ -45,7 +45,7 @@ public record Missing(String peer, Reason reason, String detail) {
     VERSION_GONE,
     /** A call fits none of its relation's modes. To clients this is {@code denied}. */
     NO_MODE,
-    /** The query lost its memory for others' sake. Clients get 429, and never see this reason. */
+    /** The query lost its memory for others' sake. Clients get 429 if that is still possible. */
     BUSY;
 
     /** The name in the HTTP API. */

@@ -201,7 +201,7 @@ final class AnswerStream implements Queries.Client {
       // 503, or no verdict. A verdict would be final, though the other copy may be serving.
       stopThen(() -> refuse(Refusal.unavailable("this copy has stopped serving; ask the other")));
     } else if (reached.isBusy()) {
-      stopThen(() -> refuse(Refusal.crowdedOut(reached.cause())));
+      stopThen(() -> crowdedOut(Refusal.crowdedOut(reached.cause())));
     } else if (!reached.isComplete() && !format.hasVerdict()) {
       stopThen(() -> cutShort(reached));
     } else {
@@ -330,7 +330,16 @@ final class AnswerStream implements Queries.Client {
           Missing.Reason.LIMIT,
           "the answer came faster than the client read it, and filled its memory");
     } else {
-      refuse(Refusal.crowdedOut());
+      crowdedOut(Refusal.crowdedOut());
+    }
+  }
+
+  /** Once the answer has begun it is too late for 429, and the client is still owed a verdict. */
+  private void crowdedOut(Refusal why) {
+    if (response.headWritten()) {
+      abandon(Missing.Reason.LIMIT, String.valueOf(why.getMessage()));
+    } else {
+      refuse(why);
     }
   }
 
