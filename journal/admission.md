@@ -161,6 +161,9 @@ So the change costs nothing that we can see in an overload, and does not mend th
 and needs 9 s for them. Seeds 112 and 114 now pass at 10×, but goodput on one seed moves by a tenth with any small change, so that may be chance. At 1.5×, seed 114 misses 8 of 3,149, and missed 4 before.
 We did not run the old code at half load on the new seeds, and have not run the new code on real processes.
 
+`RunQueue.countWork` then changed for another reason, so we ran seeds 121 to 140 again. Nothing was refused around the pause or beside the flood. At 10×, seed 126 missed 15, with 85% of the peak, and seed 127 missed one.
+The other eighteen missed none, with 96% or more. Seed 111 missed 56 of 3,116.
+
 ## A node that is idle stays cold
 
 On 100 real machines, 3 of the first 955 audits ended with `deadline`. All three were asked in the first 2 s of the first load, 15 minutes after the nodes had started. Compiling looks like a query's own work, and an origin
@@ -175,7 +178,7 @@ We tried letting a node turn away a new site, even in a burst, if its queue was 
 No node saw so long a queue while the queries could still be refused, probably because most were waiting at their origins. A mend would have to work there.
 
 With 400 nodes, that burst also breaks the promise of a reply within a second of the deadline, on seeds 115 and 117 of 114 to 117, and before the changes above on seed 111 of 111 to 118.
-Near the deadline some nodes have turns of 1.4 to 3.6 s, with either code, and admission ticks only between turns. `LoadScenarios.burst(2000, 0.2)` at a capacity of 50 shows it.
+Near the deadline some nodes have turns of 1.4 to 3.6 s, with either code, and admission ticks only between turns. Which seed shows it is chance: since `countWork` changed, 115 and 117 reply in time, and on 115 one audit ends late.
 
 ## Known limits
 
@@ -185,7 +188,7 @@ The first seven have tests that fail, which `-Dmisses` runs.
 - Clients that each await their answer are refused once their queue is longer than about a second, even if all would be in time.
 - A queue in a link is seen only by frames that have waited in it, so that control oscillates, and goodput can be a quarter short. At 10×, seeds 116 and 118 missed 18% and 21% of the admitted, 7 each with `deadline`.
 - A one-core origin that its own clients overload misses a few in a hundred.
-- Beside a flood at a one-core origin, others' p99 rose from 2.6 to 4.9 s on seed 113 and from 2.0 to 2.5 s on seed 114, since a round of the flood's frames is sent and received in one piece.
+- Beside a flood at a one-core origin, others' p99 rises by 0.28 s on seed 113 and by 0.41 s on seed 114, since a round of the flood's frames is sent and received in one piece.
 - A member that floods under a new name for each query gets a window for each. It got from none to 18% of other origins' audits refused, though none that was admitted missed.
 - A step to 10× admits about half a second of it, which is half of a deadline of 10 s, and on some seeds that breaks the bounds. Steeper steps, shorter deadlines and new JVMs miss more.
 - A burst that takes over 0.3 s to be read is partly refused, even if it would fit. Overlooking more of a new queue mends that, and makes the last item worse.
