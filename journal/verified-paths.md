@@ -91,6 +91,9 @@ Each is named by the subject of its commit. The figures are p99 once learnt, on 
 
 A step that is lost still leaves a loop partly mapped, until a walk or a deep query comes to the gap at least a minute later.
 
+- **A node that loses its file of hints gives its links new ids,** and other nodes' links keep the old ones. After one node of three had lost it, a loop of 90 peers was back to 7 hops in 4 s. When a second node lost it
+  soon after, two origins in three still took over 50 hops 100 s later. We guessed that a deep query should ask for a mapping even where it finds a link (a95c1f7). In one trial of each, with one loss just after
+  the learning, the loop recovered within about a minute without that change, and stayed at 23 hops with it. So we removed it, and the cause is not known. Every answer was right.
 - **Walks had no bound on their work at first.** A rule that counts upwards with two tail calls would have kept the walkers busy for ever. Each walk and mapping now has a limit at each node.
 - **A wrong guess: that paths would add traffic.** A link is visited three times, by its check, its start and the repeated real call, where it was visited once. We had planned to suppress the
   third. But the audit's frames *fell* by a fifth, because all the loops of a large audit now share a few rounds. So we did not build that, and the answer never depends on a call being left out.

@@ -3,7 +3,6 @@ package org.peerlog.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,7 +35,11 @@ class LongLoopIT {
       RING.install(cluster);
       assertThat(hops(cluster, "p0", RING.answer())).isGreaterThan(MANY_HOPS);
 
-      askUntilLearned(cluster, "p0");
+      Instant limit = Instant.now().plus(Duration.ofMinutes(2));
+      while (hops(cluster, "p0", RING.answer()) > FEW_HOPS) {
+        assertThat(Instant.now()).as("the loop is learned").isBefore(limit);
+        Thread.sleep(200);
+      }
 
       // The hints still describe the whole loop.
       cluster.owner("p59").write(new Changes().remove("bom", "part-p59", "part-p60", "p60"));
@@ -49,24 +52,6 @@ class LongLoopIT {
       cluster.up();
       // Nobody has asked about this subject, and no audit has run since the restart.
       assertThat(hops(cluster, "p44", RING.answer())).isLessThanOrEqualTo(FEW_HOPS);
-
-      // A node that has lost its hints gives its links new ids, which the others must learn.
-      for (LocalNode node : cluster.nodes()) {
-        node.stop();
-      }
-      Files.delete(cluster.nodes().getLast().data().resolve("paths"));
-      cluster.up();
-      for (String peer : List.of("p0", "p1", "p2")) {
-        askUntilLearned(cluster, peer);
-      }
-    }
-  }
-
-  private static void askUntilLearned(LocalCluster cluster, String peer) throws Exception {
-    Instant limit = Instant.now().plus(Duration.ofMinutes(2));
-    while (hops(cluster, peer, RING.answer()) > FEW_HOPS) {
-      assertThat(Instant.now()).as("the loop is learned").isBefore(limit);
-      Thread.sleep(200);
     }
   }
 

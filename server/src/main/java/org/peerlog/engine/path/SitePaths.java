@@ -27,7 +27,7 @@ public final class SitePaths {
   /** A deep query asks for a mapping at one hop in so many, since one mapping covers a chain. */
   private static final int HOPS_PER_MAPPING = 8;
 
-  private static final int MOST_TO_MAP = 8;
+  private static final int MOST_UNHINTED = 8;
 
   private final Hints hints;
   private final Directory directory;
@@ -37,7 +37,7 @@ public final class SitePaths {
   private final Map<SubgoalId, Call> checked = new LinkedHashMap<>(0);
   private final List<Caller> callers = new ArrayList<>(0);
   private final Map<Arrival, Integer> searches = new HashMap<>(0);
-  private final List<Call> toMap = new ArrayList<>(0);
+  private final List<Call> unhinted = new ArrayList<>(0);
   private List<Message.Hint> newHints = new ArrayList<>(0);
   private List<Message.Checked> newChecks = new ArrayList<>(0);
   private final Row view = new Row();
@@ -72,18 +72,16 @@ public final class SitePaths {
     }
     Row binding = view.wrap(row).keepFirst(header.goal().adornment().given());
     var call = new Call(callee, header.goal(), binding);
-    Link link = takesPart(callee) ? hints.find(call) : null;
-    if (link != null && !arrives(new Arrival(header, tag, link.id()))) {
-      return null;
+    if (hints.find(call) instanceof Link link && takesPart(callee)) {
+      return arrives(new Arrival(header, tag, link.id())) && link.hasPath() ? link.path() : null;
     }
-    // If it is a link, then paths have not spared this query its hops, and are probably stale.
     if (isDeep
         && header.kind() != CallHeader.Kind.CALL
-        && toMap.size() < MOST_TO_MAP
+        && unhinted.size() < MOST_UNHINTED
         && call.isEligible()) {
-      toMap.add(new Call(callee, header.goal(), binding.copy()));
+      unhinted.add(new Call(callee, header.goal(), binding.copy()));
     }
-    return link != null && link.hasPath() ? link.path() : null;
+    return null;
   }
 
   /** At the return address: a path has come, which the next report passes on to the origin. */
@@ -167,13 +165,13 @@ public final class SitePaths {
     return notes;
   }
 
-  /** Tells the walkers of the calls that came late in this query. */
+  /** Tells the walkers of the calls that came late in this query, and met no link. */
   public void askForMappings(MessageSink sink) {
-    if (toMap.isEmpty()) {
+    if (unhinted.isEmpty()) {
       return;
     }
     Map<Integer, ByteWriter> frames = new HashMap<>();
-    for (Call call : toMap) {
+    for (Call call : unhinted) {
       if (directory.peer(call.peer()) instanceof Peer peer && hints.settings().includes(peer)) {
         new WalkStep.Visit(peer.id(), call, today, Integer.MAX_VALUE, 0, null)
             .writeTo(frames.computeIfAbsent(peer.primary(), _ -> new ByteWriter(64)));
@@ -181,7 +179,7 @@ public final class SitePaths {
     }
     frames.forEach((node, steps) -> sink.send(node, new Message.Walk(steps.toArray())));
     hints.counter(Hints.Event.FRAMES).add(frames.size());
-    toMap.clear();
+    unhinted.clear();
   }
 
   /** A peer may have opted out since its links were saved. */

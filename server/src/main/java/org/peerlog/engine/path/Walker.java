@@ -169,7 +169,7 @@ public final class Walker {
     if (visit.callerId() instanceof Long id) {
       map(visit, caller, new Candidate.Caller(sender, id));
     } else if (visit.depth() >= hints.settings().deep()) {
-      // A query asks for a mapping if its own copy lacks the link, or the link did not help.
+      // A query asks for a mapping if its own copy lacks the link, which this one may have.
       if (caller.id() == visit.call().peer() || hints.find(visit.call()) == null) {
         long walk = context.randomLong();
         map(new Visit(caller.id(), visit.call(), visit.today(), 0, walk, null), caller, null);
