@@ -316,7 +316,9 @@ Each row is one run, on seven shared cores, with its seed chosen beforehand.
 | `--seed 71002 --wide` | 12 | 6,860 | 46 | 0 | 82,526 | passed |
 | `--seed 71003 --crowd 600` | 10 | 15,068 | 3,127 | 41,596 | 23,727 | **`VERDICT_TIME` failed** for 312 of 59,791, by up to 3.0 s |
 | the same, to see which were late | 10 | 18,616 | 3,194 | 35,572 | 24,195 | **likewise,** for 344 of 57,382, by up to 2.0 s |
-| `tools/faults random --seed 71004` | 20 | 8,605 | 71 | 0 | 28,782 | passed |
+| `tools/faults random --seed 71004` | 21 | 8,605 | 71 | 0 | 28,782 | passed |
+
+One bug was planted: a check that reports all of a link's successors without reading the snapshot. One run of two faults caught it, with `EXACT` broken in 3,885 of 5,847 answers.
 
 ### What was found
 
