@@ -332,3 +332,24 @@ One bug was planted: a check that reports all of a link's successors without rea
 - **The ten known misses of admission keep their strict bounds,** each fails under `-Dmisses`, and each is in the limits, where two were understated. After seed 111 failed the case of a pause,
   its form in CI went back to seeds that were used in tuning, so it guards only against regression.
 - **Paths return slowly after a node has lost its file.** Of two such losses on a loop of 90 peers, one was made good in 4 s. 100 s after the other, two audits in three still took over 50 hops, and not 7. All were right.
+
+### Repeated after the last fixes
+
+One run each, with new seeds, on nine shared cores. The two commits differ only in when a chain is mapped again, a change that 5c8507e takes back.
+**No run found a wrong answer or a lost write.**
+
+| commit | run | faults | complete | incomplete | 429 | acknowledged writes | outcome |
+|---|---|---|---|---|---|---|---|
+| just before the last fixes | `loops --seed 71005` | 40 | 46,170 | 87 | 0 | 112,054 | passed |
+| 187d2dd | `loops --seed 82001` | 18 | 27,852 | 0 | 0 | 54,808 | passed |
+| 187d2dd | `loops --seed 82002 --wide` | 10 | 8,306 | 0 | 0 | 38,061 | passed |
+| 187d2dd | `loops --seed 82003 --crowd 600` | 10 | 44,946 | 1,529 | 12,660 | 36,718 | **`VERDICT_TIME` failed** for 66 of 59,003 |
+| 187d2dd | `random --seed 82004` | 23 | 11,064 | 117 | 0 | 41,978 | passed |
+| 187d2dd | `random --seed 82005 --wide` | 12 | 2,505 | 139 | 0 | 35,325 | passed |
+| 5c8507e | `loops --seed 82006` | 16 | 22,798 | 36 | 0 | 45,498 | passed |
+| 5c8507e | `loops --seed 82007 --wide` | 8 | 8,412 | 46 | 0 | 35,767 | passed |
+
+The late replies came up to 1.23 s after their deadlines, and all were to requests that were sent as the nodes came back from being killed together. In that run, verdicts also named a peer with `deadline` four times.
+
+`AnswerStreamTest` used to demand no verdict for an answer that has begun and then loses its memory, and now demands `limit`. The new test is as exact as the old, and such an answer is never complete.
+But it holds another promise: the verdict now always comes, and in this case load is a reason. That is in [the limits](../docs/limits.md#failures).
