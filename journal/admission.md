@@ -98,6 +98,8 @@ The last four rows are from the control that overlooked 2 s. The JVMs were still
 | 200 audits beside another token's 32 costly queries, at one origin | none refused; p99 117 ms, and 13 ms alone |
 | 900 costly queries at once, with deadlines of 3 s | the last reply came after 2.2 s |
 
+[On 100 machines](../docs/hundred-machines.md#overload) it missed none at three times the peak, and 0.13% to 0.15% at ten times, where the goal is 0.1%.
+
 ## What failed on the way
 
 A prototype showed that notes with no gossip miss 71%, that oldest-first alone halves goodput, and that the old windows with oldest-first miss 69%.
@@ -169,7 +171,7 @@ The other eighteen missed none, with 96% or more. Seed 111 missed 56 of 3,116.
 On 100 real machines, 3 of the first 955 audits ended with `deadline`. All three were asked in the first 2 s of the first load, 15 minutes after the nodes had started. Compiling looks like a query's own work, and an origin
 that has finished no query has no forecast, so nothing said that load had held them up. The rule for cold nodes covers that, but it lapsed a minute after the start. Now only time in which the node has sites counts.
 
-This is the cause that we infer from the code, and the run has not been repeated. A query that works for a second among fewer than eight others is still confirmed, and a surge can then make it late.
+This is the cause that we infer from the code, and the run has not been repeated with idle nodes. With nodes that had just started, none of 14,468 audits ended with `deadline`. A query that works for a second among fewer than eight others is still confirmed, and a surge can then make it late.
 We also considered calling an origin cold until 48 of its queries have ended, but a small origin would then give a runaway 429 for hours.
 
 ## A burst that can't fit

@@ -75,6 +75,10 @@ On real processes at 40 ms (one machine, 5 nodes, 100 peers, 2 million facts, se
 | the `upstream` form under the standard rules | 59 | 176 / 387 | 174 / 320 |
 | thousands of loops, which writes break and mend | 143 | 282 / 666 | 284 / 646 |
 
+On [100 machines](../docs/hundred-machines.md) the model held for the main job, with a p99 of 0.85 s, and 1.06 s with loss. **It did not hold for thousands of loops:** p99 was 1.5 s, and p90 0.8 s. Before the last change below they were
+1.7 s and 1.0 s, on another seed. Stopping the writes then changed nothing, and a quarter of the load gave 1.4 s. Our guess, which we have not tested, is that a loop which was mapped while it was broken, or while steps were lost,
+keeps short paths, since a walk stops at a link. The model has no writes, and its walks cost no CPU.
+
 [The simulation](simulation.md#after-verified-paths) covers stale, false and hostile hints.
 
 ## What we tried, and what went wrong
