@@ -43,6 +43,7 @@ public final class Engine {
   private final SiteContext context;
   private final EngineHost host;
   private final CoordinatorContext coordinatorContext = new Context();
+  private final SiteScheduler scheduler;
   private final Sites sites;
   private final IdleWalks walks;
   private final PiggybackBuffer piggybackBuffer;
@@ -64,7 +65,10 @@ public final class Engine {
     this.context = context;
     this.host = host;
     this.piggybackBuffer = new PiggybackBuffer(host, timers);
-    this.sites = new Sites(context, host, coordinatorContext, health, timers, this::openAccount);
+    this.scheduler =
+        new SiteScheduler(host, coordinatorContext, timers, context.limits().heavyMillis());
+    this.sites =
+        new Sites(context, host, coordinatorContext, health, timers, scheduler, this::openAccount);
     this.walks = new IdleWalks(context, coordinatorContext);
   }
 
@@ -122,7 +126,7 @@ public final class Engine {
   }
 
   public boolean hasWork() {
-    return sites.hasWork() || !revocations.isEmpty() || wakesAt() <= host.nowMillis();
+    return scheduler.hasWork() || !revocations.isEmpty() || wakesAt() <= host.nowMillis();
   }
 
   /** When it will have work even if no event comes, or {@link Long#MAX_VALUE}. */
@@ -137,8 +141,8 @@ public final class Engine {
     }
     timers.runDue(host.nowMillis());
     drainLoopback(); // A new attempt pins its own versions before its site reads anything.
-    if (sites.hasWork()) {
-      sites.work();
+    if (scheduler.hasWork()) {
+      scheduler.work(sites::work);
     } else if (walks.walker.wakesAt() <= host.nowMillis()) {
       walks.work();
     }
@@ -147,7 +151,7 @@ public final class Engine {
 
   /** How long a new query would wait here, unless the queue is only a burst. */
   public int backlogMillis() {
-    return sites.backlogMillis();
+    return scheduler.backlogMillis();
   }
 
   public Footprint footprint() {

@@ -51,6 +51,9 @@ final class SiteSlot {
   /** The site has work, but gets no turn until a congested link has drained. */
   boolean isHeldBack;
 
+  /** False while it has had only pins. */
+  boolean hasHadWork;
+
   boolean isQueued;
 
   /** Whether the origin has been told that this node is too busy for the query. */

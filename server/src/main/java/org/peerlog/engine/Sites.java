@@ -12,7 +12,6 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
-import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.NodeHealth;
@@ -33,7 +32,8 @@ import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.MalformedException;
 
 /**
- * Opens, schedules and closes the sites of all the queries that pass through one engine.
+ * Opens and closes the sites of all the queries that pass through one engine, and gives them their
+ * messages. The {@link SiteScheduler} decides when each works.
  *
  * <p>Invariant: a site is found by its attempt's id, which fixes its terms, and only the origin
  * that those terms name can finish it. So it does not matter whose message reaches this node first.
@@ -51,17 +51,8 @@ final class Sites {
   /** A site that has had only pins sends no report, so after this long it speaks up by itself. */
   private static final int UNUSED_MILLIS = 500;
 
-  /** Links do not say when they have drained, so a site that is held back looks this often. */
-  private static final long CONGESTION_RETRY_MILLIS = 10;
-
   /** Terms are kept both as they came and decoded. */
   private static final long TERMS_EXPANSION = 8;
-
-  /** What a waiting report is charged for each byte of its frame, since it is kept decoded. */
-  private static final long DECODED_EXPANSION = 4;
-
-  /** How long a turn may spend on the reports that have waited for it. */
-  private static final long REPORTS_MILLIS = 2;
 
   /** What an idle site takes, besides its terms. */
   private static final long SITE_BYTES = 4096;
@@ -80,7 +71,7 @@ final class Sites {
   private final Workspace workspace;
   private final BufferPool buffers = new BufferPool();
   private final Tags tags;
-  private final RunQueue runQueue;
+  private final SiteScheduler scheduler;
 
   /** By attempt. */
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
@@ -105,6 +96,7 @@ final class Sites {
       MessageSink sink,
       NodeHealth health,
       TimerQueue timers,
+      SiteScheduler scheduler,
       Accounts accounts) {
     this.accounts = accounts;
     this.context = context;
@@ -112,7 +104,7 @@ final class Sites {
     this.sink = sink;
     this.health = health;
     this.timers = timers;
-    this.runQueue = new RunQueue(context.limits().heavyMillis());
+    this.scheduler = scheduler;
     this.workspace = new Workspace(context.expansions());
     this.tags = new Tags(host.randomLong(), host.randomLong());
   }
@@ -159,7 +151,7 @@ final class Sites {
     if (!bundle.checks().isEmpty() && slot.site != null) {
       try {
         site.check(bundle.checks());
-        schedule(slot);
+        scheduler.schedule(slot);
       } catch (MemoryLimitException e) {
         outOfMemory(slot, e);
       }
@@ -174,7 +166,7 @@ final class Sites {
         && slot.originNode == origin
         && slot.site != null) {
       slot.site.pin(pins.versions());
-      if (slot.lane == null && slot.reminder == null) {
+      if (!slot.hasHadWork && slot.reminder == null) {
         slot.reminder = timers.newTimer(() -> remindIfUnused(slot));
         slot.reminder.runNoLaterThan(host.nowMillis() + UNUSED_MILLIS);
       }
@@ -206,11 +198,7 @@ final class Sites {
             reportSilence(slot, node);
           }
         }
-        // A site that gets no turn sends no report, so its origin would take it for slow in itself.
-        runQueue.countWait(slot, host.nowMillis());
-        if (!slot.hasWarned && 3 * slot.criticalPath.load().queuedMillis() > slot.allowedMillis()) {
-          warn(slot, Cause.BACKLOG, 0);
-        }
+        scheduler.warnIfStarved(slot);
       }
       reportFault(slot);
     }
@@ -248,30 +236,8 @@ final class Sites {
     }
   }
 
-  boolean hasWork() {
-    return !runQueue.isEmpty();
-  }
-
   /** Gives one site one slice. */
-  void work() {
-    long now = host.nowMillis();
-    if (!(runQueue.next(now) instanceof SiteSlot slot)) {
-      return;
-    }
-    while (host.nowMillis() - now < REPORTS_MILLIS
-        && slot.reports.poll() instanceof Runnable report) {
-      report.run();
-    }
-    // A site that was sent only a duplicate has no work, and its report could outlive the query.
-    if (slot.site instanceof Site site && site.hasWork() && !slot.isHeldBack) {
-      work(slot, site);
-    }
-    if (!slot.reports.isEmpty()) {
-      runQueue.add(slot, host.nowMillis());
-    }
-  }
-
-  private void work(SiteSlot slot, Site site) {
+  void work(SiteSlot slot, Site site) {
     long now = host.nowMillis();
     try {
       Fuel.runPaidBy(
@@ -285,39 +251,19 @@ final class Sites {
       host.crashed(slot.query, e);
       giveUp(slot, Cause.INTERNAL_ERROR, site.busiestPeer());
     }
-    long millis = host.nowMillis() - now;
-    runQueue.countWork(slot, millis, now);
-    if (slot.site != null && site.hasWork()) {
-      continueUnlessCongested(slot);
-    }
   }
 
-  /**
-   * Reports are most of an origin's work, so a heavy asker's wait for their turn like any other.
-   *
-   * @return false if the caller should apply this one now
-   */
+  /** See {@link SiteScheduler#defer}. False if the caller should apply the report now. */
   boolean defer(Message.Report report, int bytes, Runnable apply) {
-    long now = host.nowMillis();
-    if (!(find(context.node(), report) instanceof SiteSlot slot
-        && slot.site != null
-        && slot.memory instanceof MemoryAccount memory
-        && runQueue.isHeavy(slot, now))) {
+    if (!(find(context.node(), report) instanceof SiteSlot slot && slot.site != null)) {
       return false;
     }
-    long held = DECODED_EXPANSION * bytes;
     try {
-      memory.reserve(held);
-      slot.reports.add(
-          () -> {
-            memory.release(held);
-            apply.run();
-          });
-      runQueue.add(slot, now);
+      return scheduler.defer(slot, bytes, apply);
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
+      return true;
     }
-    return true;
   }
 
   /** False once the deadline has come, since the verdict must not wait for them. */
@@ -327,18 +273,11 @@ final class Sites {
         && host.nowMillis() < slot.deadline;
   }
 
-  /**
-   * This long was spent on a query outside its slices: on opening its site, reports, relays or
-   * rows.
-   */
+  /** See {@link SiteScheduler#countWork}. */
   void countWork(long attempt, long millis) {
     if (millis > 0 && slots.get(attempt) instanceof SiteSlot slot) {
-      runQueue.countWork(slot, millis, host.nowMillis());
+      scheduler.countWork(slot, millis);
     }
-  }
-
-  int backlogMillis() {
-    return runQueue.backlogMillis(host.nowMillis());
   }
 
   int size() {
@@ -409,41 +348,17 @@ final class Sites {
       if (slot.site != null) {
         slot.site.receive(sender, message);
         if (message instanceof Message.Work work) {
-          runQueue.countWait(slot, host.nowMillis());
-          slot.criticalPath = slot.criticalPath.longest(work.criticalPath().next());
+          scheduler.extendPath(slot, work.criticalPath());
         }
-        if (slot.lane == null) {
-          warnIfBusy(slot);
-        }
-        schedule(slot);
+        scheduler.schedule(slot);
       }
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
     }
   }
 
-  /**
-   * Tells the origin at once of a backlog for which a new query should be refused, since a report
-   * would have to wait in it. An origin that ignores this soon becomes a heavy asker.
-   */
-  private void warnIfBusy(SiteSlot slot) {
-    long now = host.nowMillis();
-    Backlog backlog = runQueue.open(slot, now);
-    long mayTolerate = Load.toleratedMillis(slot.query, slot.allowedMillis());
-    long turnedAwayFor = Math.min(backlog.lastedMillis(now), Load.TRIAL_MILLIS);
-    if (now - slot.askedAt < turnedAwayFor && runQueue.waitFor(slot, now) > mayTolerate) {
-      runQueue.putOff(slot, now);
-      warn(slot, runQueue.isHeavy(slot, now) ? Cause.OVER_SHARE : Cause.BACKLOG, turnedAwayFor);
-    }
-  }
-
-  private void warn(SiteSlot slot, Cause cause, long millis) {
-    slot.hasWarned = true;
-    sink.send(slot.originNode, new Message.Fault(slot.query, slot.attempt, cause, (int) millis));
-  }
-
   private void remindIfUnused(SiteSlot slot) {
-    if (slot.lane == null) {
+    if (!slot.hasHadWork) {
       sink.send(
           slot.originNode,
           new Message.Fault(slot.query, slot.attempt, Cause.UNUSED, UNUSED_MILLIS));
@@ -462,27 +377,7 @@ final class Sites {
 
   private void close(SiteSlot slot) {
     slot.closeSite();
-    runQueue.closed(slot, host.nowMillis());
-  }
-
-  private void schedule(SiteSlot slot) {
-    if (!slot.isHeldBack) {
-      runQueue.add(slot, host.nowMillis());
-    }
-  }
-
-  private void continueUnlessCongested(SiteSlot slot) {
-    if (slot.site == null) {
-      return;
-    }
-    slot.isHeldBack = slot.site.usedLinks().intStream().anyMatch(host.links()::isCongested);
-    if (slot.isHeldBack) {
-      timers
-          .newTimer(() -> continueUnlessCongested(slot))
-          .runNoLaterThan(host.nowMillis() + CONGESTION_RETRY_MILLIS);
-    } else {
-      schedule(slot);
-    }
+    scheduler.closed(slot);
   }
 
   /** The origin watches its own links, so it is told only of those between two other nodes. */

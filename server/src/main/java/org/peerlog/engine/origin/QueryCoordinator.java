@@ -168,10 +168,11 @@ public final class QueryCoordinator {
 
   public void receive(int node, Message.Fault fault) {
     Attempt attempt = runningAttempt();
-    if (attempt.hasOnlyChecked(node)) {
-      return; // Should a call reach that node, it will repeat its fault.
+    if (!attempt.hasOnlyChecked(node)) {
+      attempt.involve(node);
+    } else if (!fault.cause().isAboutLoad()) {
+      return; // Should a call reach that node, it will repeat its fault. It warns only once.
     }
-    attempt.involve(node);
     int subject = fault.subject();
     long now = context.nowMillis();
     switch (fault.cause()) {

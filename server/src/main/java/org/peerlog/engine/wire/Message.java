@@ -182,6 +182,10 @@ public sealed interface Message {
       /** The site has had pins and no work for that many milliseconds. Is the attempt over? */
       UNUSED;
 
+      public boolean isAboutLoad() {
+        return this == BACKLOG || this == OVER_SHARE;
+      }
+
       boolean isAboutNode() {
         return this == LINK_LOST
             || this == LINK_SILENT

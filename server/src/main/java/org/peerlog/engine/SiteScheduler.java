@@ -1,0 +1,166 @@
+package org.peerlog.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.BiConsumer;
+import org.peerlog.engine.api.Load;
+import org.peerlog.engine.site.Site;
+import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Message.Fault.Cause;
+import org.peerlog.engine.wire.MessageSink;
+import org.peerlog.memory.MemoryAccount;
+
+/**
+ * Gives the sites that have work their turns, in the order of the {@link RunQueue}, and warns an
+ * origin when its query would wait too long here.
+ *
+ * <p>Invariant: whichever message brings a site its first work, the site is counted in the backlog
+ * before it is queued. So no kind of message gets round admission.
+ */
+final class SiteScheduler {
+  /** Links do not say when they have drained, so a site that is held back looks this often. */
+  private static final long CONGESTION_RETRY_MILLIS = 10;
+
+  /** What a waiting report is charged for each byte of its frame, since it is kept decoded. */
+  private static final long DECODED_EXPANSION = 4;
+
+  /** How long a turn may spend on the reports that have waited for it. */
+  private static final long REPORTS_MILLIS = 2;
+
+  private final EngineHost host;
+  private final MessageSink sink;
+  private final TimerQueue timers;
+  private final RunQueue runQueue;
+
+  SiteScheduler(EngineHost host, MessageSink sink, TimerQueue timers, long heavyMillis) {
+    this.host = host;
+    this.sink = sink;
+    this.timers = timers;
+    this.runQueue = new RunQueue(heavyMillis);
+  }
+
+  /** The site has been given work. */
+  void schedule(SiteSlot slot) {
+    if (!slot.hasHadWork) {
+      slot.hasHadWork = true;
+      open(slot);
+    }
+    if (!slot.isHeldBack) {
+      runQueue.add(slot, host.nowMillis());
+    }
+  }
+
+  /** A message has come for the site, at the end of this path. */
+  void extendPath(SiteSlot slot, CriticalPath path) {
+    runQueue.countWait(slot, host.nowMillis());
+    slot.criticalPath = slot.criticalPath.longest(path.next());
+  }
+
+  /**
+   * Reports are most of an origin's work, so a heavy asker's wait for their turn like any other.
+   *
+   * @return false if the caller should apply this one now
+   */
+  boolean defer(SiteSlot slot, int bytes, Runnable apply) {
+    if (!runQueue.isHeavy(slot, host.nowMillis())) {
+      return false;
+    }
+    MemoryAccount memory = requireNonNull(slot.memory);
+    long held = DECODED_EXPANSION * bytes;
+    memory.reserve(held);
+    slot.reports.add(
+        () -> {
+          memory.release(held);
+          apply.run();
+        });
+    runQueue.add(slot, host.nowMillis());
+    return true;
+  }
+
+  boolean hasWork() {
+    return !runQueue.isEmpty();
+  }
+
+  /** Gives the next site its turn: the reports that have waited for it, and then one slice. */
+  void work(BiConsumer<SiteSlot, Site> slice) {
+    long now = host.nowMillis();
+    if (!(runQueue.next(now) instanceof SiteSlot slot)) {
+      return;
+    }
+    while (host.nowMillis() - now < REPORTS_MILLIS
+        && slot.reports.poll() instanceof Runnable report) {
+      report.run();
+    }
+    // A site that was sent only a duplicate has no work, and its report could outlive the query.
+    if (slot.site instanceof Site site && site.hasWork() && !slot.isHeldBack) {
+      long began = host.nowMillis();
+      slice.accept(slot, site);
+      runQueue.countWork(slot, host.nowMillis() - began, began);
+      if (slot.site != null && site.hasWork()) {
+        continueUnlessCongested(slot);
+      }
+    }
+    if (!slot.reports.isEmpty()) {
+      runQueue.add(slot, host.nowMillis());
+    }
+  }
+
+  /**
+   * This long was spent on a query outside its slices: on opening its site, reports, relays or
+   * rows.
+   */
+  void countWork(SiteSlot slot, long millis) {
+    runQueue.countWork(slot, millis, host.nowMillis());
+  }
+
+  /** A site that gets no turn sends no report, so its origin would take it for slow in itself. */
+  void warnIfStarved(SiteSlot slot) {
+    runQueue.countWait(slot, host.nowMillis());
+    if (!slot.hasWarned && 3 * slot.criticalPath.load().queuedMillis() > slot.allowedMillis()) {
+      warn(slot, Cause.BACKLOG, 0);
+    }
+  }
+
+  void closed(SiteSlot slot) {
+    runQueue.closed(slot, host.nowMillis());
+  }
+
+  int backlogMillis() {
+    return runQueue.backlogMillis(host.nowMillis());
+  }
+
+  /**
+   * Tells the origin at once of a backlog for which a new query should be refused, since a report
+   * would have to wait in it. An origin that ignores this soon becomes a heavy asker.
+   */
+  private void open(SiteSlot slot) {
+    long now = host.nowMillis();
+    Backlog backlog = runQueue.open(slot, now);
+    long mayTolerate = Load.toleratedMillis(slot.query, slot.allowedMillis());
+    long turnedAwayFor = Math.min(backlog.lastedMillis(now), Load.TRIAL_MILLIS);
+    if (now - slot.askedAt < turnedAwayFor && runQueue.waitFor(slot, now) > mayTolerate) {
+      runQueue.putOff(slot, now);
+      warn(slot, runQueue.isHeavy(slot, now) ? Cause.OVER_SHARE : Cause.BACKLOG, turnedAwayFor);
+    }
+  }
+
+  private void warn(SiteSlot slot, Cause cause, long millis) {
+    slot.hasWarned = true;
+    sink.send(slot.originNode, new Message.Fault(slot.query, slot.attempt, cause, (int) millis));
+  }
+
+  private void continueUnlessCongested(SiteSlot slot) {
+    if (slot.site == null) {
+      return;
+    }
+    slot.isHeldBack = slot.site.usedLinks().intStream().anyMatch(host.links()::isCongested);
+    if (slot.isHeldBack) {
+      timers
+          .newTimer(() -> continueUnlessCongested(slot))
+          .runNoLaterThan(host.nowMillis() + CONGESTION_RETRY_MILLIS);
+    } else {
+      schedule(slot);
+    }
+  }
+}
