@@ -127,6 +127,15 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     return outcome(cluster, seconds.stream().flatMap(List::stream).toList());
   }
 
+  /** The first half minute of new JVMs, each of which is five to ten times slower than usual. */
+  Outcome overloadFromCold(double load) {
+    LoadedCluster cluster = start();
+    cluster.nodes.forEach(node -> node.slowness = cluster.dice.between(5, 10));
+    List<LoadedAudit> audits = cluster.run(load * capacity, 30);
+    cluster.nodes.forEach(node -> node.slowness = 1);
+    return outcome(cluster, audits);
+  }
+
   /** The busiest node stands still for a second, which is about how long a failover takes. */
   Outcome aroundPause() {
     LoadedCluster cluster = warm(start());

@@ -123,7 +123,7 @@ class LoadTest {
 
   @ParameterizedTest
   @CsvSource({"LOSSY, 111", "LOSSY, 126"})
-  @KnownMiss("The first half second of a sudden overload is let in as a burst.")
+  @Tag("long")
   void alsoATenfoldOneOfFortyNodes(Conditions network, long seed) {
     anOverloadIsRefusedPromptlyAndWastesLittleWork(40, 100, network, 10, seed);
   }
@@ -142,7 +142,7 @@ class LoadTest {
 
   @ParameterizedTest
   @CsvSource({"3", "10"})
-  @KnownMiss("A link's queue is seen only after it has been waited in, so the control oscillates.")
+  @Tag("long")
   void andWastesAsLittleAsAnyOther(int load) {
     new Setting(12, 100, Conditions.NEAR, 117, 118)
         .check(
@@ -151,7 +151,6 @@ class LoadTest {
   }
 
   @Test
-  @KnownMiss("Its largest audits share the origin with all its other tokens' audits.")
   void soIsAnOverloadOfOneSmallOrigin() {
     INTERNET.check(LoadScenarios::smallOriginOverloaded, LoadTest::assertFewAreMissed);
   }
@@ -228,7 +227,7 @@ class LoadTest {
 
   /** The cluster itself fails if a reply comes over a second after its deadline. */
   @Test
-  @KnownMiss("Admission ticks between a worker's turns, which then last for seconds.")
+  @Tag("long")
   void aBurstThatCannotFitGetsEveryReplyWithinASecondOfTheDeadline() {
     new Setting(400, 50, Conditions.NEAR, 115, 117)
         .check(

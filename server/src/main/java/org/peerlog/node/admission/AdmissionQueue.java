@@ -19,7 +19,10 @@ import org.peerlog.fairness.Usage;
  *   <li>A query is refused at once if the {@link Forecast} is a longer backlog than it {@linkplain
  *       Load#toleratedMillis tolerates}, and later in its first second if it meets one.
  *   <li>It starts when there is room in its token's {@link Window}, which shrinks when that token's
- *       queries hold others up. While it is shrunk and many wait, new ones are refused.
+ *       queries hold others up.
+ *   <li>Near the end of its first second, the {@link Pace} of the running queries, and of its
+ *       token's waiting ones, says whether this origin has too many. If so, it stays only if it has
+ *       started, and those ahead of it will leave in time.
  *   <li>A running query's reply is held back while load threatens it. So if load does make it late,
  *       it can still be refused, and never ends with {@code deadline}.
  * </ol>
@@ -35,14 +38,8 @@ final class AdmissionQueue {
   /** A node is quiet while fewer queries than this, from any origin, have tables on it. */
   private static final int FEW_SITES = 8;
 
-  /** A query that is to be refused for want of room has this long to find some. */
-  private static final long SHORT_WAIT_MILLIS = 400;
-
-  /** A query that has begun tolerates this much more, since to refuse it wastes work. */
-  private static final long BEGUN_MILLIS = 300;
-
-  /** An overload is noticed about this long after it has ceased to be a burst. */
-  private static final long NOTICE_MILLIS = 100;
+  /** A forecast comes and goes, so load is taken to last for this long after one. */
+  private static final long LOADED_MILLIS = 3000;
 
   /**
    * A node's code is compiled, and its links are dialled, by its first queries. Until it has had
@@ -58,6 +55,10 @@ final class AdmissionQueue {
   /** No usage is added, so tokens take turns. */
   private final FairQueue<Ticket> waiting = new FairQueue<>(new Usage(Long.MAX_VALUE));
 
+  /** Of the running queries. */
+  private final Pace pace = new Pace();
+
+  private long loadedUntil = Long.MIN_VALUE;
   private long tickedAt;
   private long sites;
   private long usedMillis;
@@ -74,12 +75,18 @@ final class AdmissionQueue {
 
   /** Follow this, and the other events, with {@link #admit}. */
   void arrive(Ticket ticket, long now) {
-    boolean isFull = waiting.size() >= MAX_WAITING && waiting.sizeOf(ticket.asker) > 0;
-    boolean isShutOut = windows.get(ticket.asker) instanceof Window own && isShutOut(own, now);
-    if (isFull || isShutOut || forecast.millis(now) > ticket.toleratedMillis) {
+    Window window = windows.computeIfAbsent(ticket.asker, _ -> new Window(firstWindow));
+    window.pace.arrive(now);
+    if (!window.pace.isOverloaded(now)) { // One token's flood is not the origin's overload.
+      pace.arrive(now);
+    }
+    int ahead = waiting.sizeOf(ticket.asker);
+    if ((waiting.size() >= MAX_WAITING && ahead > 0)
+        || forecast.millis(now) > ticket.toleratedMillis
+        || window.pace.refuses(ticket, ahead, now)
+        || pace.refuses(ticket, running.size(), now)) {
       ticket.decision.refuse();
     } else {
-      windows.computeIfAbsent(ticket.asker, _ -> new Window(firstWindow)).arrive(now);
       waiting.add(ticket.asker, ticket);
     }
   }
@@ -88,7 +95,7 @@ final class AdmissionQueue {
   void admit(long now) {
     while (waiting.poll(asker -> windowOf(asker).hasRoom(), now) instanceof Ticket ticket) {
       Window window = windowOf(ticket.asker);
-      window.start();
+      window.start(now);
       running.put(ticket, window);
       ticket.startedAt = now;
       ticket.decision.admit();
@@ -98,6 +105,7 @@ final class AdmissionQueue {
   /** A running query has had its verdict. */
   void finish(Ticket ticket, long now) {
     if (running.get(ticket) instanceof Window window) {
+      pace.depart(now);
       window.review(ticket, now);
       window.finish(ticket, now < cheapUntil, now);
       cheapUntil = ticket.isCostly() ? cheapUntil : now + Window.RECENT_MILLIS;
@@ -133,10 +141,24 @@ final class AdmissionQueue {
     long millis = now - tickedAt;
     tickedAt = now;
     usedMillis += sites > 0 ? Math.min(millis, TICK_MILLIS) : 0; // An idle node does not tick.
+    loadedUntil = forecast.millis(now) > 0 ? now + LOADED_MILLIS : loadedUntil;
     windows.values().forEach(window -> window.pass(millis, now));
-    List.copyOf(running.keySet()).forEach(ticket -> review(ticket, now));
-    waiting.removeIf(ticket -> givesUp(ticket, now));
-    windows.values().removeIf(window -> window.isAtRest(now));
+    // Queries that are far away, or wait for a peer that has failed, are slow without any load.
+    boolean isLoaded = now < loadedUntil || isMuchQueued(now);
+    int ahead = 0;
+    for (Ticket ticket : List.copyOf(running.keySet())) {
+      if (isLoaded && ticket.isAtEndOfTrial(now)) {
+        pace.judge(ticket, running.size(), waiting.size(), now);
+      }
+      if (ticket.isOnTrial(now) && pace.refuses(ticket, ahead, now)) {
+        withdraw(ticket);
+      } else {
+        review(ticket, now);
+        ahead++;
+      }
+    }
+    waiting.removeIf(ticket -> givesUp(ticket, isLoaded, now));
+    windows.keySet().removeIf(asker -> waiting.sizeOf(asker) == 0 && windowOf(asker).isAtRest(now));
   }
 
   /** Confirms or refuses a running query, if it is time to. */
@@ -153,13 +175,11 @@ final class AdmissionQueue {
     boolean isHeldUp =
         ticket.wasWarned
             || ticket.lostMillis(now) > (now - ticket.arrivedAt) / 3
-            || forecast.millis(now) > 0
+            || now < loadedUntil
             || (isCold && sites >= FEW_SITES);
     boolean isDue = ticket.deadline - now <= TICK_MILLIS;
     ticket.isAlone &= sites <= running.size() && running.size() <= 2;
-    boolean isExcess =
-        isInOverload(ticket, now) && forecast.millis(now) > ticket.toleratedMillis + BEGUN_MILLIS;
-    if ((isDue && isHeldUp) || isExcess) {
+    if (isDue && isHeldUp) {
       withdraw(ticket);
     } else if (isDue
         || (!isHeldUp && waiting.size() == 0 && ticket.isUnlikelyToBeQueued(isCold, now))) {
@@ -168,16 +188,13 @@ final class AdmissionQueue {
     }
   }
 
-  /** Whether it may still be refused, and was asked too late to be part of a burst. */
-  private boolean isInOverload(Ticket ticket, long now) {
-    return ticket.isOnTrial(now)
-        && forecast.millis(now) > 0
-        && ticket.arrivedAt > forecast.calmAt() - NOTICE_MILLIS;
-  }
-
-  /** Whether a token goes on asking faster than its queries start, and load is the reason. */
-  private boolean isShutOut(Window window, long now) {
-    return window.isOutgrown() && (window.isCongested(now) || forecast.millis(now) > 0);
+  /** Whether the running queries have spent a third of their time waiting for others. */
+  private boolean isMuchQueued(long now) {
+    long excess = 0;
+    for (Ticket ticket : running.keySet()) {
+      excess += 3 * ticket.queuedMillis(now) - (now - ticket.startedAt);
+    }
+    return excess > 0;
   }
 
   private void withdraw(Ticket ticket) {
@@ -185,23 +202,19 @@ final class AdmissionQueue {
     ticket.decision.refuse();
   }
 
-  private boolean givesUp(Ticket ticket, long now) {
+  private boolean givesUp(Ticket ticket, boolean isLoaded, long now) {
     Window window = windowOf(ticket.asker);
-    boolean isCongested = window.isCongested(now);
-    boolean isExcess =
-        ticket.isOnTrial(now)
-            && now - ticket.arrivedAt >= SHORT_WAIT_MILLIS
-            && window.isAfterBurst(ticket)
-            && (isShutOut(window, now) || isInOverload(ticket, now));
-    long neededToRun =
-        Math.max(
-            TICK_MILLIS, ticket.allowedMillis() / (isCongested && window.isOutgrown() ? 2 : 8));
-    if (!isExcess && ticket.deadline - now > neededToRun) {
-      return false;
+    boolean givesUp = ticket.deadline - now <= Math.max(TICK_MILLIS, ticket.allowedMillis() / 8);
+    if (ticket.isAtEndOfTrial(now)) {
+      if (isLoaded || window.isCongested(now)) {
+        window.pace.judge(ticket, waiting.sizeOf(ticket.asker), 0, now);
+      }
+      givesUp |= pace.isOverloaded(now) || window.pace.isOverloaded(now);
     }
-    window.giveUp();
-    ticket.decision.refuse();
-    return true;
+    if (givesUp) {
+      ticket.decision.refuse();
+    }
+    return givesUp;
   }
 
   private Window windowOf(Asker asker) {

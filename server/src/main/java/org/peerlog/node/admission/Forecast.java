@@ -65,7 +65,6 @@ final class Forecast {
   private volatile Word toTell = NOTHING;
   private volatile long expectedMillis;
   private volatile long updatedAt = Long.MIN_VALUE;
-  private volatile long calmAt;
 
   Forecast(int here) {
     this.here = here;
@@ -118,11 +117,6 @@ final class Forecast {
     return expectedMillis;
   }
 
-  /** The last time that no backlog was expected, if one is now. */
-  long calmAt() {
-    return calmAt;
-  }
-
   private synchronized void update(long now) {
     if (now < updatedAt + UPDATE_MILLIS) {
       return;
@@ -140,12 +134,15 @@ final class Forecast {
     }
     for (Word word : hearsay.values()) {
       long witnessed = mayBeOftenNeeded(word.node) ? witnessedMillis(word.node, now) : 0;
-      if (witnessed > 0 && ownWords.get(word.node) instanceof Word own && own.isFresh(now)) {
+      // This node can't see the queue in its own link, and the witnesses can.
+      if (witnessed > 0
+          && word.node != here
+          && ownWords.get(word.node) instanceof Word own
+          && own.isFresh(now)) {
         witnessed = own.millis(now);
       }
       longest = Math.max(longest, witnessed);
     }
-    calmAt = expectedMillis == 0 ? now : calmAt;
     expectedMillis = longest;
     toTell = fullest;
     isSilent = ownWords.isEmpty() && hearsay.isEmpty();

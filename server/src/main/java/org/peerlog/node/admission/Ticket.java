@@ -11,6 +11,9 @@ final class Ticket {
   /** A query is costly once its longest chain has worked for this long. */
   private static final long COSTLY_MILLIS = 100;
 
+  /** At this age, the burst that a query may have come in has stopped arriving. */
+  private static final long JUDGED_MILLIS = 700;
+
   private static final long SHORT_TRIAL_MILLIS = 100;
   private static final long LONG_TRIAL_MILLIS = 1000;
 
@@ -63,6 +66,10 @@ final class Ticket {
     return !isConfirmed && now - arrivedAt <= Load.TRIAL_MILLIS;
   }
 
+  boolean isAtEndOfTrial(long now) {
+    return isOnTrial(now) && now - arrivedAt >= JUDGED_MILLIS;
+  }
+
   boolean isCostly() {
     return load.workedMillis() > COSTLY_MILLIS;
   }
@@ -95,7 +102,7 @@ final class Ticket {
   }
 
   /** Others measured it, so it is not believed beyond what this node's own clock allows. */
-  private long queuedMillis(long now) {
+  long queuedMillis(long now) {
     return Math.min(load.queuedMillis(), now - startedAt);
   }
 }

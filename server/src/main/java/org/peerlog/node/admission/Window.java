@@ -10,26 +10,23 @@ import org.jspecify.annotations.Nullable;
 final class Window {
   private static final long CONGESTED_MILLIS = 3000;
 
-  /** Queries that come within this time of the first that had to wait are a burst. */
-  private static final long BURST_MILLIS = 300;
-
   /** So a window stays open until a third of its queries are costly, or are falsely said to be. */
   private static final int PLACES_LOST = 2;
 
   /** A token that has earned them may keep this many places beyond those that it uses. */
   private static final int SPARE_PLACES = 16;
 
-  private static final int FEW_WAITING = 8;
+  private static final int FEW_ARRIVALS = 8;
 
   /** How long a cheap query is remembered, and the longest pause after a costly one. */
   static final long RECENT_MILLIS = 5000;
 
+  /** Of the token's queries that wait for a place. */
+  final Pace pace = new Pace();
+
   private final int initial;
   private double size;
   private int running;
-  private int waiting;
-  private long waitingSince;
-  private long lastArrivedAt;
   private long congestedUntil = Long.MIN_VALUE;
   private long cheapUntil = Long.MIN_VALUE;
   private @Nullable Ticket free;
@@ -39,30 +36,20 @@ final class Window {
     this.size = initial;
   }
 
-  void arrive(long now) {
-    waitingSince = waiting == 0 && !isCongested(now) ? now : waitingSince;
-    lastArrivedAt = now;
-    waiting++;
-  }
-
-  void giveUp() {
-    waiting--;
-  }
-
   boolean hasRoom() {
     return running + 1 <= size;
   }
 
-  void start() {
-    waiting--;
+  void start(long now) {
+    pace.depart(now);
     running++;
   }
 
   /** Takes effect at once, since a query that holds others up may not end for a long time. */
   void review(Ticket ticket, long now) {
-    if (isOutgrown() ? ticket.isCostly() : ticket.holdsOthersUp(now)) {
+    if (pace.isOverloaded(now) ? ticket.isCostly() : ticket.holdsOthersUp(now)) {
       free = free == null ? ticket : free;
-      if (isOutgrown() || !ticket.equals(free)) {
+      if (pace.isOverloaded(now) || !ticket.equals(free)) {
         charge(ticket, now);
       }
     }
@@ -87,7 +74,7 @@ final class Window {
       cheapUntil = now + RECENT_MILLIS;
       // It stays near what is in use, since success with a few queries says nothing about many.
       size = Math.min(size + 1, initial + SPARE_PLACES + 2 * running);
-    } else if (isOutgrown() && now > cheapUntil && hasNeighbours) {
+    } else if (pace.isOverloaded(now) && now > cheapUntil && hasNeighbours) {
       size = 0;
       congestedUntil = now + Math.min(2 * (now - ticket.startedAt), RECENT_MILLIS);
     }
@@ -101,7 +88,8 @@ final class Window {
   /** Queries that only wait, as for a distant peer, must not keep the next out for long. */
   void pass(long millis, long now) {
     if (!isCongested(now) && size < running + 1 + (running == 0 ? initial : 0)) {
-      size += Math.min(initial, size + 0.5) * millis / (isOutgrown() ? 4000.0 : 1000.0);
+      boolean isFlooded = pace.isOverloaded(now) || pace.recentArrivals(now) > FEW_ARRIVALS;
+      size += Math.min(initial, size + 0.5) * millis / (isFlooded ? 4000.0 : 1000.0);
     }
   }
 
@@ -110,18 +98,8 @@ final class Window {
     return now < congestedUntil;
   }
 
-  /** Whether a waiting query came too late to be part of a burst. */
-  boolean isAfterBurst(Ticket ticket) {
-    return ticket.arrivedAt > waitingSince + BURST_MILLIS;
-  }
-
-  /** Whether many queries wait, and more have kept coming. */
-  boolean isOutgrown() {
-    return waiting > FEW_WAITING && lastArrivedAt > waitingSince + BURST_MILLIS;
-  }
-
   /** Whether a new window would be no worse. */
   boolean isAtRest(long now) {
-    return running + waiting == 0 && now > cheapUntil && size >= initial;
+    return running == 0 && !pace.isOverloaded(now) && now > cheapUntil && size >= initial;
   }
 }

@@ -120,7 +120,6 @@ class AdmissionQueueTest {
   }
 
   @Test
-  @KnownMiss("A burst is let in whatever its size.")
   void aBurstFromThousandsOfAuditorsMakesNoAdmittedQueryLate() {
     for (int i = 0; i < 2000; i++) {
       ask(i, DEADLINE, 0);

@@ -57,6 +57,17 @@ class ForecastTest {
     assertThat(hear(HUB, new LoadNote(0, 0, 0))).isZero();
   }
 
+  @Test
+  void butNotAboutThisNodeWhoseLinkMayBeWhatIsFull() {
+    for (int query = 0; query < 20; query++) {
+      forecast.needed(IntSet.of(0));
+    }
+    for (int witness = 10; witness < 15; witness++) {
+      hear(witness, new LoadNote(0, 0, FULL));
+    }
+    assertThat(hear(0, new LoadNote(0, 0, 0))).isGreaterThan(FULL / 2);
+  }
+
   private long hear(int sender, LoadNote note) {
     now += 20;
     forecast.hear(sender, note, now);

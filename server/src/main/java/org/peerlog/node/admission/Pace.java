@@ -1,0 +1,100 @@
+package org.peerlog.node.admission;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+
+/**
+ * How fast a queue at the origin moves, and so how many queries it may hold. By Little's law a
+ * query takes as long as those ahead of it take to leave, wherever they are held up.
+ *
+ * <p>A burst and an overload begin alike, so neither is judged until its first query is near the
+ * end of its trial. By then a burst has stopped arriving, and some of it has left.
+ */
+final class Pace {
+  /** Departures are counted over this long. */
+  private static final long SAMPLE_MILLIS = 800;
+
+  /** Arrivals are counted over this long. */
+  private static final long ARRIVAL_MILLIS = 200;
+
+  /** In an overload the mean query may take this share of its time. The largest need the rest. */
+  private static final double WAIT_SHARE = 0.2;
+
+  /** So many may be ahead by chance. */
+  private static final int FEW_AHEAD = 3;
+
+  /** A large origin's part of a burst begins up to this many times slower than it goes on. */
+  private static final double SLOW_START = 2.5;
+
+  /** An overload is over when nothing has been refused for this long. */
+  private static final long OVERLOAD_MILLIS = 3000;
+
+  private final LongArrayFIFOQueue arrivals = new LongArrayFIFOQueue(1);
+  private final LongArrayFIFOQueue departures = new LongArrayFIFOQueue(1);
+  private long overloadedUntil = Long.MIN_VALUE;
+
+  /** Also for a query that is refused. */
+  void arrive(long now) {
+    arrivals.enqueue(now);
+    var _ = recentArrivals(now);
+  }
+
+  /** Only for a query that has had its turn. */
+  void depart(long now) {
+    departures.enqueue(now);
+    var _ = recentDepartures(now);
+  }
+
+  /**
+   * Finds an overload if the queue is too long for this query, and either goes on filling or is a
+   * burst that can't fit.
+   *
+   * @param behind how many wait for a place in this queue
+   */
+  void judge(Ticket ticket, int size, int behind, long now) {
+    int left = recentDepartures(now);
+    double mostLeft = left + Math.sqrt(left) + 2; // The count may be low by chance.
+    int all = size + behind;
+    // The queries that follow a burst would take far longer to build such a queue.
+    boolean isFilling =
+        (recentArrivals(now) - 1) * ticket.allowedMillis() / 2 > all * ARRIVAL_MILLIS;
+    boolean cannotFit =
+        now - ticket.arrivedAt >= SAMPLE_MILLIS
+            && all * SAMPLE_MILLIS > SLOW_START * mostLeft * (ticket.deadline - now);
+    if (cannotFit || (isFilling && size > places(ticket, mostLeft))) {
+      overloadedUntil = now + OVERLOAD_MILLIS;
+    }
+  }
+
+  /** Whether a query with so many ahead of it must be refused, which prolongs the overload. */
+  boolean refuses(Ticket ticket, int ahead, long now) {
+    if (!isOverloaded(now) || ahead <= places(ticket, recentDepartures(now) + 1)) {
+      return false;
+    }
+    overloadedUntil = now + OVERLOAD_MILLIS;
+    return true;
+  }
+
+  boolean isOverloaded(long now) {
+    return now < overloadedUntil;
+  }
+
+  int recentArrivals(long now) {
+    return keepSince(arrivals, now - ARRIVAL_MILLIS);
+  }
+
+  private int recentDepartures(long now) {
+    return keepSince(departures, now - SAMPLE_MILLIS);
+  }
+
+  /** With under five seconds, a share of the time could be less than the distance alone takes. */
+  private static double places(Ticket ticket, double left) {
+    return FEW_AHEAD + WAIT_SHARE * Math.max(5000, ticket.allowedMillis()) * left / SAMPLE_MILLIS;
+  }
+
+  private static int keepSince(LongArrayFIFOQueue times, long since) {
+    while (!times.isEmpty() && times.firstLong() <= since) {
+      times.dequeueLong();
+    }
+    return times.size();
+  }
+}
