@@ -90,8 +90,8 @@ public final class Settings {
           flag(
               "links.native",
               true,
-              "Whether to use epoll and BoringSSL where they load. Otherwise the JDK's own sockets"
-                  + " and TLS are used; the two kinds of node work together."));
+              "Whether to use BoringSSL where it loads. Otherwise the JDK's own TLS is used; the"
+                  + " two kinds of node work together."));
 
   public static final Setting<Integer> HTTP_THREADS =
       add(number("http.threads", 0, 0, 64, "Threads for clients. 0: one for every four cores."));

@@ -3,8 +3,7 @@ package org.peerlog.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.peerlog.transport.netty.socket.Frame;
 import org.peerlog.transport.netty.socket.FrameDecoder;
@@ -53,7 +52,7 @@ class FrameQuotaTest {
     assertThatThrownBy(() -> decoderOf(2).next(allButTheLastByte()))
         .isInstanceOf(MalformedException.class);
 
-    assertThat(first.next(Unpooled.buffer().writeZero(1))).isNotNull();
+    assertThat(first.next(ByteBuffer.allocate(1))).isNotNull();
     assertThat(quota.freeBytes()).isEqualTo(LIMIT);
   }
 
@@ -64,9 +63,9 @@ class FrameQuotaTest {
     return decoder;
   }
 
-  private static ByteBuf allButTheLastByte() {
+  private static ByteBuffer allButTheLastByte() {
     var frame = new Frame(Frame.Kind.DATA, new byte[LIMIT / 2]);
-    return Unpooled.buffer().writeInt(frame.header()).writeZero(LIMIT / 2 - 1);
+    return ByteBuffer.allocate(Frame.HEADER_BYTES + LIMIT / 2 - 1).putInt(0, frame.header());
   }
 
   private void flood(int sender) {

@@ -118,12 +118,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     if (sendQueue.hasOverflowed()) {
       lose("more waits to be sent than links.backlog allows");
     } else if (current != null) {
-      try {
-        current.attend();
-      } catch (OutOfMemoryError noBuffer) {
-        // Direct memory, whose shortage does not end the process. The other links must go on.
-        lose("there is no memory for its buffers");
-      }
+      current.attend();
     } else if (isNeeded()) {
       if (!down) {
         dial();
@@ -174,7 +169,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     }
     candidates.add(candidate, thread.now());
     thread.watch(this);
-    connection.whenClosed(thread, () -> closed(connection));
+    connection.whenClosed(() -> closed(connection));
     if (!isChooser()) {
       connection.send(new Offer(lane.incarnation(), losses).frame());
     }

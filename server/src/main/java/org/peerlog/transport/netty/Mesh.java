@@ -25,7 +25,6 @@ import org.peerlog.transport.netty.handshake.Candidate;
 import org.peerlog.transport.netty.handshake.Gossip;
 import org.peerlog.transport.netty.handshake.Handshaker;
 import org.peerlog.transport.netty.socket.IoThread;
-import org.peerlog.transport.netty.socket.Stack;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +39,6 @@ public final class Mesh implements Jobs, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
 
   private final NodeFolder folder;
-  private final Stack stack;
   private final ScheduledExecutorService housekeeper =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("peerlog-directory").daemon().factory());
@@ -50,20 +48,14 @@ public final class Mesh implements Jobs, AutoCloseable {
   private final AtomicInteger jobs = new AtomicInteger();
 
   public Mesh(NodeFolder folder, MeterRegistry registry) {
-    this(folder, registry, Stack.choose(folder.get(Settings.LINKS_NATIVE)));
-  }
-
-  Mesh(NodeFolder folder, MeterRegistry registry, Stack stack) {
     this.folder = folder;
-    this.stack = stack;
     flushers =
         IntStream.range(0, threads(folder))
-            .mapToObj(i -> new Flusher(new IoThread("peerlog-links-" + i, stack.handlers())))
+            .mapToObj(i -> new Flusher(new IoThread("peerlog-links-" + i)))
             .toList();
     LinkMetrics metrics = LinkMetrics.register(registry, folder);
     handshaker =
-        new Handshaker(
-            folder, stack, new Gossip(folder, housekeeper), metrics.handshakes(), this::admit);
+        new Handshaker(folder, new Gossip(folder, housekeeper), metrics.handshakes(), this::admit);
     var quota = new FrameQuota(backlogBytes(folder));
     for (Lane lane : Lane.values()) {
       lanes.put(lane, new LaneLinks(lane, handshaker, flushers, quota, metrics));
@@ -91,7 +83,8 @@ public final class Mesh implements Jobs, AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // They run until the housekeeper is shut down.
   public void start() {
     handshaker.open();
-    LOG.info("Links on {} port {}, with {}", folder.listenHost(), folder.linkPort(), stack);
+    LOG.info(
+        "Links on {} port {}, with {}", folder.listenHost(), folder.linkPort(), handshaker.tls());
     var predialler = new Predialler(folder, lane(Lane.QUERY), handshaker.thread());
     folder.onCredentialsChange(handshaker::renewCredentials);
     folder.onDirectoryChange(

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -27,20 +26,17 @@ final class SealKeys {
   private static final int TAG_BYTES = 16;
   private static final int NONCE_BYTES = 12;
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(SealKeys::newCipher);
 
-  private record Sealing(SecretKey key, AtomicLong nonces) {}
-
-  private volatile @Nullable Sealing sealing;
+  private volatile @Nullable Key sealing;
 
   /** The newest, then the one before, under which something may still be on its way. */
-  private volatile List<SecretKey> opening = List.of();
+  private volatile List<Key> opening = List.of();
 
   /** A fresh key, for the other end. */
   Frame issue() {
     var bytes = new byte[KEY_BYTES];
     RANDOM.nextBytes(bytes);
-    opening = Stream.concat(Stream.of(key(bytes)), opening.stream()).limit(2).toList();
+    opening = Stream.concat(Stream.of(new Key(bytes)), opening.stream()).limit(2).toList();
     return new Frame(Frame.Kind.SEAL_KEY, bytes);
   }
 
@@ -48,35 +44,24 @@ final class SealKeys {
     if (issued.payload().length != KEY_BYTES) {
       throw new MalformedException("a key of the wrong length");
     }
-    // Not from 0: a hostile end may issue one key twice, and the JDK refuses to repeat a nonce.
-    sealing = new Sealing(key(issued.payload()), new AtomicLong(RANDOM.nextLong()));
+    sealing = new Key(issued.payload());
   }
 
   byte @Nullable [] seal(long context, byte[] contents) {
-    Sealing current = sealing;
-    if (current == null) {
-      return null;
-    }
-    long nonce = current.nonces.getAndIncrement();
-    var sealed = ByteBuffer.allocate(Long.BYTES + contents.length + TAG_BYTES).putLong(nonce);
     try {
-      cipher(Cipher.ENCRYPT_MODE, current.key, nonce, context)
-          .doFinal(contents, 0, contents.length, sealed.array(), Long.BYTES);
+      return sealing instanceof Key key ? key.seal(context, contents) : null;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM failed", e);
     }
-    return sealed.array();
   }
 
   byte @Nullable [] open(long context, byte[] sealed) {
     if (sealed.length < Long.BYTES + TAG_BYTES) {
       return null;
     }
-    long nonce = ByteBuffer.wrap(sealed).getLong();
-    for (SecretKey key : opening) {
+    for (Key key : opening) {
       try {
-        return cipher(Cipher.DECRYPT_MODE, key, nonce, context)
-            .doFinal(sealed, Long.BYTES, sealed.length - Long.BYTES);
+        return key.open(context, sealed);
       } catch (AEADBadTagException _) {
         // The older key may yet fit.
       } catch (GeneralSecurityException e) {
@@ -86,24 +71,39 @@ final class SealKeys {
     return null;
   }
 
-  private static Cipher cipher(int mode, SecretKey key, long nonce, long context)
-      throws GeneralSecurityException {
-    Cipher cipher = CIPHER.get();
-    byte[] iv = ByteBuffer.allocate(NONCE_BYTES).putLong(nonce).array();
-    cipher.init(mode, key, new GCMParameterSpec(Byte.SIZE * TAG_BYTES, iv));
-    cipher.updateAAD(ByteBuffer.allocate(Long.BYTES).putLong(context).array());
-    return cipher;
-  }
+  /** Has a cipher of its own, since a shared one would expand the key again for each batch. */
+  private static final class Key {
+    private final SecretKey key;
+    private @Nullable Cipher cipher;
 
-  private static SecretKey key(byte[] bytes) {
-    return new SecretKeySpec(bytes, "AES");
-  }
+    /** Not from 0: a hostile end may issue one key twice. */
+    private long nextNonce = RANDOM.nextLong();
 
-  private static Cipher newCipher() {
-    try {
-      return Cipher.getInstance("AES/GCM/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK lacks AES-GCM", e);
+    Key(byte[] bytes) {
+      key = new SecretKeySpec(bytes, "AES");
+    }
+
+    synchronized byte[] seal(long context, byte[] contents) throws GeneralSecurityException {
+      long nonce = nextNonce++;
+      var sealed = ByteBuffer.allocate(Long.BYTES + contents.length + TAG_BYTES).putLong(nonce);
+      prepare(Cipher.ENCRYPT_MODE, nonce, context)
+          .doFinal(contents, 0, contents.length, sealed.array(), Long.BYTES);
+      return sealed.array();
+    }
+
+    synchronized byte[] open(long context, byte[] sealed) throws GeneralSecurityException {
+      return prepare(Cipher.DECRYPT_MODE, ByteBuffer.wrap(sealed).getLong(), context)
+          .doFinal(sealed, Long.BYTES, sealed.length - Long.BYTES);
+    }
+
+    private Cipher prepare(int mode, long nonce, long context) throws GeneralSecurityException {
+      if (cipher == null) {
+        cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      }
+      byte[] iv = ByteBuffer.allocate(NONCE_BYTES).putLong(nonce).array();
+      cipher.init(mode, key, new GCMParameterSpec(Byte.SIZE * TAG_BYTES, iv));
+      cipher.updateAAD(ByteBuffer.allocate(Long.BYTES).putLong(context).array());
+      return cipher;
     }
   }
 }

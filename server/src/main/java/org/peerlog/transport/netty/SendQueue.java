@@ -1,9 +1,7 @@
 package org.peerlog.transport.netty;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.netty.socket.Frame;
 
@@ -57,22 +55,17 @@ final class SendQueue {
     enlisted = false;
   }
 
-  /** As many frames and parts of frames as fit, in one buffer; null if there are none. */
-  synchronized @Nullable ByteBuf take(ByteBufAllocator allocator, int maxBytes) {
-    if (frames.isEmpty()) {
-      return null;
-    }
-    int capacity = (int) Math.min(heldBytes, maxBytes);
-    ByteBuf out = allocator.directBuffer(capacity, capacity);
+  /** Fills the buffer with as many frames and parts of frames as fit. */
+  synchronized void take(ByteBuffer out) {
     long released = 0;
-    while (!frames.isEmpty() && out.writableBytes() >= Frame.HEADER_BYTES) {
+    while (!frames.isEmpty() && out.remaining() >= Frame.HEADER_BYTES) {
       Frame frame = frames.getFirst();
       if (taken < 0) {
-        out.writeInt(frame.header());
+        out.putInt(frame.header());
         taken = 0;
       }
-      int length = Math.min(frame.payload().length - taken, out.writableBytes());
-      out.writeBytes(frame.payload(), taken, length);
+      int length = Math.min(frame.payload().length - taken, out.remaining());
+      out.put(frame.payload(), taken, length);
       taken += length;
       if (taken == frame.payload().length) {
         released += weight(frames.removeFirst());
@@ -81,7 +74,6 @@ final class SendQueue {
     }
     heldBytes = heldBytes - released;
     share.release(released);
-    return out;
   }
 
   synchronized void clear() {

@@ -1,7 +1,6 @@
 package org.peerlog.transport.netty;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelConfig;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.peerlog.transport.FrameQuota;
@@ -16,9 +15,6 @@ import org.peerlog.value.MalformedException;
 
 /** A link while it has a connection: writing, reading and pinging. On the link's thread. */
 final class Session implements Connection.Owner, IoThread.Watched {
-  /** Four TLS records. */
-  private static final int WRITE_BYTES = 64 << 10;
-
   /** After this many, other links and the sockets get a turn. */
   private static final int WRITES_IN_A_TURN = 4;
 
@@ -127,10 +123,8 @@ final class Session implements Connection.Owner, IoThread.Watched {
     }
     // A flood is held back by TCP, and not decrypted only to be dropped. Reading never stops for
     // long, since the other end may be waiting for us in the same way.
-    ChannelConfig socket = connection.channel().config();
-    if (lane.lane() != Lane.REPLICATION && share.isFilling() && socket.isAutoRead()) {
-      socket.setAutoRead(false);
-      thread.after(PAUSE_NANOS, () -> socket.setAutoRead(true));
+    if (lane.lane() != Lane.REPLICATION && share.isFilling()) {
+      connection.pauseReading(PAUSE_NANOS);
     }
   }
 
@@ -171,13 +165,14 @@ final class Session implements Connection.Owner, IoThread.Watched {
   /** Only as much as the socket takes: the rest stays in the send queue, where it is counted. */
   private void write() {
     for (int turn = 0; turn < WRITES_IN_A_TURN; turn++) {
-      if (over || sendQueue.heldBytes() == 0 || !connection.channel().isWritable()) {
+      if (over || sendQueue.heldBytes() == 0 || !connection.isWritable()) {
         return;
       }
-      ByteBuf bytes = sendQueue.take(connection.channel().alloc(), WRITE_BYTES);
-      if (bytes != null) {
+      ByteBuffer bytes = connection.emptyBuffer();
+      sendQueue.take(bytes);
+      if (bytes.flip().hasRemaining()) {
         lane.metrics().writes().increment();
-        lane.metrics().bytesSent().increment(bytes.readableBytes());
+        lane.metrics().bytesSent().increment(bytes.remaining());
         liveness.wrote();
         connection.write(bytes);
       }

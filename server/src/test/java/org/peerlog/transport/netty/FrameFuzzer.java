@@ -2,10 +2,8 @@ package org.peerlog.transport.netty;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,11 +24,6 @@ import org.peerlog.value.MalformedException;
  */
 public final class FrameFuzzer {
   private static final Authority AUTHORITY = Authority.create(Instant.EPOCH);
-
-  static {
-    // Jazzer's check of Unsafe fails on the way that Netty calls it.
-    System.setProperty("io.netty.noUnsafe", "true");
-  }
 
   private FrameFuzzer() {}
 
@@ -53,10 +46,11 @@ public final class FrameFuzzer {
     var decoder = new FrameDecoder();
     decoder.allow(Lane.QUERY.mostFrameBytes());
     var frames = new ArrayList<Frame>();
-    ByteBuf rest = Unpooled.wrappedBuffer(stream);
+    ByteBuffer rest = ByteBuffer.wrap(stream);
     try {
-      while (rest.isReadable()) {
-        ByteBuf piece = rest.readSlice(Math.min(pieceBytes, rest.readableBytes()));
+      while (rest.hasRemaining()) {
+        ByteBuffer piece = rest.slice(rest.position(), Math.min(pieceBytes, rest.remaining()));
+        rest.position(rest.position() + piece.remaining());
         for (Frame frame; (frame = decoder.next(piece)) != null; ) {
           frames.add(frame);
         }
@@ -70,12 +64,13 @@ public final class FrameFuzzer {
   private static byte[] encode(List<Frame> frames, int pieceBytes) {
     var outbox = new SendQueue(FrameQuota.UNLIMITED.of(0), () -> {});
     frames.forEach(outbox::add);
-    ByteBuf all = Unpooled.buffer();
-    for (ByteBuf piece; (piece = outbox.take(ByteBufAllocator.DEFAULT, pieceBytes)) != null; ) {
-      all.writeBytes(piece);
-      piece.release();
+    var all = new ByteArrayOutputStream();
+    var piece = ByteBuffer.allocate(pieceBytes);
+    while (outbox.heldBytes() > 0) {
+      outbox.take(piece.clear());
+      all.write(piece.array(), 0, piece.position());
     }
-    return ByteBufUtil.getBytes(all);
+    return all.toByteArray();
   }
 
   private static void interpret(Frame frame) {

@@ -1,10 +1,6 @@
 package org.peerlog.transport.netty;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,13 +11,13 @@ import java.util.concurrent.Semaphore;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
-import org.peerlog.transport.netty.socket.Stack;
 
 /**
  * The CPU that a frame costs, at both ends together, kernel included. One worker thread sends and
  * waits for the arrivals, so each round pays for the same wake-ups as a query does.
  *
- * <p>{@code taskset -c 3 tools/test-java org.peerlog.transport.netty.MeshBenchmark epoll OPENSSL}
+ * <p>{@code taskset -c 3 tools/test-java org.peerlog.transport.netty.MeshBenchmark BoringSSL}, or
+ * {@code JDK}
  */
 public final class MeshBenchmark implements Links.Listener {
   private static final int NODES = 17;
@@ -34,22 +30,9 @@ public final class MeshBenchmark implements Links.Listener {
   private MeshBenchmark() {}
 
   public static void main(String[] args) throws IOException {
-    SslProvider tls = SslProvider.valueOf(args[1]);
-    Stack stack =
-        switch (args[0]) {
-          case "epoll" -> Stack.epoll(tls);
-          case "io_uring" ->
-              new Stack(
-                  "io_uring",
-                  IoUringIoHandler.newFactory(),
-                  IoUringSocketChannel::new,
-                  IoUringServerSocketChannel::new,
-                  tls);
-          default -> Stack.nio(tls);
-        };
     Path folder = Files.createTempDirectory("mesh");
     try (var cluster = new TestMesh(folder, NODES)) {
-      new MeshBenchmark().run(cluster, stack);
+      new MeshBenchmark().run(cluster, args[0]);
     } finally {
       try (var files = Files.walk(folder)) {
         files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
@@ -57,10 +40,10 @@ public final class MeshBenchmark implements Links.Listener {
     }
   }
 
-  private void run(TestMesh cluster, Stack stack) {
+  private void run(TestMesh cluster, String tls) {
     for (int node = 0; node < NODES; node++) {
-      cluster.configure(node, "links.threads = 1");
-      var mesh = new Mesh(NodeFolder.open(cluster.home(node)), new SimpleMeterRegistry(), stack);
+      cluster.configure(node, "links.threads = 1", "links.native = " + !tls.equals("JDK"));
+      var mesh = new Mesh(NodeFolder.open(cluster.home(node)), new SimpleMeterRegistry());
       mesh.listen(Lane.QUERY, this);
       mesh.start();
       links.add(mesh.links(Lane.QUERY));
@@ -80,7 +63,7 @@ public final class MeshBenchmark implements Links.Listener {
     System.out.printf(
         "RESULT %s | cold handshake %.1f ms | us for each frame: lone 200 B %.1f | lone 2 kB %.1f"
             + " | 16 links at once %.1f | 32 to a link %.2f | 64 kB %.0f%n",
-        stack,
+        tls,
         handshakeMillis,
         median(1, 1, 200),
         median(1, 1, 2000),

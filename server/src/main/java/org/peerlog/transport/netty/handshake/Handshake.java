@@ -2,8 +2,8 @@ package org.peerlog.transport.netty.handshake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
+import java.net.SocketAddress;
+import java.nio.channels.SocketChannel;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,6 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
 
   private final Handshaker handshaker;
   private final NodeFolder folder;
-  private final SslHandler tls;
   private final Connection connection;
   private final @Nullable Dialler dialler;
   private final long startedAt;
@@ -52,37 +51,35 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
   /**
    * @param dialler null if the other end dialled
    */
-  Handshake(Handshaker handshaker, Channel channel, SslHandler tls, @Nullable Dialler dialler) {
+  Handshake(Handshaker handshaker, SocketChannel channel, @Nullable Dialler dialler) {
     this.handshaker = handshaker;
     this.folder = handshaker.folder();
-    this.tls = tls;
     this.dialler = dialler;
     this.lane = dialler == null ? Lane.QUERY : dialler.lane();
     this.startedAt = handshaker.thread().now();
     this.heardAt = startedAt;
-    this.connection = new Connection(channel, tls, this);
+    this.connection =
+        new Connection(
+            channel, handshaker.tls().newEngine(dialler != null), handshaker.thread(), this);
   }
 
-  void begin() {
-    tls.handshakeFuture()
-        .addListener(
-            done -> {
-              if (done.isSuccess()) {
-                ownSerial = folder.get().serial();
-                connection.send(new Hello(lane, ownSerial).frame());
-              }
-            });
-    connection.whenClosed(handshaker.thread(), this::closed);
+  /**
+   * @param address to dial, or null if the other end dialled
+   */
+  void begin(@Nullable SocketAddress address) {
+    connection.whenClosed(this::closed);
     handshaker.thread().watch(this);
+    connection.open(address);
   }
 
   Connection connection() {
     return connection;
   }
 
-  /** Whether TLS has shown that the authority once vouched for the other end. */
-  boolean isCertified() {
-    return tls.handshakeFuture().isSuccess();
+  @Override
+  public void secured(Connection which) {
+    ownSerial = folder.get().serial();
+    connection.send(new Hello(lane, ownSerial).frame());
   }
 
   @Override
@@ -113,7 +110,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
     long patience = handshaker.patienceNanos();
     if (refusal != null && now - heardAt >= patience) {
       connection.refuse(refusal);
-    } else if (!connection.channel().isActive() && now - startedAt >= patience + patience / 8) {
+    } else if (!connection.isConnected() && now - startedAt >= patience + patience / 8) {
       // A kernel answers however busy its process is, so this needs little more than a ping's time.
       connection.abort("its machine does not answer");
     } else if (now - heardAt >= handshaker.handshakeNanos()
@@ -199,7 +196,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
 
   private X509Certificate certificate() {
     try {
-      return (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+      return connection.certificate();
     } catch (SSLPeerUnverifiedException e) {
       throw new TrustException("no certificate was shown", e);
     }

@@ -1,15 +1,9 @@
 package org.peerlog.transport.netty.handshake;
 
 import io.micrometer.core.instrument.Counter;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -19,15 +13,13 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.transport.netty.socket.Acceptor;
 import org.peerlog.transport.netty.socket.Connection;
 import org.peerlog.transport.netty.socket.IoThread;
-import org.peerlog.transport.netty.socket.Stack;
-import org.peerlog.transport.netty.socket.TcpOptions;
 import org.peerlog.transport.netty.socket.Tls;
 import org.peerlog.trust.TrustException;
 import org.slf4j.Logger;
@@ -48,15 +40,12 @@ public final class Handshaker {
   private static final int HANDSHAKE_PATIENCE = 3;
 
   private static final long LOG_GAP_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final WriteBufferWaterMark WATER_MARK =
-      new WriteBufferWaterMark(64 << 10, 256 << 10);
   private static final Logger LOG = LoggerFactory.getLogger(Handshaker.class);
 
   /** Counts of the connections that were proven, and of those that were turned away. */
   public record Meters(Counter handshakes, Counter refusals) {}
 
   private final NodeFolder folder;
-  private final Stack stack;
   private final IoThread thread;
   private final Gossip gossip;
   private final Meters metrics;
@@ -69,43 +58,37 @@ public final class Handshaker {
   private long quietUntil = System.nanoTime();
 
   public Handshaker(
-      NodeFolder folder, Stack stack, Gossip gossip, Meters metrics, Consumer<Candidate> admitted) {
+      NodeFolder folder, Gossip gossip, Meters metrics, Consumer<Candidate> admitted) {
     this.folder = folder;
-    this.stack = stack;
-    this.thread = new IoThread("peerlog-handshakes", stack.handlers());
+    this.thread = new IoThread("peerlog-handshakes");
     this.gossip = gossip;
     this.metrics = metrics;
     this.admitted = admitted;
     this.patienceNanos = folder.get(Settings.LINKS_PATIENCE).toNanos();
     this.suspicionNanos = folder.get(Settings.LINKS_SUSPICION).toNanos();
-    this.tls = Tls.of(folder.credentials(), stack.tls());
+    this.tls = Tls.of(folder.credentials(), folder.get(Settings.LINKS_NATIVE));
   }
 
   public void open() {
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(thread.loop())
-            .channelFactory(stack.servers())
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(greeter(null))
-            .bind(new InetSocketAddress(folder.listenHost(), folder.linkPort()))
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
+    try {
+      var address = new InetSocketAddress(folder.listenHost(), folder.linkPort());
+      Acceptor.open(address, thread, this::accepted);
+    } catch (IOException e) {
       throw new ConfigException(
           ("cannot listen for other nodes on %s port %d: %s. Stop whatever uses the port, or set"
                   + " listen or links.port in %s.")
               .formatted(
                   folder.listenHost(),
                   folder.linkPort(),
-                  Connection.describe(bound.cause()),
+                  Connection.describe(e),
                   folder.root().resolve(NodeFolder.CONFIGURATION)),
-          bound.cause());
+          e);
     }
   }
 
   /** Connections that exist keep the certificate that they were made with. */
   public void renewCredentials() {
-    tls = Tls.of(folder.credentials(), stack.tls());
+    tls = Tls.of(folder.credentials(), folder.get(Settings.LINKS_NATIVE));
   }
 
   /** From any thread. The dialler later hears either of a candidate or that the dial failed. */
@@ -123,53 +106,28 @@ public final class Handshaker {
   }
 
   private void connect(Dialler dialler, InetSocketAddress address) {
-    ChannelFuture registered =
-        new Bootstrap()
-            .group(thread.loop())
-            .channelFactory(stack.clients())
-            .handler(greeter(dialler))
-            .register();
-    if (registered.isSuccess() && registered.channel().isOpen()) {
-      Channel channel = registered.channel();
-      channel
-          .connect(address)
-          .addListener(
-              done -> {
-                if (!done.isSuccess()) {
-                  channel.pipeline().fireExceptionCaught(done.cause());
-                }
-              });
-    } else {
+    try {
+      new Handshake(this, SocketChannel.open(), dialler).begin(address);
+    } catch (IOException e) {
       dialler.dialFailed("no socket can be opened; is the limit on files too low?", false);
     }
   }
 
-  private ChannelInitializer<Channel> greeter(@Nullable Dialler dialler) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        TcpOptions.apply(channel.config());
-        channel.config().setWriteBufferWaterMark(WATER_MARK);
-        // The greeting keeps the time, by a clock that leaves out our own pauses.
-        channel.config().setConnectTimeoutMillis(0);
-        SslHandler handler =
-            (dialler == null ? tls.server() : tls.client()).newHandler(channel.alloc());
-        handler.setHandshakeTimeoutMillis(0);
-        var handshake = new Handshake(Handshaker.this, channel, handler, dialler);
-        handshake.begin();
-        if (dialler == null) {
-          makeRoom();
-          visitors.add(handshake);
-        }
-      }
-    };
+  private void accepted(SocketChannel channel) {
+    makeRoom();
+    var handshake = new Handshake(this, channel, null);
+    visitors.add(handshake);
+    handshake.begin(null);
   }
 
   /** Turning away the newest instead would let a few idle sockets lock every member out. */
   private void makeRoom() {
     if (visitors.size() >= MAX_VISITORS) {
       Handshake oldest =
-          visitors.stream().filter(v -> !v.isCertified()).findFirst().orElse(visitors.getFirst());
+          visitors.stream()
+              .filter(v -> !v.connection().isSecured())
+              .findFirst()
+              .orElse(visitors.getFirst());
       visitors.remove(oldest);
       oldest.connection().refuse(new TrustException("too many handshakes are under way"));
     }
@@ -195,8 +153,7 @@ public final class Handshaker {
       metrics.refusals().increment();
       if (System.nanoTime() - quietUntil >= 0) {
         quietUntil = System.nanoTime() + LOG_GAP_NANOS;
-        Channel channel = handshake.connection().channel();
-        LOG.warn("No link with {}: {}", channel.remoteAddress(), why);
+        LOG.warn("No link with {}: {}", handshake.connection().remoteAddress(), why);
       }
     }
   }
@@ -212,6 +169,10 @@ public final class Handshaker {
 
   public IoThread thread() {
     return thread;
+  }
+
+  public Tls tls() {
+    return tls;
   }
 
   public Gossip gossip() {

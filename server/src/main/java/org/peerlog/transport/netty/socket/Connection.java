@@ -1,16 +1,15 @@
 package org.peerlog.transport.netty.socket;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.ssl.SslHandler;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.security.cert.X509Certificate;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.value.MalformedException;
@@ -19,13 +18,14 @@ import org.peerlog.value.MalformedException;
  * One TLS socket, as frames. It is confined to its owner's thread, and changes owner once: from its
  * greeting to its link.
  */
-// A failed write or close ends in the channel's closing, which the owner hears of.
-@SuppressWarnings("FutureReturnValueIgnored")
 public final class Connection {
   /** No more than an offer and a refusal can honestly come between two owners. */
   private static final int MAX_HELD_FRAMES = 4;
 
   public interface Owner {
+    /** TLS has shown that the authority once vouched for the other end. */
+    default void secured(Connection which) {}
+
     /** Bytes came, though perhaps not yet a whole TLS record. */
     void heard(Connection from, int bytes);
 
@@ -37,33 +37,47 @@ public final class Connection {
     default void writable(Connection which) {}
   }
 
-  private final Channel channel;
+  private final TlsSocket socket;
+  private final SSLEngine engine;
   private final FrameDecoder decoder = new FrameDecoder();
   private final Queue<Frame> held = new ArrayDeque<>(MAX_HELD_FRAMES);
   private @Nullable Owner owner;
+  private @Nullable Runnable whenClosed;
   private @Nullable String failure;
   private boolean refused;
 
-  public Connection(Channel channel, SslHandler tls, Owner owner) {
-    this.channel = channel;
+  public Connection(SocketChannel channel, SSLEngine engine, IoThread thread, Owner owner) {
+    this.socket = new TlsSocket(channel, engine, thread, new SocketEvents());
+    this.engine = engine;
     this.owner = owner;
-    channel.pipeline().addLast(new RawBytes(), tls, new PlainBytes());
-  }
-
-  public Channel channel() {
-    return channel;
   }
 
   /**
-   * The kernel's smoothed estimate, or 0 if it can't be had. The other end's kernel acknowledges
-   * packets however busy or paused its process is, so this measures distance alone.
+   * @param address to dial, or null if the other end dialled
    */
+  public void open(@Nullable SocketAddress address) {
+    socket.open(address);
+  }
+
+  public boolean isConnected() {
+    return socket.channel().isConnected();
+  }
+
+  public boolean isSecured() {
+    return socket.isSecured();
+  }
+
+  public @Nullable SocketAddress remoteAddress() {
+    return socket.channel().socket().getRemoteSocketAddress();
+  }
+
+  public X509Certificate certificate() throws SSLPeerUnverifiedException {
+    return (X509Certificate) engine.getSession().getPeerCertificates()[0];
+  }
+
+  /** See {@link TcpOptions#roundTripNanos}. */
   public long roundTripNanos() {
-    try {
-      return channel instanceof EpollSocketChannel socket ? 1000 * socket.tcpInfo().rtt() : 0;
-    } catch (ChannelException closed) {
-      return 0;
-    }
+    return TcpOptions.roundTripNanos(socket.channel());
   }
 
   public void allowFrames(int bytes) {
@@ -74,14 +88,35 @@ public final class Connection {
     decoder.chargeTo(sender);
   }
 
-  /** Sends at once. Only for use before, or instead of, the link's send queue. */
-  public void send(Frame frame) {
-    ByteBuf bytes = channel.alloc().directBuffer(Frame.HEADER_BYTES + frame.payload().length);
-    write(bytes.writeInt(frame.header()).writeBytes(frame.payload()));
+  public void pauseReading(long nanos) {
+    socket.pauseReading(nanos);
   }
 
-  public void write(ByteBuf bytes) {
-    channel.writeAndFlush(bytes, channel.voidPromise());
+  /** Sends at once. Only for use before, or instead of, the link's send queue. */
+  public void send(Frame frame) {
+    byte[] payload = frame.payload();
+    ByteBuffer bytes = emptyBuffer().putInt(frame.header());
+    int sent = 0;
+    do {
+      int length = Math.min(payload.length - sent, bytes.remaining());
+      write(bytes.put(payload, sent, length).flip());
+      bytes.clear();
+      sent += length;
+    } while (sent < payload.length);
+  }
+
+  /** If not, the owner will hear when it is. */
+  public boolean isWritable() {
+    return socket.isWritable();
+  }
+
+  /** The thread's buffer, to fill and {@link #write} before any other connection is used. */
+  public ByteBuffer emptyBuffer() {
+    return socket.emptyBuffer();
+  }
+
+  public void write(ByteBuffer bytes) {
+    socket.write(bytes);
   }
 
   /** Keeps frames back until {@link #adopt}. */
@@ -94,10 +129,8 @@ public final class Connection {
    * Moves to another thread, and then runs {@code arrival} there, even if the socket has closed.
    */
   public void moveTo(IoThread thread, Runnable arrival) {
-    channel
-        .deregister()
-        .addListener(
-            _ -> thread.loop().register(channel).addListener(_ -> thread.execute(arrival)));
+    whenClosed = null;
+    socket.moveTo(thread, arrival);
   }
 
   public void adopt(Owner heir) {
@@ -111,19 +144,22 @@ public final class Connection {
     }
   }
 
-  /** Always later, and never from within a call that the owner made. */
-  public void whenClosed(IoThread thread, Runnable task) {
-    channel.closeFuture().addListener(_ -> thread.execute(task));
+  /** One task for each thread. It always runs later, and never within a call by the owner. */
+  public void whenClosed(Runnable task) {
+    whenClosed = task;
+    if (failure != null) {
+      socket.thread().execute(task);
+    }
   }
 
-  /** Closes beneath TLS, which would otherwise wait to say goodbye to a node that may be dead. */
   public void abort(String why) {
     if (failure == null) {
       failure = why;
-    }
-    ChannelHandlerContext beneathTls = channel.pipeline().firstContext();
-    if (beneathTls != null) {
-      beneathTls.close();
+      socket.close();
+      decoder.reset();
+      if (whenClosed != null) {
+        socket.thread().execute(whenClosed);
+      }
     }
   }
 
@@ -157,50 +193,42 @@ public final class Connection {
     }
   }
 
-  private final class RawBytes extends ChannelInboundHandlerAdapter {
+  private final class SocketEvents implements TlsSocket.Events {
     @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
+    public void secured() {
       if (owner != null) {
-        owner.heard(Connection.this, ((ByteBuf) bytes).readableBytes());
+        owner.secured(Connection.this);
       }
-      context.fireChannelRead(bytes);
     }
-  }
 
-  private final class PlainBytes extends ChannelInboundHandlerAdapter {
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-      var bytes = (ByteBuf) message;
+    public void heard(int bytes) {
+      if (owner != null) {
+        owner.heard(Connection.this, bytes);
+      }
+    }
+
+    @Override
+    public void received(ByteBuffer plain) {
       try {
-        while (failure == null) {
-          Frame frame = decoder.next(bytes);
-          if (frame == null) {
-            break;
-          }
+        while (failure == null && decoder.next(plain) instanceof Frame frame) {
           deliver(frame);
         }
       } catch (MalformedException e) {
         refuse(e);
-      } finally {
-        bytes.release();
       }
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      decoder.reset();
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-      if (owner != null && channel.isWritable()) {
+    public void writable() {
+      if (owner != null) {
         owner.writable(Connection.this);
       }
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-      refused |= error.getCause() instanceof SSLException;
+    public void failed(Throwable error) {
+      refused |= error instanceof SSLException;
       abort(describe(error));
     }
   }

@@ -1,6 +1,6 @@
 package org.peerlog.transport.netty.socket;
 
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.transport.FrameQuota;
@@ -51,12 +51,12 @@ public final class FrameDecoder {
   }
 
   /** The next whole frame, or null once the input is used up. */
-  public @Nullable Frame next(ByteBuf input) {
+  public @Nullable Frame next(ByteBuffer input) {
     for (; headerBytes < Frame.HEADER_BYTES; headerBytes++) {
-      if (!input.isReadable()) {
+      if (!input.hasRemaining()) {
         return null;
       }
-      header = header << Byte.SIZE | input.readUnsignedByte();
+      header = header << Byte.SIZE | Byte.toUnsignedInt(input.get());
     }
     Frame.Kind kind = KINDS[header >>> Frame.LENGTH_BITS];
     int length = header & ((1 << Frame.LENGTH_BITS) - 1);
@@ -66,7 +66,7 @@ public final class FrameDecoder {
     if (length > limitBytes) {
       throw new MalformedException("a frame has " + length + " bytes; the limit is " + limitBytes);
     }
-    int taken = Math.min(length - filled, input.readableBytes());
+    int taken = Math.min(length - filled, input.remaining());
     if (filled + taken > payload.length) {
       int room = Math.min(length, Math.max(FIRST_ALLOCATION_BYTES, 4 * (filled + taken)));
       if (share != null && filled + taken < length) {
@@ -75,7 +75,7 @@ public final class FrameDecoder {
       }
       payload = Arrays.copyOf(payload, room);
     }
-    input.readBytes(payload, filled, taken);
+    input.get(payload, filled, taken);
     filled += taken;
     if (filled < length) {
       return null;

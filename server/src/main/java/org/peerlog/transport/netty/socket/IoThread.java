@@ -1,20 +1,14 @@
 package org.peerlog.transport.netty.socket;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.channel.EventLoop;
-import io.netty.channel.IoHandlerFactory;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import org.peerlog.transport.Jobs;
 
 /** An event loop that ticks only while somebody is waiting for something: at rest, it sleeps. */
-// Netty logs a task that fails, so nobody needs the futures of tasks.
-@SuppressWarnings("FutureReturnValueIgnored")
 public final class IoThread implements Executor {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
@@ -23,13 +17,16 @@ public final class IoThread implements Executor {
     boolean tick(long now);
   }
 
+  private final EventLoop events = new EventLoop();
+  private final TlsSocket.Buffers buffers = new TlsSocket.Buffers();
   private final JobLoop loop;
+
   private final WakingClock clock = new WakingClock(System::nanoTime, 2 * TICK_NANOS);
   private final Set<Watched> watched = new LinkedHashSet<>();
   private boolean ticking;
 
-  public IoThread(String name, IoHandlerFactory handlers) {
-    loop = new JobLoop(name, handlers);
+  public IoThread(String name) {
+    loop = new JobLoop(name, events);
   }
 
   /** From any thread. See {@link Jobs#add}. */
@@ -37,25 +34,23 @@ public final class IoThread implements Executor {
     return loop.add(name, job);
   }
 
-  public EventLoop loop() {
-    return loop;
+  EventLoop events() {
+    return events;
   }
 
-  /** From any thread. After {@link #stop}, the task is dropped. */
+  TlsSocket.Buffers buffers() {
+    return buffers;
+  }
+
+  /** From any thread. After {@link #stop}, the task never runs. */
   @Override
   public void execute(Runnable task) {
-    try {
-      loop.execute(task);
-    } catch (RejectedExecutionException stopped) {
-      // Nobody is left to hear of it.
-    }
+    events.execute(task);
   }
 
   /** Only on this thread. Sockets get their turn first, even with no delay. */
   public void after(long nanos, Runnable task) {
-    if (!loop.isShuttingDown()) {
-      loop.schedule(task, nanos, NANOSECONDS);
-    }
+    events.after(nanos, task);
   }
 
   /** Only on this thread. */
@@ -73,9 +68,9 @@ public final class IoThread implements Executor {
     }
   }
 
-  /** Closes its channels too. */
+  /** Closes its sockets too. */
   public void stop() {
-    loop.shutdownGracefully(0, 1000, MILLISECONDS).awaitUninterruptibly(3000);
+    loop.stop();
   }
 
   private void tick() {

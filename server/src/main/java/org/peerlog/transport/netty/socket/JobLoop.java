@@ -2,33 +2,28 @@ package org.peerlog.transport.netty.socket;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.FastThreadLocalThread;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 import org.peerlog.transport.Jobs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A Netty event loop that also runs {@link Jobs}. Its main thread reads the sockets, gives each job
- * that is ready a turn, writes what the jobs sent, and sleeps. A job moves to a thread of its own
- * only while it competes with another job for the main thread, or while its turns are long.
+ * The threads of an {@link EventLoop} that also runs {@link Jobs}. The main thread reads the
+ * sockets, gives each job that is ready a turn, writes what the jobs sent, and sleeps. A job moves
+ * to a thread of its own only while it competes with another job for the main thread, or while its
+ * turns are long.
  *
- * <p>Invariant: whoever holds {@code sockets} is the event loop, as far as Netty and the links can
- * tell. The main thread lets go of that lock during each turn. If a turn takes long, a standby
- * thread takes the lock and serves the sockets until the turn ends. So a node whose job computes
- * for seconds, or waits for its disk, is not taken for dead.
+ * <p>Invariant: whoever holds {@code sockets} is the loop's thread, as far as the links can tell.
+ * The main thread lets go of that lock during each turn. If a turn takes long, a standby thread
+ * takes the lock and serves the sockets until the turn ends. So a node whose job computes for
+ * seconds, or waits for its disk, is not taken for dead.
  */
-final class JobLoop extends SingleThreadIoEventLoop {
-  /** Netty's default lets tasks keep sockets, and so pings, waiting for a whole second. */
-  private static final long TASK_QUANTUM_MILLIS = 2;
-
+final class JobLoop {
   /**
    * How often the standby looks, and so about the longest that a job can keep the sockets waiting.
    */
@@ -37,42 +32,38 @@ final class JobLoop extends SingleThreadIoEventLoop {
   /** With no turn for this long, the standby sleeps until the next one begins. */
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(500);
 
+  private static final Duration LONGEST_STOP = Duration.ofSeconds(3);
   private static final Logger LOG = LoggerFactory.getLogger(JobLoop.class);
 
+  private final EventLoop events;
+  private final Thread main;
   private final Thread standby;
   private final ReentrantLock sockets = new ReentrantLock();
-  private volatile @Nullable Thread holder;
+  private final LongSupplier idleNanos = this::idleNanos;
   private volatile long turnStartedAt;
   private volatile boolean turnHasEnded;
   private volatile boolean standbyIsAsleep;
+  private volatile boolean isStopping;
 
   // Guarded by sockets.
   private JobRunner[] jobs = {};
   private boolean isStandingBy;
 
-  JobLoop(String name, IoHandlerFactory handlers) {
-    super(
-        null,
-        threadsNamed(name),
-        handlers,
-        Integer.MAX_VALUE,
-        RejectedExecutionHandlers.reject(),
-        TASK_QUANTUM_MILLIS);
+  JobLoop(String name, EventLoop events) {
+    this.events = events;
+    main = threadsNamed(name).newThread(this::run);
     standby = threadsNamed(name + "-standby").newThread(this::standBy);
+    main.start();
   }
 
   static ThreadFactory threadsNamed(String name) {
-    return task -> {
-      var thread = new FastThreadLocalThread(null, task, name, Jobs.STACK_BYTES);
-      thread.setDaemon(true);
-      return thread;
-    };
+    return Thread.ofPlatform().name(name).stackSize(Jobs.STACK_BYTES).daemon().factory();
   }
 
   /** From any thread. */
   Jobs.Waker add(String jobName, Jobs.Job job) {
-    var runner = new JobRunner(this, jobName, job);
-    execute(
+    var runner = new JobRunner(events, jobName, job);
+    events.execute(
         () -> {
           jobs = Arrays.copyOf(jobs, jobs.length + 1);
           jobs[jobs.length - 1] = runner;
@@ -83,65 +74,72 @@ final class JobLoop extends SingleThreadIoEventLoop {
     return runner;
   }
 
-  /** From any thread. It costs a system call only if the loop sleeps. */
-  void noticeJobs() {
-    wakeup(/* inEventLoop= */ false);
-  }
-
-  @Override
-  public boolean inEventLoop(Thread thread) {
-    return thread.equals(holder);
-  }
-
-  @Override
-  protected void run() {
-    takeSockets();
+  /** Waits for the sockets to close, unless a job's turn goes on and on. */
+  void stop() {
+    isStopping = true;
+    events.wake();
+    boolean wasInterrupted = Thread.interrupted();
     try {
-      super.run();
-    } finally {
-      Arrays.stream(jobs).forEach(JobRunner::close);
-      LockSupport.unpark(standby);
+      main.join(LONGEST_STOP);
+    } catch (InterruptedException e) {
+      wasInterrupted = true;
+    }
+    if (wasInterrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 
-  /** Netty asks this before it sleeps. */
-  @Override
-  protected boolean hasTasks() {
-    return super.hasTasks() || turnHasEnded || firstReady() != null;
-  }
-
-  @Override
-  protected int runIo() {
-    if (firstReady() instanceof JobRunner first && !isShuttingDown()) {
-      runJobs(first);
-      // This writes what the jobs sent. Netty would first look at the sockets once more.
-      runAllTasks(MILLISECONDS.toNanos(TASK_QUANTUM_MILLIS));
+  private void run() {
+    sockets.lock();
+    while (!isStopping) {
+      serve();
     }
-    return super.runIo();
+    events.close();
+    Arrays.stream(jobs).forEach(JobRunner::close);
+    LockSupport.unpark(standby);
   }
 
-  private @Nullable JobRunner firstReady() {
+  private void serve() {
+    try {
+      // A selector never sleeps on a thread that has been interrupted, as a job may have left it.
+      Thread.interrupted();
+      events.poll(idleNanos);
+      events.runTasks();
+      runJobs();
+      // This writes what the jobs sent.
+      events.runTasks();
+    } catch (RuntimeException | Error e) {
+      LOG.error("The sockets could not be served", e);
+      LockSupport.parkNanos(STANDBY_PERIOD_NANOS);
+    }
+  }
+
+  private long idleNanos() {
+    long now = System.nanoTime();
+    long least = turnHasEnded || isStopping ? 0 : Long.MAX_VALUE;
     for (JobRunner job : jobs) {
-      if (job.isReady()) {
-        return job;
-      }
+      least = Math.min(least, job.idleNanos(now));
     }
-    return null;
+    return least;
   }
 
-  private void runJobs(JobRunner first) {
+  private void runJobs() {
+    long now = System.nanoTime();
     boolean areCompeting = false;
     for (JobRunner job : jobs) {
-      areCompeting |= job.isReady() && job.isBehind();
+      areCompeting |= job.isReady(now) && job.isBehind();
     }
+    boolean isFirst = true;
     for (JobRunner job : jobs) {
-      if (job.isReady()
-          && (isStandingBy || job.wasSlow() || (areCompeting && !job.equals(first)))) {
-        job.runOnOwnThread();
+      if (job.isReady(now)) {
+        if (isStandingBy || job.wasSlow() || (areCompeting && !isFirst)) {
+          job.runOnOwnThread();
+        }
+        isFirst = false;
       }
     }
     for (JobRunner job : jobs) {
-      if (job.isReady() && !isStandingBy) {
+      if (job.isReady(now) && !isStandingBy && !isStopping) {
         runHere(job);
       }
     }
@@ -150,7 +148,7 @@ final class JobLoop extends SingleThreadIoEventLoop {
   private void runHere(JobRunner job) {
     job.begin();
     turnStartedAt = System.nanoTime();
-    releaseSockets();
+    sockets.unlock();
     if (standbyIsAsleep) {
       LockSupport.unpark(standby);
     }
@@ -166,20 +164,14 @@ final class JobLoop extends SingleThreadIoEventLoop {
   private void takeSockets() {
     if (!sockets.tryLock()) {
       turnHasEnded = true;
-      noticeJobs();
+      events.wake();
       sockets.lock();
       turnHasEnded = false;
     }
-    holder = Thread.currentThread();
-  }
-
-  private void releaseSockets() {
-    holder = null;
-    sockets.unlock();
   }
 
   private void standBy() {
-    while (!isShuttingDown()) {
+    while (!isStopping) {
       LockSupport.parkNanos(STANDBY_PERIOD_NANOS);
       long sinceTurnBegan = System.nanoTime() - turnStartedAt;
       if (sinceTurnBegan >= JobRunner.LONG_TURN_NANOS && sockets.tryLock()) {
@@ -187,7 +179,7 @@ final class JobLoop extends SingleThreadIoEventLoop {
       } else if (sinceTurnBegan >= IDLE_NANOS) {
         // A turn that begins now either sees this flag, or is seen to have let go of the sockets.
         standbyIsAsleep = true;
-        if (holder != null && !isShuttingDown()) {
+        if (sockets.isLocked() && !isStopping) {
           LockSupport.park();
         }
         standbyIsAsleep = false;
@@ -196,18 +188,14 @@ final class JobLoop extends SingleThreadIoEventLoop {
   }
 
   private void serveUntilTheTurnEnds() {
-    holder = Thread.currentThread();
     isStandingBy = true;
     try {
-      while (!turnHasEnded && !isShuttingDown()) {
-        runIo();
-        runAllTasks(MILLISECONDS.toNanos(TASK_QUANTUM_MILLIS));
+      while (!turnHasEnded && !isStopping) {
+        serve();
       }
-    } catch (RuntimeException e) {
-      LOG.error("The standby could not serve the sockets", e);
     } finally {
       isStandingBy = false;
-      releaseSockets();
+      sockets.unlock();
     }
   }
 }

@@ -1,13 +1,9 @@
 package org.peerlog.transport.netty.socket;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.transport.Jobs;
 
 /**
@@ -24,17 +20,17 @@ final class JobRunner implements Jobs.Waker {
   /** After this long on its own thread, a job returns, and the loop decides afresh. */
   private static final long LONGEST_AWAY_NANOS = MILLISECONDS.toNanos(50);
 
-  private final JobLoop loop;
+  private final EventLoop loop;
   private final Jobs.Job job;
   private final ExecutorService ownThread;
   private volatile boolean isWoken;
   private boolean isRunning;
   private boolean isBehind;
   private boolean wasSlow;
-  private @Nullable ScheduledFuture<?> timer;
-  private long timerDueAt;
+  private boolean hasHadTurn;
+  private long nextTurnAt;
 
-  JobRunner(JobLoop loop, String name, Jobs.Job job) {
+  JobRunner(EventLoop loop, String name, Jobs.Job job) {
     this.loop = loop;
     this.job = job;
     this.ownThread = Executors.newSingleThreadExecutor(JobLoop.threadsNamed(name));
@@ -44,12 +40,20 @@ final class JobRunner implements Jobs.Waker {
   public void wake() {
     if (!isWoken) {
       isWoken = true;
-      loop.noticeJobs();
+      loop.wake();
     }
   }
 
-  boolean isReady() {
-    return !isRunning && (isBehind || isWoken);
+  boolean isReady(long now) {
+    return idleNanos(now) <= 0;
+  }
+
+  /** How long it will be until the job is ready, unless it is woken. */
+  long idleNanos(long now) {
+    if (isRunning) {
+      return Long.MAX_VALUE;
+    }
+    return isWoken ? 0 : hasHadTurn ? nextTurnAt - now : Long.MAX_VALUE;
   }
 
   /** Whether its last turn ended with work left over. */
@@ -69,23 +73,16 @@ final class JobRunner implements Jobs.Waker {
   long runTurn() {
     isWoken = false;
     long start = System.nanoTime();
-    long nextTurnAt = job.runTurn();
+    long wantedAt = job.runTurn();
     wasSlow = System.nanoTime() - start >= LONG_TURN_NANOS;
-    return nextTurnAt;
+    return wantedAt;
   }
 
-  void end(long nextTurnAt) {
+  void end(long wantedAt) {
     isRunning = false;
-    long delay = nextTurnAt - System.nanoTime();
-    isBehind = delay <= 0;
-    // A timer that is too early only costs an empty turn, so it is left as it is.
-    if (!isBehind && (timer == null || nextTurnAt - timerDueAt < 0)) {
-      if (timer != null) {
-        timer.cancel(/* mayInterruptIfRunning= */ false);
-      }
-      timerDueAt = nextTurnAt;
-      timer = loop.schedule(this::timerIsDue, delay, NANOSECONDS);
-    }
+    hasHadTurn = true;
+    nextTurnAt = wantedAt;
+    isBehind = wantedAt - System.nanoTime() <= 0;
   }
 
   /** Gives the job turns on its own thread, while it has work. */
@@ -94,13 +91,13 @@ final class JobRunner implements Jobs.Waker {
     ownThread.execute(
         () -> {
           long start = System.nanoTime();
-          long nextTurnAt;
+          long wantedAt;
           long now;
           do {
-            nextTurnAt = runTurn();
+            wantedAt = runTurn();
             now = System.nanoTime();
-          } while ((isWoken || nextTurnAt - now <= 0) && now - start < LONGEST_AWAY_NANOS);
-          returnToLoop(nextTurnAt);
+          } while ((isWoken || wantedAt - now <= 0) && now - start < LONGEST_AWAY_NANOS);
+          returnToLoop(wantedAt);
         });
   }
 
@@ -108,16 +105,7 @@ final class JobRunner implements Jobs.Waker {
     ownThread.shutdown();
   }
 
-  private void returnToLoop(long nextTurnAt) {
-    try {
-      loop.execute(() -> end(nextTurnAt));
-    } catch (RejectedExecutionException stopped) {
-      // The links are closed, so the job has had its last turn.
-    }
-  }
-
-  private void timerIsDue() {
-    timer = null;
-    isWoken = true;
+  private void returnToLoop(long wantedAt) {
+    loop.execute(() -> end(wantedAt));
   }
 }
