@@ -4,7 +4,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.NodeFolder;
@@ -32,9 +32,14 @@ final class Intruder implements AutoCloseable {
     }
   }
 
-  private final Socket socket;
+  private final SSLSocket socket;
 
   Intruder(NodeFolder victim, @Nullable Identity identity)
+      throws IOException, GeneralSecurityException {
+    this(victim, identity, victim.linkPort());
+  }
+
+  Intruder(NodeFolder victim, @Nullable Identity identity, int port)
       throws IOException, GeneralSecurityException {
     var store = KeyStore.getInstance("JKS");
     store.load(null, null);
@@ -50,9 +55,14 @@ final class Intruder implements AutoCloseable {
     var tls = SSLContext.getInstance("TLSv1.3");
     tls.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
     socket =
-        tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), victim.linkPort());
+        (SSLSocket) tls.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(60_000);
     socket.setTcpNoDelay(true);
+  }
+
+  /** In TLS 1.3, a second handshake changes the keys, and asks the other end to do so too. */
+  void updateKeys() throws IOException {
+    socket.startHandshake();
   }
 
   void send(Frame frame) throws IOException {

@@ -162,7 +162,7 @@ final class TlsSocket implements EventLoop.Handler {
       if (acks != null) {
         acks.wrote();
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       events.failed(e);
     }
   }
@@ -189,8 +189,8 @@ final class TlsSocket implements EventLoop.Handler {
     } catch (SSLException e) {
       sendAlert();
       events.failed(e);
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
-      events.failed(e);
+    } catch (IOException | RuntimeException | Error e) {
+      events.failed(e); // Whatever it was, the rest of the buffer is lost.
     }
   }
 
@@ -300,9 +300,10 @@ final class TlsSocket implements EventLoop.Handler {
     ByteBuffer records = thread.buffers().recordsOut.clear();
     SSLEngineResult result;
     try {
+      // Until nothing comes: BoringSSL's engine gives an alert first, and its reason only after.
       do {
         result = engine.wrap(NOTHING, records);
-      } while (result.getHandshakeStatus() == NEED_WRAP && result.bytesProduced() > 0);
+      } while (result.bytesProduced() > 0);
     } finally {
       transmit(records.flip()); // After a failure, this is the alert that says why.
     }
