@@ -67,38 +67,42 @@ import org.peerlog.value.Value;
  */
 public final class EngineBenchmark implements Snapshots {
   static final Keelworks WORLD =
-      new Keelworks(1, new Scale(400, 20_000_000, 0, Boolean.getBoolean("manyLoops")));
+      new Keelworks(Long.getLong("seed", 1), new Scale(400, Long.getLong("facts", 20_000_000), 0, Boolean.getBoolean("manyLoops")));
   private static final int AUDITS = 200;
   private static final long CACHE_BYTES = Long.getLong("cache", 128 << 20);
   private static final int AT_ONCE = 8;
   private static final ThreadMXBean THREAD = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final List<Store> copies;
-  final Directory directory;
+  private final Directory directory;
   private final List<Machine> machines = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Verdict.Stats> finished = new ArrayList<>();
   private long micros;
   private long frames;
 
-  EngineBenchmark(Stores stores, Path folder, int nodes) {
+  private EngineBenchmark(Stores stores, Path folder, int nodes) {
     int peers = WORLD.scale().peers();
     copies =
         IntStream.range(0, peers)
             .parallel()
             .mapToObj(peer -> loaded(stores.open(folder.resolve("p" + peer)), peer))
             .toList();
-    directory =
+    directory = directoryOf(nodes);
+    IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node)));
+  }
+
+  static Directory directoryOf(int nodes) {
+    return
         new Directory(
             1,
             IntStream.range(0, nodes)
                 .mapToObj(i -> new NodeAddress(i, "n" + i, "", 0, ""))
                 .toList(),
-            IntStream.range(0, peers)
+            IntStream.range(0, WORLD.scale().peers())
                 .mapToObj(
                     i -> new Peer(i, Value.of(WORLD.peers().get(i)), i % nodes, (i + 1) % nodes))
                 .toList());
-    IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node)));
   }
 
   public static void main(String[] arguments) {
@@ -126,7 +130,7 @@ public final class EngineBenchmark implements Snapshots {
   }
 
   private void measure(String name, int count, Supplier<Ask> asks) {
-    List<Question> questions = IntStream.range(0, count).mapToObj(_ -> read(asks.get())).toList();
+    List<Question> questions = IntStream.range(0, count).mapToObj(_ -> read(directory, asks.get())).toList();
     finished.clear();
     frames = 0;
     long nanos = THREAD.getCurrentThreadCpuTime();
@@ -149,7 +153,7 @@ public final class EngineBenchmark implements Snapshots {
         finished.stream().mapToLong(Verdict.Stats::bytes).sum() / count);
   }
 
-  Question read(Ask ask) {
+  static Question read(Directory directory, Ask ask) {
     Program rules = Program.parse(WORLD.practice(ask.origin()).rules());
     return new Question(
         directory.peers().get(ask.origin()),

@@ -1,7 +1,16 @@
 package org.peerlog.engine;
 
-import java.nio.file.Path;
-import java.time.Duration;
+import static org.peerlog.engine.EngineBenchmark.WORLD;
+
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Snapshots;
+import org.peerlog.keelworks.Ask;
+import org.peerlog.keelworks.Writes;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,32 +35,38 @@ import org.peerlog.keelworks.Audits;
 import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
-import org.peerlog.store.StoreSettings;
-import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.transport.Seals;
 import org.peerlog.value.Row;
 
 /**
- * What the relay does to an audit's wait: real engines and stores, on a network and a clock that
- * are made up. A node has one core, which spends a fixed time on each frame and on each byte. There
- * is no admission control. See journal/relay-rounds.md.
+ * What the relay and verified paths do to an audit's wait: real engines, on a network and a clock
+ * that are made up. A node has one core, which spends a fixed time on each frame, on each byte and
+ * on each visit of a walk. There is no admission control. See journal/relay-rounds.md and
+ * journal/verified-paths.md.
  *
- * <p>Arguments: a folder for the stores, as for {@link EngineBenchmark}; the number of nodes; and
- * then any number of runs, each as "rate,round trip,jitter,loss,resend", such as
- * "100,40,10,0.5,200". Times are in milliseconds, and the loss is a percentage. {@code
- * -DmanyLoops=true} chooses the graph with thousands of loops, as it does there.
+ * <p>Arguments: the number of nodes, and then any number of runs, each as "rate,round
+ * trip,jitter,loss,resend,audits", such as "100,40,10,0.5,200,600". Times are in milliseconds, and
+ * the loss is a percentage. Each run asks new audits, so only the first is cold. Between runs,
+ * "rest" waits until no frame has been sent for a while, and "forget,N" restarts node N without its
+ * paths.
  *
- * <p>Each run asks new audits, goes on until the nodes are at rest, and leaves the paths that it
- * has learnt to the next. So the first is cold. {@code -DnoPaths=true} learns none, {@code
- * -Dstream} chooses the first run's audits, and {@code -Dsubjects} how they are drawn.
+ * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
+ * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
+ * paths, which may be 0. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects}
+ * how they are drawn.
  */
-public final class RelayBenchmark {
-  private static final int AUDITS = 600;
+public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
   private static final double BYTE_MICROS = 0.03;
+  private static final long VISIT_MICROS = 50;
   private static final int BUSIEST_ORIGINS = 6;
+  private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
+  private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;
   private static final PathSettings PATHS =
-      Boolean.getBoolean("noPaths") ? PathSettings.OFF : PathSettings.usual();
+      PATHS_BYTES == 0
+          ? PathSettings.OFF
+          : new PathSettings(
+              PATHS_BYTES, PathSettings.USUAL_WALKS_PER_SECOND, PathSettings.USUAL_DEEP, Set.of());
   private static final Audits.Subjects SUBJECTS =
       Audits.Subjects.valueOf(System.getProperty("subjects", "ZIPF"));
 
@@ -60,11 +75,14 @@ public final class RelayBenchmark {
       new PriorityQueue<>(Comparator.comparingLong(Event::micros).thenComparingLong(Event::number));
   private final List<Machine> machines = new ArrayList<>();
   private final List<Long> waits = new ArrayList<>();
-  private final Map<Integer, Hints> learnt;
-  private final double roundTrip;
-  private final double jitter;
-  private final double loss;
-  private final double resend;
+  private final Writes writes = new Writes(WORLD);
+  private final List<Program> programs = new ArrayList<>();
+  private final Directory directory;
+  private double roundTrip;
+  private double jitter;
+  private double loss;
+  private double resend;
+  private int stream = Integer.getInteger("stream", 1);
   private long micros;
   private long made;
   private long frames;
@@ -72,72 +90,106 @@ public final class RelayBenchmark {
 
   private record Event(long micros, long number, Runnable action) {}
 
-  private RelayBenchmark(double[] run, Map<Integer, Hints> learnt) {
-    this.learnt = learnt;
+  private RelayBenchmark(int nodes) {
+    directory = EngineBenchmark.directoryOf(nodes);
+    directory.peers().forEach(peer -> programs.add(Program.parse(WORLD.practice(peer.id()).rules())));
+    IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, nodes)));
+    var audits = new Audits(WORLD, SUBJECTS, 0);
+    for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
+      machines.get(audits.origin(rank) % nodes).cores = 4;
+    }
+  }
+
+  public static void main(String[] arguments) {
+    var model = new RelayBenchmark(Integer.parseInt(arguments[0]));
+    for (String run : Arrays.asList(arguments).subList(1, arguments.length)) {
+      System.out.println(run + ": " + model.run(run.split(",", -1)));
+    }
+  }
+
+  @Override
+  public Reading open(Peer peer, Pin pin) {
+    long version = 1 + micros * WRITES_PER_SECOND / programs.size() / 1_000_000;
+    return new Reading.Ready(
+        new ComputedFacts(WORLD, writes, peer.id(), programs.get(peer.id()), version));
+  }
+
+  private String run(String[] words) {
+    if (words[0].equals("forget")) {
+      machines.get(Integer.parseInt(words[1])).restart();
+      return "done";
+    }
+    Map<Hints.Event, Long> before = pathEvents();
+    String result =
+        words[0].equals("rest")
+            ? rest()
+            : measure(Arrays.stream(words).mapToDouble(Double::parseDouble).toArray());
+    Map<Hints.Event, Long> counts = pathEvents();
+    counts.replaceAll((event, count) -> count - before.getOrDefault(event, 0L));
+    return "%s; now %d s%n  %s; %d links, in at most %d KB a node"
+        .formatted(
+            result,
+            micros / 1_000_000,
+            counts,
+            machines.stream().mapToInt(each -> each.hints.size()).sum(),
+            machines.stream().mapToLong(each -> each.hints.memoryBytes()).max().orElseThrow() >> 10);
+  }
+
+  private String rest() {
+    runWhile(() -> micros < lastFrameAt + 60_000_000);
+    return "the last frame was at %d s".formatted(lastFrameAt / 1_000_000);
+  }
+
+  private String measure(double[] run) {
     roundTrip = run[1];
     jitter = run[2];
     loss = run[3] / 100;
     resend = run[4];
+    int count = (int) run[5];
+    waits.clear();
+    frames = 0;
+    machines.forEach(each -> each.busyMicros = 0);
+    long learningBefore = pathEvents().getOrDefault(Hints.Event.FRAMES, 0L);
+    var audits = new Audits(WORLD, SUBJECTS, stream++);
+    long began = micros;
+    long due = began;
+    for (int i = 0; i < count; i++) {
+      due += (long) (random.nextExponential() / run[0] * 1e6);
+      Ask ask = audits.next();
+      at(due, () -> ask(ask));
+    }
+    runWhile(() -> waits.size() < count);
+    waits.sort(null);
+    return "p50 %d, p90 %d, p99 %d, most %d ms; %d frames an audit, %.1f%% for learning; busiest node %.0f%%"
+        .formatted(
+            waits.get(count / 2),
+            waits.get(count * 90 / 100),
+            waits.get(count * 99 / 100),
+            waits.getLast(),
+            frames / count,
+            100.0 * (pathEvents().getOrDefault(Hints.Event.FRAMES, 0L) - learningBefore) / frames,
+            100.0 * machines.stream().mapToLong(each -> each.busyMicros).max().orElseThrow() / (due - began));
   }
 
-  public static void main(String[] arguments) {
-    var settings = new StoreSettings(1L << 30, true, Duration.ofDays(30), 1 << 20);
-    try (var stores = new RocksStores(settings)) {
-      var data = new EngineBenchmark(stores, Path.of(arguments[0]), Integer.parseInt(arguments[1]));
-      Map<Integer, Hints> learnt = new HashMap<>();
-      int stream = Integer.getInteger("stream", 1);
-      for (String run : Arrays.asList(arguments).subList(2, arguments.length)) {
-        double[] numbers = Arrays.stream(run.split(",")).mapToDouble(Double::parseDouble).toArray();
-        System.out.println(
-            run + ": " + new RelayBenchmark(numbers, learnt).measure(data, numbers[0], stream++));
-      }
-    }
-  }
-
-  private String measure(EngineBenchmark data, double rate, int stream) {
-    int nodes = data.directory.nodes().size();
-    IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, data, nodes)));
-    var audits = new Audits(EngineBenchmark.WORLD, SUBJECTS, stream);
-    for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
-      machines.get(audits.origin(rank) % nodes).cores = 4;
-    }
-    long due = 0;
-    for (int i = 0; i < AUDITS; i++) {
-      due += (long) (random.nextExponential() / rate * 1e6);
-      Question question = data.read(audits.next());
-      at(due, () -> ask(question));
-    }
-    Map<Hints.Event, Long> before = pathEvents();
-    while (events.poll() instanceof Event next) {
+  private void runWhile(BooleanSupplier condition) {
+    while (condition.getAsBoolean() && events.poll() instanceof Event next) {
       micros = next.micros;
       next.action.run();
     }
-    waits.sort(null);
-    Map<Hints.Event, Long> events = pathEvents();
-    events.replaceAll((event, count) -> count - before.getOrDefault(event, 0L));
-    return "p50 %d, p90 %d, p99 %d ms; %d frames an audit; busiest node %.0f%%; at rest after %d s%n  %s; %d links, in at most %d KB a node"
-        .formatted(
-            waits.get(AUDITS / 2),
-            waits.get(AUDITS * 90 / 100),
-            waits.get(AUDITS * 99 / 100),
-            frames / AUDITS,
-            100.0 * machines.stream().mapToLong(each -> each.busyMicros).max().orElseThrow() / due,
-            lastFrameAt / 1_000_000,
-            events,
-            learnt.values().stream().mapToInt(Hints::size).sum(),
-            learnt.values().stream().mapToLong(Hints::memoryBytes).max().orElseThrow() >> 10);
   }
 
   private Map<Hints.Event, Long> pathEvents() {
     Map<Hints.Event, Long> counts = new EnumMap<>(Hints.Event.class);
     for (Hints.Event event : Hints.Event.values()) {
-      counts.put(event, learnt.values().stream().mapToLong(each -> each.count(event)).sum());
+      counts.put(event, machines.stream().mapToLong(each -> each.hints.count(event)).sum());
     }
     return counts;
   }
 
-  private void ask(Question question) {
+  private void ask(Ask ask) {
+    Question question = EngineBenchmark.read(directory, ask);
     long askedAt = micros;
+    long query = random.nextLong();
     Machine origin = machines.get(question.origin().primary());
     var listener =
         new AnswerListener() {
@@ -152,7 +204,7 @@ public final class RelayBenchmark {
             waits.add((micros - askedAt) / 1000);
           }
         };
-    origin.submit(() -> origin.engine.ask(random.nextLong(), question, listener));
+    origin.submit(() -> origin.engine.ask(query, question, listener));
   }
 
   private void at(long time, Runnable action) {
@@ -162,35 +214,39 @@ public final class RelayBenchmark {
   /** Like a real worker, it takes in all that has come, and then gives one query one slice. */
   private final class Machine extends FakeHost {
     private final int node;
-    private final Engine engine;
-    private final Hints hints;
     private final Queue<Runnable> arrivals = new ArrayDeque<>();
 
     /** Frames arrive in order, so a lost one holds up those behind it. */
     private final long[] lastArrivals;
 
+    private Engine engine;
+    private Hints hints;
     private int cores = 1;
     private long freeAt;
     private long busyMicros;
     private long alarmAt = Long.MAX_VALUE;
     private boolean isTurnPlanned;
 
-    Machine(int node, EngineBenchmark data, int nodes) {
+    Machine(int node, int nodes) {
       super(() -> micros / 1000, random);
       this.node = node;
       lastArrivals = new long[nodes];
-      hints = learnt.computeIfAbsent(node, _ -> new Hints(PATHS, random.nextLong()));
+      restart();
+    }
+
+    void restart() {
+      hints = new Hints(PATHS, random.nextLong());
       Map<Program, Planner> planners = new HashMap<>();
       var context =
           new SiteContext(
               node,
-              () -> data.directory,
-              data,
+              () -> directory,
+ RelayBenchmark.this,
               program -> planners.computeIfAbsent(program, Planner::new),
               _ -> {},
               EngineLimits.usual(0),
               new MemoryBudget(2L << 30),
-              new ExpansionCache(8 << 20, node),
+              new ExpansionCache(1 << 20, node),
               hints);
       engine = new Engine(context, this);
     }
@@ -225,7 +281,10 @@ public final class RelayBenchmark {
     }
 
     private void spend(byte[] frame) {
-      long cost = (FRAME_MICROS + (long) (BYTE_MICROS * frame.length)) / cores;
+      spend((FRAME_MICROS + (long) (BYTE_MICROS * frame.length)) / cores);
+    }
+
+    private void spend(long cost) {
       freeAt = Math.max(freeAt, micros) + cost;
       busyMicros += cost;
     }
@@ -241,7 +300,9 @@ public final class RelayBenchmark {
       while (arrivals.poll() instanceof Runnable arrival) {
         arrival.run();
       }
+      long visits = hints.count(Hints.Event.VISITS);
       engine.work();
+      spend(VISIT_MICROS * (hints.count(Hints.Event.VISITS) - visits));
       isTurnPlanned = false;
       if (engine.hasWork()) {
         planTurn();

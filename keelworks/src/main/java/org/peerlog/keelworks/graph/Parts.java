@@ -2,6 +2,9 @@ package org.peerlog.keelworks.graph;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.math.BigInteger;
+import java.util.Arrays;
+
 /**
  * A part is a {@code long} that packs its maker, programme, kind and index. Its name is the maker's
  * prefix and a scrambled serial, so that related parts do not lie together in any store.
@@ -27,6 +30,11 @@ public final class Parts {
   private static final int PROGRAMME_SHIFT = 28;
   private static final int SERIAL_BITS = 40;
   private static final long SERIAL_MASK = (1L << SERIAL_BITS) - 1;
+  private static final long MAKER_STEP = 0x632be5abL;
+  private static final long FIRST_FACTOR = 0x9e3779b97fL;
+  private static final long SECOND_FACTOR = 0xbf58476d1dL;
+  private static final long FIRST_INVERSE = inverse(FIRST_FACTOR);
+  private static final long SECOND_INVERSE = inverse(SECOND_FACTOR);
   private static final byte[] DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ".getBytes(US_ASCII);
 
   private Parts() {}
@@ -65,11 +73,27 @@ public final class Parts {
     return new String(name, US_ASCII);
   }
 
+  /** The part that has this {@link #name}. */
+  public static long named(String name) {
+    long digits = 0;
+    for (int i = 0; i < NAME_LENGTH; i++) {
+      digits = i == 3 ? digits : digits << 5 | Arrays.binarySearch(DIGITS, (byte) name.charAt(i));
+    }
+    long maker = digits >>> SERIAL_BITS;
+    long serial = (digits * SECOND_INVERSE) & SERIAL_MASK;
+    serial = (serial ^ (serial >>> 20)) * FIRST_INVERSE - maker * MAKER_STEP;
+    return maker << SERIAL_BITS | (serial & SERIAL_MASK);
+  }
+
+  private static long inverse(long factor) {
+    return BigInteger.valueOf(factor).modInverse(BigInteger.valueOf(SERIAL_MASK + 1)).longValue();
+  }
+
   /** Writes {@link #NAME_LENGTH} ASCII bytes. Distinct parts have distinct names. */
   public static void writeName(long part, byte[] to, int at) {
     int maker = maker(part);
-    long serial = ((part + maker * 0x632be5abL) * 0x9e3779b97fL) & SERIAL_MASK;
-    serial = ((serial ^ (serial >>> 20)) * 0xbf58476d1dL) & SERIAL_MASK;
+    long serial = ((part + maker * MAKER_STEP) * FIRST_FACTOR) & SERIAL_MASK;
+    serial = ((serial ^ (serial >>> 20)) * SECOND_FACTOR) & SERIAL_MASK;
     for (int i = 0; i < 3; i++) {
       to[at + i] = DIGITS[(maker >>> (10 - 5 * i)) & 31];
     }
