@@ -25,7 +25,7 @@ final class HintsFile implements AutoCloseable {
   private static final long SAVE_SECONDS = 30;
 
   /** Is part of the checksum, so that a file in another format counts as damaged. */
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   private final Path file;
   private final Hints hints;

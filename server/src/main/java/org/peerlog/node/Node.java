@@ -13,7 +13,6 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,6 +29,7 @@ import org.peerlog.copy.Copies;
 import org.peerlog.directory.Directory;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.wire.Digests;
 import org.peerlog.http.ApiServer;
 import org.peerlog.http.Services;
 import org.peerlog.memory.MemoryBudget;
@@ -39,6 +39,7 @@ import org.peerlog.store.Stores;
 import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.netty.Mesh;
+import org.peerlog.value.ByteWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,7 +130,8 @@ public final class Node implements AutoCloseable {
             peer -> folder.signedDirectory().register().placement(peer.name().toString()));
     Keyrings keyrings =
         own(new Keyrings(id, folder, signers, mesh.links(Lane.ACCESS), folder.root(), data));
-    var hints = new Hints(budget.paths(), new SecureRandom().nextLong());
+    var secret = new ByteWriter(64).putBytes(folder.credentials().secret().getEncoded());
+    var hints = new Hints(budget.paths(), Digests.of(secret));
     own(new HintsFile(data.resolve("paths"), hints));
     Workers workers =
         own(

@@ -67,7 +67,9 @@ import org.peerlog.value.Value;
  */
 public final class EngineBenchmark implements Snapshots {
   static final Keelworks WORLD =
-      new Keelworks(Long.getLong("seed", 1), new Scale(400, Long.getLong("facts", 20_000_000), 0, Boolean.getBoolean("manyLoops")));
+      new Keelworks(
+          Long.getLong("seed", 1),
+          new Scale(400, Long.getLong("facts", 20_000_000), 0, Boolean.getBoolean("manyLoops")));
   private static final int AUDITS = 200;
   private static final long CACHE_BYTES = Long.getLong("cache", 128 << 20);
   private static final int AT_ONCE = 8;
@@ -93,16 +95,12 @@ public final class EngineBenchmark implements Snapshots {
   }
 
   static Directory directoryOf(int nodes) {
-    return
-        new Directory(
-            1,
-            IntStream.range(0, nodes)
-                .mapToObj(i -> new NodeAddress(i, "n" + i, "", 0, ""))
-                .toList(),
-            IntStream.range(0, WORLD.scale().peers())
-                .mapToObj(
-                    i -> new Peer(i, Value.of(WORLD.peers().get(i)), i % nodes, (i + 1) % nodes))
-                .toList());
+    return new Directory(
+        1,
+        IntStream.range(0, nodes).mapToObj(i -> new NodeAddress(i, "n" + i, "", 0, "")).toList(),
+        IntStream.range(0, WORLD.scale().peers())
+            .mapToObj(i -> new Peer(i, Value.of(WORLD.peers().get(i)), i % nodes, (i + 1) % nodes))
+            .toList());
   }
 
   public static void main(String[] arguments) {
@@ -130,7 +128,8 @@ public final class EngineBenchmark implements Snapshots {
   }
 
   private void measure(String name, int count, Supplier<Ask> asks) {
-    List<Question> questions = IntStream.range(0, count).mapToObj(_ -> read(directory, asks.get())).toList();
+    List<Question> questions =
+        IntStream.range(0, count).mapToObj(_ -> read(directory, asks.get())).toList();
     finished.clear();
     frames = 0;
     long nanos = THREAD.getCurrentThreadCpuTime();

@@ -2,15 +2,8 @@ package org.peerlog.engine;
 
 import static org.peerlog.engine.EngineBenchmark.WORLD;
 
-import java.util.Set;
-import java.util.function.BooleanSupplier;
-import org.peerlog.directory.Directory;
-import org.peerlog.directory.Peer;
-import org.peerlog.engine.api.Snapshots;
-import org.peerlog.keelworks.Ask;
-import org.peerlog.keelworks.Writes;
-import org.peerlog.store.Pin;
-import org.peerlog.store.Reading;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,20 +14,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
+import org.peerlog.keelworks.Writes;
 import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
+import org.peerlog.store.Pin;
+import org.peerlog.store.Reading;
 import org.peerlog.transport.Seals;
 import org.peerlog.value.Row;
 
@@ -92,7 +95,9 @@ public final class RelayBenchmark implements Snapshots {
 
   private RelayBenchmark(int nodes) {
     directory = EngineBenchmark.directoryOf(nodes);
-    directory.peers().forEach(peer -> programs.add(Program.parse(WORLD.practice(peer.id()).rules())));
+    directory
+        .peers()
+        .forEach(peer -> programs.add(Program.parse(WORLD.practice(peer.id()).rules())));
     IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, nodes)));
     var audits = new Audits(WORLD, SUBJECTS, 0);
     for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
@@ -132,11 +137,12 @@ public final class RelayBenchmark implements Snapshots {
             micros / 1_000_000,
             counts,
             machines.stream().mapToInt(each -> each.hints.size()).sum(),
-            machines.stream().mapToLong(each -> each.hints.memoryBytes()).max().orElseThrow() >> 10);
+            machines.stream().mapToLong(each -> each.hints.memoryBytes()).max().orElseThrow()
+                >> 10);
   }
 
   private String rest() {
-    runWhile(() -> micros < lastFrameAt + 60_000_000);
+    runWhile(() -> micros < lastFrameAt + 20_000_000);
     return "the last frame was at %d s".formatted(lastFrameAt / 1_000_000);
   }
 
@@ -168,7 +174,9 @@ public final class RelayBenchmark implements Snapshots {
             waits.getLast(),
             frames / count,
             100.0 * (pathEvents().getOrDefault(Hints.Event.FRAMES, 0L) - learningBefore) / frames,
-            100.0 * machines.stream().mapToLong(each -> each.busyMicros).max().orElseThrow() / (due - began));
+            100.0
+                * machines.stream().mapToLong(each -> each.busyMicros).max().orElseThrow()
+                / (due - began));
   }
 
   private void runWhile(BooleanSupplier condition) {
@@ -219,6 +227,13 @@ public final class RelayBenchmark implements Snapshots {
     /** Frames arrive in order, so a lost one holds up those behind it. */
     private final long[] lastArrivals;
 
+    // By query.
+    private final Long2LongMap writtenAt = new Long2LongOpenHashMap();
+    private final Long2LongMap readAt = new Long2LongOpenHashMap();
+
+    /** By the sum of a query and an addressee. */
+    private final Long2LongMap lastOfQuery = new Long2LongOpenHashMap();
+
     private Engine engine;
     private Hints hints;
     private int cores = 1;
@@ -235,13 +250,13 @@ public final class RelayBenchmark implements Snapshots {
     }
 
     void restart() {
-      hints = new Hints(PATHS, random.nextLong());
+      hints = new Hints(PATHS, node);
       Map<Program, Planner> planners = new HashMap<>();
       var context =
           new SiteContext(
               node,
               () -> directory,
- RelayBenchmark.this,
+              RelayBenchmark.this,
               program -> planners.computeIfAbsent(program, Planner::new),
               _ -> {},
               EngineLimits.usual(0),
@@ -260,28 +275,38 @@ public final class RelayBenchmark implements Snapshots {
     public void send(int to, byte[] frame) {
       frames++;
       lastFrameAt = micros;
-      spend(frame);
+      spend(FRAME_MICROS / cores);
       double millis = (roundTrip + random.nextDouble() * jitter) / 2;
       millis += random.nextDouble() < loss ? resend : 0;
-      lastArrivals[to] = Math.max(lastArrivals[to], freeAt + (long) (millis * 1000));
-      Machine other = machines.get(to);
+      long flight = (long) (millis * 1000);
+      lastArrivals[to] = Math.max(lastArrivals[to], freeAt + flight);
+      long arrival = Math.max(lastArrivals[to], spendOnBytes(frame, writtenAt, freeAt) + flight);
       at(
-          lastArrivals[to],
-          () ->
-              other.submit(
-                  () -> {
-                    other.spend(frame);
-                    other.engine.receive(node, frame);
-                  }));
+          lastOfQuery.mergeLong(Codec.queryOf(frame) + to, arrival, Math::max),
+          () -> machines.get(to).receive(node, frame));
+    }
+
+    private void receive(int from, byte[] frame) {
+      Runnable take =
+          () -> {
+            spend(FRAME_MICROS / cores);
+            engine.receive(from, frame);
+          };
+      at(spendOnBytes(frame, readAt, micros), () -> submit(take));
+    }
+
+    /** Bytes stand for evaluation, which takes turns. So they hold up only their own query. */
+    private long spendOnBytes(byte[] frame, Long2LongMap doneAt, long from) {
+      long cost = (long) (BYTE_MICROS * frame.length) / cores;
+      long done = Math.max(from, doneAt.get(Codec.queryOf(frame))) + cost;
+      doneAt.put(Codec.queryOf(frame), done);
+      busyMicros += cost;
+      return done;
     }
 
     @Override
     public Seals seals() {
       return new ClearSeals(node);
-    }
-
-    private void spend(byte[] frame) {
-      spend((FRAME_MICROS + (long) (BYTE_MICROS * frame.length)) / cores);
     }
 
     private void spend(long cost) {

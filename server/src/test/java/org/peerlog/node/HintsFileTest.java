@@ -25,7 +25,7 @@ class HintsFileTest {
   private static final Goal SOURCE =
       new Goal("source", new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
   private static final Link LINK =
-      new Link(7, call(1, "wing"), Map.of(call(2, "spar"), 8L), Row.EMPTY)
+      new Link(7, call(1, "wing"), Map.of(call(2, "spar"), 8L), Row.EMPTY, 3)
           .withPath(List.of(new SubgoalId(2, 8)));
 
   /** Answers rest on a link's successors, so a file with one wrong bit must not be believed. */

@@ -172,7 +172,7 @@ final class Liar {
       var successors = new LinkedHashMap<>(link.successors());
       successors.replaceAll((call, _) -> otherId(call));
       Row path = SubgoalId.writeAll(falsePath(), new ByteWriter(64)).asRow().copy();
-      own.keep(new Link(link.id(), link.subgoal(), successors, path));
+      own.keep(new Link(link.id(), link.subgoal(), successors, path, link.backoff()));
       hasFalseLinks = true;
     }
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.value.Row;
 
@@ -27,10 +28,11 @@ final class Candidate {
   private static final int LONGEST_PATH = 256;
   private static final int MOST_CALLERS = 16;
 
-  final long mappedAt;
+  long mappedAt;
 
   private final Call subgoal;
   private final int few;
+  private final @Nullable Link before;
   private final List<Caller> callers = new ArrayList<>(1);
   private final Map<Call, Boolean> hasReplied = new HashMap<>(2);
   private final Map<Call, Long> successors = new LinkedHashMap<>(2);
@@ -39,6 +41,8 @@ final class Candidate {
   private final IntList peers = new IntArrayList(1);
   private final LongList ids = new LongArrayList(1);
 
+  private boolean isOnLoop;
+  private int backoff;
   private int height = 1;
   private int toldHeight;
   private int toldLinks = 1;
@@ -49,14 +53,24 @@ final class Candidate {
   /**
    * @param few a subgoal with fewer hops below it is no link. That leaves out the sub-assemblies
    *     that hang from a loop, which take no longer than a check and a start would.
+   * @param before what an earlier mapping left
    */
-  Candidate(long id, Call subgoal, Set<Call> callees, int few, long now) {
+  Candidate(long id, Call subgoal, int few, @Nullable Link before) {
     this.subgoal = subgoal;
     this.few = few;
-    this.mappedAt = now;
+    this.before = before;
+    backoff = before == null || before.backoff() == Link.WHOLE ? 0 : before.backoff();
     peers.add(subgoal.peer());
     ids.add(id);
-    callees.forEach(callee -> hasReplied.put(callee, false));
+  }
+
+  /** It keeps what it has heard, and waits for no callee that an earlier mapping waited for. */
+  void map(Set<Call> callees, long now) {
+    hasReplied.keySet().retainAll(callees);
+    successors.keySet().retainAll(callees);
+    callees.forEach(callee -> hasReplied.put(callee, hasReplied.containsKey(callee)));
+    backoff = Math.min(backoff + 1, Link.WHOLE - 1);
+    mappedAt = now;
   }
 
   void addCaller(Caller caller) {
@@ -77,6 +91,7 @@ final class Candidate {
       successors.put(reply.call(), reply.path().getFirst().id());
     }
     for (SubgoalId link : reply.path()) {
+      isOnLoop |= link.id() == ids.getLong(0);
       if (ids.size() < LONGEST_PATH && !ids.contains(link.id())) {
         peers.add(link.peer());
         ids.add(link.id());
@@ -86,22 +101,37 @@ final class Candidate {
 
   /**
    * @param tell is given what is new for each caller, and that caller's node
+   * @return whether all its callees have replied
    */
-  void tellCallers(ObjIntConsumer<WalkStep.Beyond> tell) {
-    if ((height > toldHeight || ids.size() > toldLinks) && !hasReplied.containsValue(false)) {
+  boolean tellCallers(ObjIntConsumer<WalkStep.Beyond> tell) {
+    boolean haveAllReplied = !hasReplied.containsValue(false);
+    if ((height > toldHeight || ids.size() > toldLinks) && haveAllReplied) {
       callers.forEach(caller -> tell.accept(replyTo(caller, toldLinks), caller.node));
       toldHeight = height;
       toldLinks = ids.size();
     }
+    return haveAllReplied;
+  }
+
+  long id() {
+    return ids.getLong(0);
   }
 
   boolean isLink() {
     return height >= few;
   }
 
-  /** A short path would save no time, so the link is kept only for others' paths to go through. */
+  /**
+   * A loop that is found broken keeps its hints until the next mapping, since a write may mend it.
+   * A short path would save no time, so such a link is kept only for others' paths to go through.
+   */
   Link link() {
-    var link = new Link(ids.getLong(0), subgoal, new LinkedHashMap<>(successors), Row.EMPTY);
+    boolean isWhole = isOnLoop || ids.size() == LONGEST_PATH;
+    if (!isWhole && backoff == 1 && before != null) {
+      return new Link(before.id(), subgoal, before.successors(), before.path(), Link.WHOLE / 4);
+    }
+    Map<Call, Long> calls = new LinkedHashMap<>(successors);
+    var link = new Link(ids.getLong(0), subgoal, calls, Row.EMPTY, isWhole ? Link.WHOLE : backoff);
     return ids.size() > few ? link.withPath(pathFrom(1)) : link;
   }
 

@@ -52,7 +52,8 @@ public final class Hints {
   private long changes;
 
   /**
-   * @param secret random. It keeps others from testing a guess of a binding against an id.
+   * @param secret keeps others from testing a guess of a binding against an id. If it outlives the
+   *     links, those that are learnt again fit the paths that other nodes still have.
    */
   public Hints(PathSettings settings, long secret) {
     this.settings = settings;
@@ -69,7 +70,7 @@ public final class Hints {
   public synchronized void keep(Link link) {
     forget(byName.get(link.name()));
     forget(bySubgoal.get(link.subgoal()));
-    Link kept = bytes < settings.memoryBytes() / 2 ? link : link.withPath(Row.EMPTY);
+    Link kept = hasRoom() ? link : link.withPath(Row.EMPTY);
     byName.put(kept.name(), kept);
     bySubgoal.put(kept.subgoal(), kept);
     bytes += kept.memoryBytes();
@@ -123,6 +124,10 @@ public final class Hints {
     while (in.remaining() > 0) {
       keep(Link.readFrom(in));
     }
+  }
+
+  synchronized boolean hasRoom() {
+    return bytes < settings.memoryBytes() / 2;
   }
 
   PathSettings settings() {

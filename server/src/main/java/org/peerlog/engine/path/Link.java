@@ -17,8 +17,14 @@ import org.peerlog.value.Row;
  * @param successors calls that it has made to other peers, with their ids
  * @param path the encoded ids of this link and then of those beyond it, or nothing. It came from
  *     its successors, and may be stale or false.
+ * @param backoff each step of it halves the chance that a use has the link mapped again
  */
-public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path) {
+public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, int backoff) {
+  /**
+   * The backoff of a link whose path is full or leads back to it, so that nothing seems missing.
+   */
+  static final int WHOLE = 16;
+
   private static final int OBJECT_BYTES = 256;
 
   public SubgoalId name() {
@@ -39,7 +45,11 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path) 
   }
 
   Link withPath(Row encoded) {
-    return new Link(id, subgoal, successors, encoded);
+    return new Link(id, subgoal, successors, encoded, backoff);
+  }
+
+  boolean isDueForMapping(long random) {
+    return Long.numberOfTrailingZeros(random) >= backoff;
   }
 
   long memoryBytes() {
@@ -50,7 +60,7 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path) 
   void writeTo(ByteWriter out) {
     subgoal.writeTo(out.putLong(id)).putVarint(successors.size());
     successors.forEach((call, callId) -> call.writeTo(out).putLong(callId));
-    out.putRow(path);
+    out.putRow(path).putVarint(backoff);
   }
 
   static Link readFrom(ByteReader in) {
@@ -60,6 +70,6 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path) 
     for (int left = in.getInt(TailCalls.MOST); left > 0; left--) {
       successors.put(Call.readFrom(in), in.getLong());
     }
-    return new Link(id, subgoal, successors, in.getRow(new Row()).copy());
+    return new Link(id, subgoal, successors, in.getRow(new Row()).copy(), in.getInt(WHOLE));
   }
 }

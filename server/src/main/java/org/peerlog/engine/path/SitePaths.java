@@ -1,5 +1,6 @@
 package org.peerlog.engine.path;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,21 +28,26 @@ public final class SitePaths {
   /** A deep query asks for a mapping at one hop in so many, since one mapping covers a chain. */
   private static final int HOPS_PER_MAPPING = 8;
 
-  private static final int MOST_UNHINTED = 8;
+  private static final int MOST_MAPPINGS = 8;
 
   private final Hints hints;
   private final Directory directory;
   private final MemoryAccount memory;
   private final Date today;
+  private final long random;
   private final Set<Arrival> arrivals = new HashSet<>(0);
   private final Map<SubgoalId, Call> checked = new LinkedHashMap<>(0);
   private final List<Caller> callers = new ArrayList<>(0);
   private final Map<Arrival, Integer> searches = new HashMap<>(0);
-  private final List<Call> unhinted = new ArrayList<>(0);
+  private final Map<Integer, ByteWriter> toMap = new HashMap<>(0);
   private List<Message.Hint> newHints = new ArrayList<>(0);
   private List<Message.Checked> newChecks = new ArrayList<>(0);
   private final Row view = new Row();
   private boolean isDeep;
+  private int mappingsLeft = MOST_MAPPINGS;
+
+  /** Another's path names a link that this peer has lost, so any call to it may be that link. */
+  private int forgetfulPeer = -1;
 
   /** A call that has reached a link. The links beyond are started with the same header and tag. */
   public record Caller(CallHeader header, long tag) {}
@@ -53,7 +59,9 @@ public final class SitePaths {
     }
   }
 
-  public SitePaths(Hints hints, Directory directory, MemoryAccount memory, Date today) {
+  public SitePaths(
+      Hints hints, Directory directory, MemoryAccount memory, Date today, long random) {
+    this.random = random;
     this.hints = hints;
     this.directory = directory;
     this.memory = memory;
@@ -67,7 +75,8 @@ public final class SitePaths {
 
   /** For a call from another peer: the path to send to its return address, if there is one. */
   public @Nullable Row pathBeyond(CallHeader header, int callee, long tag, Row row) {
-    if (header.kind() == CallHeader.Kind.OFFER || (!isDeep && hints.size() == 0)) {
+    if (header.kind() == CallHeader.Kind.OFFER
+        || (!isDeep && callee != forgetfulPeer && hints.size() == 0)) {
       return null;
     }
     Row binding = view.wrap(row).keepFirst(header.goal().adornment().given());
@@ -75,11 +84,8 @@ public final class SitePaths {
     if (hints.find(call) instanceof Link link && takesPart(callee)) {
       return arrives(new Arrival(header, tag, link.id())) && link.hasPath() ? link.path() : null;
     }
-    if (isDeep
-        && header.kind() != CallHeader.Kind.CALL
-        && unhinted.size() < MOST_UNHINTED
-        && call.isEligible()) {
-      unhinted.add(new Call(callee, header.goal(), binding.copy()));
+    if ((isDeep || callee == forgetfulPeer) && header.kind() != CallHeader.Kind.CALL) {
+      askForMapping(new Call(callee, header.goal(), binding.copy()));
     }
     return null;
   }
@@ -103,7 +109,11 @@ public final class SitePaths {
 
   /** Whether a check of that subgoal could have a reply. */
   public boolean knows(SubgoalId name) {
-    return hints.find(name) != null && !checked.containsKey(name);
+    boolean isKnown = hints.find(name) != null;
+    if (!isKnown && hints.hasRoom()) {
+      forgetfulPeer = name.peer();
+    }
+    return isKnown && !checked.containsKey(name);
   }
 
   /**
@@ -127,6 +137,9 @@ public final class SitePaths {
     checked.put(name, link.subgoal());
     newChecks.add(
         new Message.Checked(name, peer.snapshot().version(), peer.snapshot().epoch(), called));
+    if (link.isDueForMapping(HashCommon.mix(random ^ link.id()))) {
+      askForMapping(link.subgoal());
+    }
     hints.counter(Hints.Event.CHECKS).increment();
     return calls.fuel();
   }
@@ -165,21 +178,22 @@ public final class SitePaths {
     return notes;
   }
 
-  /** Tells the walkers of the calls that came late in this query, and met no link. */
+  /** Tells the walkers where this query has found paths wanting. */
   public void askForMappings(MessageSink sink) {
-    if (unhinted.isEmpty()) {
-      return;
+    toMap.forEach((node, steps) -> sink.send(node, new Message.Walk(steps.toArray())));
+    hints.counter(Hints.Event.FRAMES).add(toMap.size());
+    toMap.clear();
+  }
+
+  private void askForMapping(Call call) {
+    if (mappingsLeft > 0
+        && call.isEligible()
+        && directory.peer(call.peer()) instanceof Peer peer
+        && hints.settings().includes(peer)) {
+      mappingsLeft--;
+      new WalkStep.Visit(peer.id(), call, today, WalkStep.Visit.FROM_QUERY, 0, null)
+          .writeTo(toMap.computeIfAbsent(peer.primary(), _ -> new ByteWriter(64)));
     }
-    Map<Integer, ByteWriter> frames = new HashMap<>();
-    for (Call call : unhinted) {
-      if (directory.peer(call.peer()) instanceof Peer peer && hints.settings().includes(peer)) {
-        new WalkStep.Visit(peer.id(), call, today, Integer.MAX_VALUE, 0, null)
-            .writeTo(frames.computeIfAbsent(peer.primary(), _ -> new ByteWriter(64)));
-      }
-    }
-    frames.forEach((node, steps) -> sink.send(node, new Message.Walk(steps.toArray())));
-    hints.counter(Hints.Event.FRAMES).add(frames.size());
-    unhinted.clear();
   }
 
   /** A peer may have opted out since its links were saved. */

@@ -14,6 +14,7 @@ sealed interface WalkStep {
   int VISIT = 0;
   int BEYOND = 1;
   int COPY = 2;
+  int MAPPING_VISIT = 3;
 
   /**
    * To the callee's primary: a tail call, with no return address.
@@ -24,6 +25,9 @@ sealed interface WalkStep {
    */
   record Visit(int caller, Call call, Date today, int depth, long walk, @Nullable Long callerId)
       implements WalkStep {
+    /** The depth of a query's request for a mapping. */
+    static final int FROM_QUERY = Integer.MAX_VALUE;
+
     Visit next(Call callee, @Nullable Long ownId) {
       return new Visit(call.peer(), callee, today, depth + 1, walk, ownId);
     }
@@ -43,8 +47,8 @@ sealed interface WalkStep {
   default void writeTo(ByteWriter out) {
     switch (this) {
       case Visit(int caller, Call call, Date today, int depth, long walk, Long callerId) -> {
-        call.writeTo(out.putByte(VISIT).putVarint(caller));
-        out.putValue(today).putVarint(depth).putLong(walk).putByte(callerId == null ? 0 : 1);
+        call.writeTo(out.putByte(callerId == null ? VISIT : MAPPING_VISIT).putVarint(caller));
+        out.putValue(today).putVarint(depth).putLong(walk);
         if (callerId != null) {
           out.putLong(callerId);
         }
@@ -56,16 +60,21 @@ sealed interface WalkStep {
     }
   }
 
+  static boolean beginsWithWalk(byte[] steps) {
+    return steps.length == 0 || steps[0] == VISIT || steps[0] == COPY;
+  }
+
   static WalkStep readFrom(ByteReader in) {
-    return switch (in.getByte()) {
-      case VISIT ->
+    int kind = in.getByte();
+    return switch (kind) {
+      case VISIT, MAPPING_VISIT ->
           new Visit(
               in.getInt(),
               Call.readFrom(in),
               Terms.readDate(in),
               in.getInt(),
               in.getLong(),
-              in.getInt(1) == 0 ? null : in.getLong());
+              kind == VISIT ? null : in.getLong());
       case BEYOND ->
           new Beyond(
               in.getLong(), Call.readFrom(in), in.getInt(Short.MAX_VALUE), SubgoalId.readAll(in));

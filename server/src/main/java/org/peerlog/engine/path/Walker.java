@@ -1,10 +1,13 @@
 package org.peerlog.engine.path;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +41,12 @@ public final class Walker {
   private static final int MOST_CANDIDATES = 16_384;
   private static final int DEEPEST_MAPPING = 512;
 
-  /** For this long, a candidate answers other mappings with what it has found. */
-  private static final long REMAP_MILLIS = 60_000;
+  /** For this long after one mapping has passed a candidate, the others stop there. */
+  private static final long REMAP_MILLIS = 10_000;
+
+  private static final long CANDIDATE_MILLIS = 60_000;
+  private static final long FIRST_RETRY_MILLIS = 15_000;
+  private static final long LAST_RETRY_MILLIS = 240_000;
 
   /** A candidate becomes a link once it has heard nothing for this long. */
   private static final long SETTLE_MILLIS = 500;
@@ -57,10 +64,12 @@ public final class Walker {
   private final WalkOutbox forWalks = new WalkOutbox(1000, this::send);
 
   private final WalkOutbox forMappings = new WalkOutbox(10, this::send);
-  private final ArrayDeque<Frame> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Frame> walks = new ArrayDeque<>();
+  private final ArrayDeque<Frame> mappings = new ArrayDeque<>();
   private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
   private final SequencedMap<Candidate, Long> settlesAt = new LinkedHashMap<>();
   private final Set<Candidate> withNews = new LinkedHashSet<>();
+  private final Queue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::at));
   private final Map<Logged, Long> unlogged = new LinkedHashMap<>();
   private final RecentVisits recent = new RecentVisits();
 
@@ -71,6 +80,8 @@ public final class Walker {
 
   private record Frame(int sender, ByteReader steps, int bytes) {}
 
+  private record Retry(long at, Visit visit, Peer caller, long nextMillis) {}
+
   private record Logged(Peer peer, Peer caller, String relation) {}
 
   public Walker(Hints hints, WalkContext context) {
@@ -79,20 +90,21 @@ public final class Walker {
     this.sweeps = new Sweeps(hints, context);
   }
 
+  /** A mapping that loses a step must be repeated, so walks may take only half of the room. */
   public void receive(int sender, Message.Walk walk) {
     int bytes = Message.ENTRY_BYTES + walk.steps().length;
-    if (waitingBytes + bytes <= MOST_WAITING_BYTES) {
-      waiting.add(new Frame(sender, new ByteReader(walk.steps()), bytes));
+    boolean isWalk = WalkStep.beginsWithWalk(walk.steps());
+    if (waitingBytes + bytes <= (isWalk ? MOST_WAITING_BYTES / 2 : MOST_WAITING_BYTES)) {
+      (isWalk ? walks : mappings).add(new Frame(sender, new ByteReader(walk.steps()), bytes));
       waitingBytes += bytes;
     }
   }
 
   /** When it next has work, which may be in the past, or {@link Long#MAX_VALUE}. */
   public long wakesAt() {
-    long sendAt = Math.min(forWalks.dueAt(), forMappings.dueAt());
-    return waiting.isEmpty()
-        ? Math.min(Math.min(sendAt, sweeps.dueAt()), Math.min(nextSettlesAt(), logAt))
-        : Long.MIN_VALUE;
+    long at = Math.min(Math.min(forWalks.dueAt(), forMappings.dueAt()), sweeps.dueAt());
+    at = Math.min(at, retries.isEmpty() ? Long.MAX_VALUE : retries.element().at);
+    return waitingBytes > 0 ? Long.MIN_VALUE : Math.min(at, Math.min(nextSettlesAt(), logAt));
   }
 
   /** Works for one slice. If that throws, only the step in hand is lost. */
@@ -106,16 +118,19 @@ public final class Walker {
       fuel -= STEP_FUEL;
       keep(settlesAt.pollFirstEntry().getKey().link());
     }
-    while (fuel > 0 && waiting.peek() instanceof Frame frame) {
-      fuel -= STEP_FUEL;
-      if (nextStep(frame) instanceof WalkStep step) {
-        take(frame.sender, step);
-      }
-    }
-    if (waiting.isEmpty()) { // So the further behind it falls, the fewer replies it sends.
-      withNews.forEach(each -> each.tellCallers((news, node) -> forMappings.add(node, news, now)));
+    takeSteps(mappings);
+    if (mappings.isEmpty()) { // So the further behind it falls, the fewer replies it sends.
+      withNews.forEach(this::tellCallers);
       withNews.clear();
     }
+    while (fuel > 0 && retries.peek() instanceof Retry due && due.at <= now) {
+      fuel -= STEP_FUEL;
+      retries.remove();
+      if (!(hints.find(due.visit.call()) instanceof Link link && link.backoff() == Link.WHOLE)) {
+        beginMapping(due.visit, due.caller, due.nextMillis);
+      }
+    }
+    takeSteps(walks);
     while (fuel > 0 && sweeps.next(now) instanceof Visit first) {
       fuel -= STEP_FUEL;
       visit(context.node(), first);
@@ -126,7 +141,26 @@ public final class Walker {
     return settlesAt.isEmpty() ? Long.MAX_VALUE : settlesAt.firstEntry().getValue();
   }
 
-  private @Nullable WalkStep nextStep(Frame frame) {
+  private void takeSteps(ArrayDeque<Frame> waiting) {
+    while (fuel > 0 && waiting.peek() instanceof Frame frame) {
+      fuel -= STEP_FUEL;
+      if (nextStep(frame) instanceof WalkStep step) {
+        take(frame.sender, step);
+      } else {
+        waitingBytes -= waiting.remove().bytes;
+      }
+    }
+  }
+
+  /** One that has ended short of being a link is the first to make room. */
+  private void tellCallers(Candidate candidate) {
+    if (candidate.tellCallers((news, node) -> forMappings.add(node, news, now))
+        && !candidate.isLink()) {
+      candidates.putFirst(candidate.id(), candidate);
+    }
+  }
+
+  private static @Nullable WalkStep nextStep(Frame frame) {
     try {
       if (frame.steps.remaining() > 0) {
         return WalkStep.readFrom(frame.steps);
@@ -134,7 +168,6 @@ public final class Walker {
     } catch (MalformedException _) {
       // The rest of the frame is dropped.
     }
-    waitingBytes -= waiting.remove().bytes;
     return null;
   }
 
@@ -168,13 +201,15 @@ public final class Walker {
     }
     if (visit.callerId() instanceof Long id) {
       map(visit, caller, new Candidate.Caller(sender, id));
-    } else if (visit.depth() >= hints.settings().deep()) {
-      // A query asks for a mapping if its own copy lacks the link, which this one may have.
-      if (caller.id() == visit.call().peer() || hints.find(visit.call()) == null) {
-        long walk = context.randomLong();
-        map(new Visit(caller.id(), visit.call(), visit.today(), 0, walk, null), caller, null);
+    } else if (visit.depth() == Visit.FROM_QUERY) {
+      beginMapping(visit, caller, Long.MAX_VALUE);
+    } else if (hints.find(visit.call()) instanceof Link link) {
+      if (link.isDueForMapping(context.randomLong())) {
+        beginMapping(visit, caller, FIRST_RETRY_MILLIS);
       }
-    } else if (hints.find(visit.call()) == null) {
+    } else if (visit.depth() >= hints.settings().deep()) {
+      beginMapping(visit, caller, FIRST_RETRY_MILLIS);
+    } else {
       Set<Call> callees = calleesOf(visit, caller);
       if (visit.depth() > 0 || callees.size() <= MOST_FIRST_CALLS) {
         callees.forEach(callee -> forward(forWalks, visit.next(callee, null)));
@@ -182,38 +217,49 @@ public final class Walker {
     }
   }
 
+  /** Unless it finds the chain whole it is repeated, since a step or a fact may be missing. */
+  private void beginMapping(Visit at, Peer caller, long retryMillis) {
+    if (retryMillis <= LAST_RETRY_MILLIS && retries.size() < MOST_CANDIDATES) {
+      retries.add(new Retry(now + retryMillis, at, caller, 4 * retryMillis));
+    }
+    map(new Visit(caller.id(), at.call(), at.today(), 0, context.randomLong(), null), caller, null);
+  }
+
   /**
    * @param from null where a mapping begins
    */
   private void map(Visit visit, Peer caller, Candidate.@Nullable Caller from) {
     long id = hints.idOf(visit.call());
-    if (candidates.get(id) instanceof Candidate known && now < known.mappedAt + REMAP_MILLIS) {
-      if (from != null) { // It can't wait for its callees, since one may be this very caller.
-        known.addCaller(from);
-        forMappings.add(from.node(), known.replyTo(from), now);
+    Candidate candidate = candidates.get(id);
+    if (candidate != null && candidate.mappedAt + CANDIDATE_MILLIS < now) {
+      candidate = null;
+    }
+    boolean isNew = candidate == null;
+    if (visit.depth() < DEEPEST_MAPPING
+        && (candidate == null || candidate.mappedAt + REMAP_MILLIS < now)
+        && calleesOf(visit, caller) instanceof Set<Call> callees
+        && !callees.isEmpty()) {
+      if (candidate == null) {
+        int few = Math.ceilDiv(hints.settings().deep(), 3);
+        candidate = new Candidate(id, visit.call(), few, hints.find(visit.call()));
       }
-      return;
-    }
-    Set<Call> callees = visit.depth() < DEEPEST_MAPPING ? calleesOf(visit, caller) : Set.of();
-    if (callees.isEmpty()) {
-      if (from != null) {
-        forMappings.add(from.node(), new Beyond(from.id(), visit.call(), 0, List.of()), now);
+      candidate.map(callees, now);
+      candidates.putLast(id, candidate);
+      if (candidates.size() > MOST_CANDIDATES) {
+        Candidate oldest = candidates.pollFirstEntry().getValue();
+        settlesAt.remove(oldest);
+        withNews.remove(oldest);
       }
-      return;
+      callees.forEach(callee -> forward(forMappings, visit.next(callee, id)));
+      hints.counter(Hints.Event.MAPPINGS).add(from == null ? 1 : 0);
     }
-    int few = Math.ceilDiv(hints.settings().deep(), 3);
-    var candidate = new Candidate(id, visit.call(), callees, few, now);
-    candidates.putLast(id, candidate);
-    if (candidates.size() > MOST_CANDIDATES) {
-      Candidate oldest = candidates.pollFirstEntry().getValue();
-      settlesAt.remove(oldest);
-      withNews.remove(oldest);
-    }
-    callees.forEach(callee -> forward(forMappings, visit.next(callee, id)));
-    if (from != null) {
+    if (from != null && candidate == null) {
+      forMappings.add(from.node(), new Beyond(from.id(), visit.call(), 0, List.of()), now);
+    } else if (from != null && candidate != null) {
       candidate.addCaller(from);
-    } else {
-      hints.counter(Hints.Event.MAPPINGS).increment();
+      if (!isNew) { // It can't wait for its callees, since one may be this very caller.
+        forMappings.add(from.node(), candidate.replyTo(from), now);
+      }
     }
   }
 

@@ -34,7 +34,8 @@ public final class WalkForgeries {
         case WalkStep.Copy(Link link) -> {
           var successors = new LinkedHashMap<>(link.successors());
           successors.replaceAll((call, _) -> otherId.applyAsLong(call));
-          new WalkStep.Copy(new Link(link.id(), link.subgoal(), successors, link.path()))
+          new WalkStep.Copy(
+                  new Link(link.id(), link.subgoal(), successors, link.path(), link.backoff()))
               .writeTo(out);
         }
       }
