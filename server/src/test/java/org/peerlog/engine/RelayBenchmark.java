@@ -142,7 +142,7 @@ public final class RelayBenchmark implements Snapshots {
   }
 
   private String rest() {
-    runWhile(() -> micros < lastFrameAt + 20_000_000);
+    runWhile(() -> micros < lastFrameAt + 60_000_000);
     return "the last frame was at %d s".formatted(lastFrameAt / 1_000_000);
   }
 

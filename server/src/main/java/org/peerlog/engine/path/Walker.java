@@ -46,7 +46,7 @@ public final class Walker {
 
   private static final long CANDIDATE_MILLIS = 60_000;
   private static final long FIRST_RETRY_MILLIS = 15_000;
-  private static final long LAST_RETRY_MILLIS = 240_000;
+  private static final long LAST_RETRY_MILLIS = 45_000;
 
   /** A candidate becomes a link once it has heard nothing for this long. */
   private static final long SETTLE_MILLIS = 500;
@@ -220,7 +220,7 @@ public final class Walker {
   /** Unless it finds the chain whole it is repeated, since a step or a fact may be missing. */
   private void beginMapping(Visit at, Peer caller, long retryMillis) {
     if (retryMillis <= LAST_RETRY_MILLIS && retries.size() < MOST_CANDIDATES) {
-      retries.add(new Retry(now + retryMillis, at, caller, 4 * retryMillis));
+      retries.add(new Retry(now + retryMillis, at, caller, 3 * retryMillis));
     }
     map(new Visit(caller.id(), at.call(), at.today(), 0, context.randomLong(), null), caller, null);
   }
