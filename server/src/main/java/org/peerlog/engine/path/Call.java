@@ -1,6 +1,5 @@
 package org.peerlog.engine.path;
 
-import org.jspecify.annotations.Nullable;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
 import org.peerlog.value.ByteReader;
@@ -17,8 +16,11 @@ public record Call(int peer, Goal goal, Row binding) {
     return binding.length() <= MOST_BINDING_BYTES && goal.evidence() == Evidence.NONE;
   }
 
-  int memoryBytes() {
-    return 256 + goal.relation().length() + goal.adornment().arity() + binding.length();
+  /** It is cheap, since every tail call between two peers is looked up. Others may share it. */
+  long fingerprint(long seed) {
+    return binding.hash(seed + peer)
+        + 31L * goal.relation().hashCode()
+        + goal.adornment().hashCode();
   }
 
   ByteWriter writeTo(ByteWriter out) {
@@ -33,19 +35,5 @@ public record Call(int peer, Goal goal, Row binding) {
       throw new MalformedException("a call that can't be on a path");
     }
     return call;
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof Call that
-        && peer == that.peer
-        && binding.equals(that.binding)
-        && goal.equals(that.goal);
-  }
-
-  /** Leaves out the goal, since every tail call between two peers is looked up. */
-  @Override
-  public int hashCode() {
-    return binding.hashCode() + peer;
   }
 }

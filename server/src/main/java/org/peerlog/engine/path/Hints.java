@@ -25,6 +25,7 @@ import org.peerlog.value.Row;
  */
 public final class Hints {
   private static final int MOST_SWEPT = 4096;
+  private static final int LINK_OVERHEAD_BYTES = 160;
 
   /** What is counted for the metrics. */
   public enum Event {
@@ -41,10 +42,12 @@ public final class Hints {
 
   private final PathSettings settings;
   private final Map<Event, LongAdder> counts = new EnumMap<>(Event.class);
-  private final Map<Call, Link> bySubgoal = new ConcurrentHashMap<>();
+
+  /** Encoded links, which take half the memory of objects, by their subgoals' fingerprints. */
+  private final Map<Long, byte[]> bySubgoal = new ConcurrentHashMap<>();
 
   /** The least recently used comes first. */
-  private final SequencedMap<SubgoalId, Link> byName = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<SubgoalId, byte[]> byName = new LinkedHashMap<>(16, 0.75f, true);
 
   private final SequencedSet<PeerGoal> swept = new LinkedHashSet<>();
   private long secret;
@@ -69,11 +72,12 @@ public final class Hints {
    */
   public synchronized void keep(Link link) {
     forget(byName.get(link.name()));
-    forget(bySubgoal.get(link.subgoal()));
+    forget(bySubgoal.get(link.subgoal().fingerprint(0)));
     Link kept = hasRoom() ? link : link.withPath(Row.EMPTY);
-    byName.put(kept.name(), kept);
-    bySubgoal.put(kept.subgoal(), kept);
-    bytes += kept.memoryBytes();
+    byte[] encoded = kept.writeTo(new ByteWriter(256)).toArray();
+    byName.put(link.name(), encoded);
+    bySubgoal.put(link.subgoal().fingerprint(0), encoded);
+    bytes += LINK_OVERHEAD_BYTES + encoded.length;
     changes++;
     while (bytes > settings.memoryBytes()) {
       forget(byName.firstEntry().getValue());
@@ -81,7 +85,7 @@ public final class Hints {
   }
 
   public synchronized List<Link> links() {
-    return List.copyOf(byName.values());
+    return byName.values().stream().map(Hints::decode).toList();
   }
 
   public int size() {
@@ -104,11 +108,13 @@ public final class Hints {
   /** Queries are held up only while the links are listed. */
   public byte[] encode() {
     var out = new ByteWriter(4096);
+    List<byte[]> links;
     synchronized (this) {
+      links = List.copyOf(byName.values());
       out.putLong(secret).putVarint(swept.size());
       swept.forEach(each -> each.goal.writeTo(out.putVarint(each.peer)));
     }
-    links().forEach(link -> link.writeTo(out));
+    links.forEach(out::putBytes);
     return out.toArray();
   }
 
@@ -122,7 +128,7 @@ public final class Hints {
       swept.add(new PeerGoal(in.getInt(), Goal.readFrom(in)));
     }
     while (in.remaining() > 0) {
-      keep(Link.readFrom(in));
+      keep(decode(in.getBytes()));
     }
   }
 
@@ -139,11 +145,14 @@ public final class Hints {
   }
 
   @Nullable Link find(Call subgoal) {
-    return bySubgoal.get(subgoal);
+    byte[] encoded = bySubgoal.get(subgoal.fingerprint(0));
+    return encoded != null && decode(encoded) instanceof Link link && link.subgoal().equals(subgoal)
+        ? link
+        : null;
   }
 
   synchronized @Nullable Link find(SubgoalId name) {
-    return byName.get(name);
+    return byName.get(name) instanceof byte[] encoded ? decode(encoded) : null;
   }
 
   /** Only a peer's primary makes ids, so that its two copies agree on them. */
@@ -166,11 +175,16 @@ public final class Hints {
     swept.clear();
   }
 
-  private void forget(@Nullable Link link) {
-    if (link != null) {
+  private void forget(byte @Nullable [] encoded) {
+    if (encoded != null) {
+      Link link = decode(encoded);
       byName.remove(link.name());
-      bySubgoal.remove(link.subgoal());
-      bytes -= link.memoryBytes();
+      bySubgoal.remove(link.subgoal().fingerprint(0));
+      bytes -= LINK_OVERHEAD_BYTES + encoded.length;
     }
+  }
+
+  private static Link decode(byte[] encoded) {
+    return Link.readFrom(new ByteReader(encoded));
   }
 }

@@ -25,8 +25,6 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
    */
   static final int WHOLE = 16;
 
-  private static final int OBJECT_BYTES = 256;
-
   public SubgoalId name() {
     return new SubgoalId(subgoal.peer(), id);
   }
@@ -52,15 +50,10 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
     return Long.numberOfTrailingZeros(random) >= backoff;
   }
 
-  long memoryBytes() {
-    long bytes = OBJECT_BYTES + (long) subgoal.memoryBytes() + path.length();
-    return bytes + successors.keySet().stream().mapToLong(Call::memoryBytes).sum();
-  }
-
-  void writeTo(ByteWriter out) {
+  ByteWriter writeTo(ByteWriter out) {
     subgoal.writeTo(out.putLong(id)).putVarint(successors.size());
     successors.forEach((call, callId) -> call.writeTo(out).putLong(callId));
-    out.putRow(path).putVarint(backoff);
+    return out.putRow(path).putVarint(backoff);
   }
 
   static Link readFrom(ByteReader in) {

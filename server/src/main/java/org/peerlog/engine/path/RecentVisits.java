@@ -20,9 +20,7 @@ final class RecentVisits {
       visits = new long[SLOTS];
       walks = new long[SLOTS];
     }
-    Call call = visit.call();
-    long print =
-        call.binding().hash(visit.walk() + call.peer()) + call.goal().relation().hashCode();
+    long print = visit.call().fingerprint(visit.walk());
     int slot = (int) (print & COUNT_MASK);
     int walkSlot = (int) (visit.walk() & COUNT_MASK);
     long walk = visit.walk() & ~COUNT_MASK;

@@ -107,13 +107,13 @@ public final class SitePaths {
     return callers.get(start.caller());
   }
 
-  /** Whether a check of that subgoal could have a reply. */
-  public boolean knows(SubgoalId name) {
-    boolean isKnown = hints.find(name) != null;
-    if (!isKnown && hints.hasRoom()) {
+  /** The link that a check is about, or null if the check is to have no reply. */
+  public @Nullable Link toCheck(SubgoalId name) {
+    Link link = hints.find(name);
+    if (link == null && hints.hasRoom()) {
       forgetfulPeer = name.peer();
     }
-    return isKnown && !checked.containsKey(name);
+    return checked.containsKey(name) || !takesPart(name.peer()) ? null : link;
   }
 
   /**
@@ -121,10 +121,8 @@ public final class SitePaths {
    *
    * @return the fuel that it took
    */
-  public int check(SubgoalId name, PeerContext peer) {
-    if (!(hints.find(name) instanceof Link link
-        && takesPart(peer.id())
-        && TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
+  public int check(Link link, PeerContext peer) {
+    if (!(TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
       return 0;
     }
     List<SubgoalId> called = new ArrayList<>(1);
@@ -134,9 +132,10 @@ public final class SitePaths {
       }
     }
     memory.reserve(Message.ENTRY_BYTES * (2L + called.size()));
-    checked.put(name, link.subgoal());
+    checked.put(link.name(), link.subgoal());
     newChecks.add(
-        new Message.Checked(name, peer.snapshot().version(), peer.snapshot().epoch(), called));
+        new Message.Checked(
+            link.name(), peer.snapshot().version(), peer.snapshot().epoch(), called));
     if (link.isDueForMapping(HashCommon.mix(random ^ link.id()))) {
       askForMapping(link.subgoal());
     }

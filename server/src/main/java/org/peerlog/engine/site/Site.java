@@ -18,6 +18,7 @@ import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.exchange.Reporter;
+import org.peerlog.engine.path.Link;
 import org.peerlog.engine.path.SitePaths;
 import org.peerlog.engine.table.Agenda;
 import org.peerlog.engine.table.TableContext;
@@ -248,9 +249,10 @@ public final class Site {
     memory.release(batchBytes(arrival.message));
   }
 
-  private void runCheck(SubgoalId link) {
+  private void runCheck(SubgoalId name) {
     agenda.spend(1);
-    if (paths.knows(link) && peers.openForCheck(link.peer()) instanceof PeerContext peer) {
+    if (paths.toCheck(name) instanceof Link link
+        && peers.openForCheck(name.peer()) instanceof PeerContext peer) {
       try {
         agenda.spend(paths.check(link, peer));
       } catch (FaultException _) {
