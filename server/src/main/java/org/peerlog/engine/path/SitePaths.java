@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.path.WalkStep.Visit;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
@@ -85,7 +86,9 @@ public final class SitePaths {
       return arrives(new Arrival(header, tag, link.id())) && link.hasPath() ? link.path() : null;
     }
     if ((isDeep || callee == forgetfulPeer) && header.kind() != CallHeader.Kind.CALL) {
-      askForMapping(new Call(callee, header.goal(), binding.copy()));
+      // A wide query has many hops too, so a walk must first confirm that the chain goes on.
+      int depth = callee == forgetfulPeer ? Visit.MAP_AT_ONCE : hints.settings().deep() / 2;
+      askWalker(call, depth);
     }
     return null;
   }
@@ -137,7 +140,7 @@ public final class SitePaths {
         new Message.Checked(
             link.name(), peer.snapshot().version(), peer.snapshot().epoch(), called));
     if (link.isDueForMapping(HashCommon.mix(random ^ link.id()))) {
-      askForMapping(link.subgoal());
+      askWalker(link.subgoal(), Visit.MAP_AT_ONCE);
     }
     hints.counter(Hints.Event.CHECKS).increment();
     return calls.fuel();
@@ -184,13 +187,13 @@ public final class SitePaths {
     toMap.clear();
   }
 
-  private void askForMapping(Call call) {
+  private void askWalker(Call call, int depth) {
     if (mappingsLeft > 0
         && call.isEligible()
         && directory.peer(call.peer()) instanceof Peer peer
         && hints.settings().includes(peer)) {
       mappingsLeft--;
-      new WalkStep.Visit(peer.id(), call, today, WalkStep.Visit.FROM_QUERY, 0, null)
+      new Visit(peer.id(), call, today, depth, random + mappingsLeft, null)
           .writeTo(toMap.computeIfAbsent(peer.primary(), _ -> new ByteWriter(64)));
     }
   }

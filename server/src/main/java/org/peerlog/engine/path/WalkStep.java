@@ -26,7 +26,7 @@ sealed interface WalkStep {
   record Visit(int caller, Call call, Date today, int depth, long walk, @Nullable Long callerId)
       implements WalkStep {
     /** The depth of a query's request for a mapping. */
-    static final int FROM_QUERY = Integer.MAX_VALUE;
+    static final int MAP_AT_ONCE = Integer.MAX_VALUE;
 
     Visit next(Call callee, @Nullable Long ownId) {
       return new Visit(call.peer(), callee, today, depth + 1, walk, ownId);

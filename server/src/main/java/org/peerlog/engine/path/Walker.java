@@ -201,7 +201,7 @@ public final class Walker {
     }
     if (visit.callerId() instanceof Long id) {
       map(visit, caller, new Candidate.Caller(sender, id));
-    } else if (visit.depth() == Visit.FROM_QUERY) {
+    } else if (visit.depth() == Visit.MAP_AT_ONCE) {
       beginMapping(visit, caller, Long.MAX_VALUE);
     } else if (hints.find(visit.call()) instanceof Link link) {
       if (link.isDueForMapping(context.randomLong())) {
