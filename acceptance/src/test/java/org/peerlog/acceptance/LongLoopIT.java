@@ -3,6 +3,7 @@ package org.peerlog.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,11 +36,7 @@ class LongLoopIT {
       RING.install(cluster);
       assertThat(hops(cluster, "p0", RING.answer())).isGreaterThan(MANY_HOPS);
 
-      Instant limit = Instant.now().plus(Duration.ofMinutes(2));
-      while (hops(cluster, "p0", RING.answer()) > FEW_HOPS) {
-        assertThat(Instant.now()).as("the loop is learned").isBefore(limit);
-        Thread.sleep(200);
-      }
+      awaitFewHops(cluster, "p0");
 
       // The hints still describe the whole loop.
       cluster.owner("p59").write(new Changes().remove("bom", "part-p59", "part-p60", "p60"));
@@ -52,6 +49,23 @@ class LongLoopIT {
       cluster.up();
       // Nobody has asked about this subject, and no audit has run since the restart.
       assertThat(hops(cluster, "p44", RING.answer())).isLessThanOrEqualTo(FEW_HOPS);
+
+      for (LocalNode node : cluster.nodes().subList(0, 2)) {
+        node.stop();
+        Files.delete(node.data().resolve("paths"));
+        cluster.up();
+      }
+      for (String origin : List.of("p0", "p1", "p2")) {
+        awaitFewHops(cluster, origin);
+      }
+    }
+  }
+
+  private static void awaitFewHops(LocalCluster cluster, String origin) throws Exception {
+    Instant limit = Instant.now().plus(Duration.ofMinutes(2));
+    while (hops(cluster, origin, RING.answer()) > FEW_HOPS) {
+      assertThat(Instant.now()).as("the loop is learned").isBefore(limit);
+      Thread.sleep(200);
     }
   }
 

@@ -35,7 +35,7 @@ public final class SitePaths {
   private final Directory directory;
   private final MemoryAccount memory;
   private final Date today;
-  private final long random;
+  private final int random;
   private final Set<Arrival> arrivals = new HashSet<>(0);
   private final Map<SubgoalId, Call> checked = new LinkedHashMap<>(0);
   private final List<Caller> callers = new ArrayList<>(0);
@@ -60,8 +60,7 @@ public final class SitePaths {
     }
   }
 
-  public SitePaths(
-      Hints hints, Directory directory, MemoryAccount memory, Date today, long random) {
+  public SitePaths(Hints hints, Directory directory, MemoryAccount memory, Date today, int random) {
     this.random = random;
     this.hints = hints;
     this.directory = directory;
@@ -193,7 +192,7 @@ public final class SitePaths {
         && directory.peer(call.peer()) instanceof Peer peer
         && hints.settings().includes(peer)) {
       mappingsLeft--;
-      new Visit(peer.id(), call, today, depth, random + mappingsLeft, null)
+      new Visit(peer.id(), call, today, depth, HashCommon.mix((long) random + mappingsLeft), null)
           .writeTo(toMap.computeIfAbsent(peer.primary(), _ -> new ByteWriter(64)));
     }
   }

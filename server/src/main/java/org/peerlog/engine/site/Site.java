@@ -102,7 +102,7 @@ public final class Site {
     outbox = new Outbox(buffers, memory, limits.batchBytes(), this::endSlice);
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
     peers = new LocalPeers(context, directory, terms, evaluation, outbox);
-    paths = new SitePaths(context.hints(), directory, memory, terms.today(), id);
+    paths = new SitePaths(context.hints(), directory, memory, terms.today(), (int) id);
     router =
         new CallRouter(
             new CallRouter.Parts(node, id, directory, route, outbox, paths),
