@@ -102,12 +102,11 @@ public final class ApiServer implements AutoCloseable {
       if (isNative) {
         options.setSslEngineOptions(new OpenSSLEngineOptions());
       }
-      var queue =
+      handshakes =
           new HandshakeQueue(
               limits.threads()
-                  * (isNative ? NATIVE_HANDSHAKES_PER_SECOND : JDK_HANDSHAKES_PER_SECOND));
-      handshakes = queue;
-      vertx.setPeriodic(HandshakeQueue.TICK_MILLIS, _ -> queue.tick());
+                  * (isNative ? NATIVE_HANDSHAKES_PER_SECOND : JDK_HANDSHAKES_PER_SECOND),
+              (millis, tick) -> vertx.setTimer(millis, _ -> tick.run()));
     }
     Supplier<Deployable> oneLoop = () -> _ -> serve(options);
     try {

@@ -1,6 +1,7 @@
 package org.peerlog.http.exchange;
 
 import io.netty.channel.Channel;
+import java.util.function.BiConsumer;
 import org.peerlog.fairness.Asker;
 import org.peerlog.fairness.FairQueue;
 import org.peerlog.fairness.Usage;
@@ -12,8 +13,7 @@ import org.peerlog.fairness.Usage;
  * threads.
  */
 public final class HandshakeQueue {
-  /** How often to call {@link #tick}. */
-  public static final long TICK_MILLIS = 10;
+  private static final long TICK_MILLIS = 10;
 
   /** An idle node saves up the handshakes of this many ticks. */
   private static final int BURST_TICKS = 10;
@@ -25,9 +25,15 @@ public final class HandshakeQueue {
 
   private record Handshake(Channel channel, Runnable start) {}
 
+  private final BiConsumer<Long, Runnable> later;
   private double allowance;
 
-  public HandshakeQueue(int perSecond) {
+  /**
+   * @param later runs a task after so many milliseconds. The queue stops asking for that when the
+   *     allowance is full, so a node that nobody connects to is not woken.
+   */
+  public HandshakeQueue(int perSecond, BiConsumer<Long, Runnable> later) {
+    this.later = later;
     perTick = perSecond * TICK_MILLIS / 1000.0;
     allowance = BURST_TICKS * perTick;
   }
@@ -44,7 +50,7 @@ public final class HandshakeQueue {
     }
   }
 
-  public synchronized void tick() {
+  private synchronized void tick() {
     allowance = Math.min(allowance + perTick, BURST_TICKS * perTick);
     for (; allowance >= 1 && waiting.poll(0) instanceof Handshake next; allowance--) {
       Channel channel = next.channel;
@@ -58,9 +64,19 @@ public final class HandshakeQueue {
                 }
               });
     }
+    if (!isFull()) {
+      later.accept(TICK_MILLIS, this::tick);
+    }
+  }
+
+  private boolean isFull() {
+    return allowance >= BURST_TICKS * perTick;
   }
 
   private synchronized boolean takeOrWait(Asker address, Handshake handshake) {
+    if (isFull()) {
+      later.accept(TICK_MILLIS, this::tick);
+    }
     if (allowance >= 1) {
       allowance--;
       return true;

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -61,7 +62,9 @@ class TakingTurnsTest {
     var connections =
         new Connections(
             new HttpLimits(1, 1000, 1024, 1, Duration.ofMinutes(1)), new SimpleMeterRegistry());
-    var queue = new HandshakeQueue(200);
+    var ticks = new ArrayDeque<Runnable>();
+    var queue = new HandshakeQueue(200, (_, tick) -> ticks.add(tick));
+    assertThat(ticks).isEmpty();
     List<EmbeddedChannel> channels = new ArrayList<>();
     List<Integer> started = new ArrayList<>();
     for (int i = 0; i <= 500; i++) {
@@ -79,8 +82,15 @@ class TakingTurnsTest {
       queue.add(connections.accepted(channels.getLast()), () -> started.add(host));
     }
     assertThat(started).hasSize(20).containsOnly(1);
-    queue.tick();
+    ticks.remove().run();
     channels.forEach(EmbeddedChannel::runPendingTasks);
     assertThat(started).hasSize(22).contains(2);
+    for (int i = 0; i < 300 && !ticks.isEmpty(); i++) {
+      assertThat(ticks).hasSize(1);
+      ticks.remove().run();
+    }
+    channels.forEach(EmbeddedChannel::runPendingTasks);
+    assertThat(started).hasSize(501);
+    assertThat(ticks).as("an idle queue asks for no ticks").isEmpty();
   }
 }
