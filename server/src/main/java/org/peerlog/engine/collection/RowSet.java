@@ -31,9 +31,6 @@ public final class RowSet {
   /** Smaller tables grow fourfold, since rehashing costs more than their memory does. */
   private static final int LARGE_TABLE_SLOTS = 1 << 13;
 
-  private static final int SLOTS_PER_CACHE_LINE = 8;
-  private static final int LARGEST_PREFETCHED_SLOTS = 1 << 16;
-
   private static final long[] NO_LONGS = {};
   private static final byte[][] NO_CHUNKS = {};
 
@@ -49,9 +46,6 @@ public final class RowSet {
   private int chunkCount;
   private byte[] chunk = Row.EMPTY.bytes();
   private int chunkUsed;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads that prefetch.
-  private long prefetched;
 
   public RowSet(MemoryAccount memory) {
     this.memory = memory;
@@ -116,20 +110,6 @@ public final class RowSet {
     long location = locations[number];
     int from = offsetOf(location) + Long.BYTES;
     return view.wrap(chunkOf(location), from, from + lengthOf(location));
-  }
-
-  /**
-   * Gets ready for about so many additions. If they will touch a good part of the table, it is read
-   * from end to end now, which costs far less than waiting for each cache line in turn.
-   */
-  public void prefetch(int additions) {
-    if (slots.length <= Math.min(LARGEST_PREFETCHED_SLOTS, 8L * SLOTS_PER_CACHE_LINE * additions)) {
-      long sum = 0;
-      for (int i = 0; i < slots.length; i += SLOTS_PER_CACHE_LINE) {
-        sum += slots[i];
-      }
-      prefetched = sum;
-    }
   }
 
   public int size() {

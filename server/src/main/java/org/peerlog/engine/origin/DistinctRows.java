@@ -47,7 +47,6 @@ final class DistinctRows {
   /** Adds the rows, and returns those that are new. */
   List<Row> addAll(List<Row> rows) {
     List<Row> fresh = new ArrayList<>(rows.size());
-    onHeap.prefetch(rows.size());
     for (Row row : rows) {
       if (partitions.isEmpty() ? RowSet.isNew(onHeap.add(0, row)) : addSpilled(row)) {
         fresh.add(row);

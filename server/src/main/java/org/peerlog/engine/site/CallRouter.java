@@ -44,9 +44,6 @@ import org.peerlog.value.Row;
  * meets the same checks.
  */
 final class CallRouter implements Router {
-  /** A guess, from which the work in a batch is foreseen. Most bindings lead to another here. */
-  private static final int BYTES_PER_BINDING = 16;
-
   private final int node;
   private final Directory directory;
   private final Route route;
@@ -91,7 +88,6 @@ final class CallRouter implements Router {
 
   /** Takes in a batch from another node. */
   void receive(int sender, byte[] batch) {
-    tables.prefetch(batch.length / BYTES_PER_BINDING);
     BatchReader.read(batch, tables.headers(), new Receiver(sender));
   }
 

@@ -59,11 +59,6 @@ public final class TableContext {
     caller = peer;
   }
 
-  /** Gets ready for a batch of about so many bindings. */
-  public void prefetch(int bindingCount) {
-    bindings.prefetch(bindingCount);
-  }
-
   /**
    * One of the {@link #bindings}, in a view that is valid until the next call.
    *
