@@ -37,10 +37,12 @@ public final class Compare implements Callable<Integer> {
           Map.entry("peak_p99_ms", "  its p99, ms"),
           Map.entry("capacity", "saturated audits/s"),
           Map.entry("cpu_us_per_row", "  CPU us a row"),
+          Map.entry("cache_hit_percent", "  cache hits, %"),
           Map.entry("no_writes_capacity", "no writes: audits/s"),
           Map.entry("no_writes_cpu_us_per_row", "  CPU us a row"),
           Map.entry("fresh_capacity", "fresh subjects: audits/s"),
           Map.entry("fresh_cpu_us_per_row", "  CPU us a row"),
+          Map.entry("fresh_cache_hit_percent", "  cache hits, %"),
           Map.entry("fresh_never_asked", "  share never asked"),
           Map.entry("small_capacity", "small audits: audits/s"),
           Map.entry("small_cpu_ms_per_audit", "  CPU ms an audit"),
@@ -66,8 +68,8 @@ public final class Compare implements Callable<Integer> {
   @Option(names = "--seconds", description = "Of each trial; a turn has six or more. Default: 5.")
   double seconds = 5;
 
-  @Option(names = "--warm-up", description = "Seconds; a third for PostgreSQL. Default: 45.")
-  double warmUp = 45;
+  @Option(names = "--warm-up", description = "Seconds, for each system. Default: 90.")
+  double warmUp = 90;
 
   @Option(names = "--common-rate", description = "At which waits are compared. Default: 100.")
   double commonRate = 100;
@@ -143,8 +145,7 @@ public final class Compare implements Callable<Integer> {
   /** Even a warm system gets a second, in which it does whatever fell due while it was frozen. */
   private void takeTurn(Contender contender) throws IOException, InterruptedException {
     contender.setFrozen(false);
-    boolean hasJit = contender.testbed.setup().system() != Setup.Kind.POSTGRES;
-    contender.warmUp(Scenario.seconds(contender.turns.isEmpty() ? warmUp / (hasJit ? 1 : 3) : 1));
+    contender.warmUp(Scenario.seconds(contender.turns.isEmpty() ? warmUp : 1));
     Figures figures = contender.takeTurn(Scenario.seconds(seconds), commonRate);
     contender.setFrozen(true);
     String line = Json.MAPPER.writeValueAsString(figures) + "\n";

@@ -20,6 +20,9 @@ final class Contender {
   /** The rates that are tried for the peak, as shares of the capacity, from the top down. */
   private static final double[] SHARES = {0.95, 0.85, 0.72, 0.58, 0.42, 0.25};
 
+  private static final String CACHE_HITS = "peerlog_query_cache_hits_total";
+  private static final String CACHE_MISSES = "peerlog_query_cache_misses_total";
+
   final String name;
   final Testbed testbed;
   final List<Figures> turns = new ArrayList<>();
@@ -80,7 +83,14 @@ final class Contender {
   private Result saturate(
       String prefix, Workload workload, Duration length, Driver.Conditions under, Figures figures)
       throws IOException, InterruptedException {
+    double hits = -session.counter(CACHE_HITS);
+    double misses = -session.counter(CACHE_MISSES);
     Result result = session.saturate(session.asks(workload), clients(), length, under);
+    hits += session.counter(CACHE_HITS);
+    misses += session.counter(CACHE_MISSES);
+    if (hits + misses > 0) {
+      figures.put(prefix + "cache_hit_percent", 100 * hits / (hits + misses));
+    }
     figures.put(prefix + "capacity", result.throughput());
     figures.put(prefix + "cpu_us_per_row", result.cpuMicrosPerRow());
     figures.put(prefix + "saturated", new Figures().run(result));

@@ -20,6 +20,11 @@ public final class Guards extends Scenario {
   @Option(names = "--repeats", description = "Questions of each kind. Default: 5.")
   int repeats = 5;
 
+  @Option(
+      names = "--passes",
+      description = "Over the same questions; the first finds cold code. Default: 1.")
+  int passes = 1;
+
   @Option(names = "--tier", description = "The airframes' size, from 6 to 12. Default: 8.")
   int tier = Guard.AIRFRAME_TIER;
 
@@ -29,6 +34,14 @@ public final class Guards extends Scenario {
       throw new IllegalArgumentException("--tier is from 1 to " + Parts.TOP_TIER);
     }
     var rows = new ArrayList<Figures>();
+    for (int pass = 1; pass <= passes; pass++) {
+      askAll(session, pass, rows);
+    }
+    figures.put("guards", rows);
+  }
+
+  private void askAll(Session session, int pass, List<Figures> rows)
+      throws IOException, InterruptedException {
     for (Guard guard : guards) {
       if (session.world().hasStandardRules() && !guard.isAudit()) {
         System.err.println("left out, since it needs the members' own rules: " + guard.id());
@@ -39,8 +52,8 @@ public final class Guards extends Scenario {
               IntStream.range(0, repeats)
                   .mapToObj(n -> guard.ask(session.world(), tier, n))
                   .toList());
-      rows.add(new Figures().put("name", guard.id()).waits(samples).work(samples));
+      rows.add(
+          new Figures().put("name", guard.id()).put("pass", pass).waits(samples).work(samples));
     }
-    figures.put("guards", rows);
   }
 }

@@ -65,6 +65,10 @@ final class Session {
     return target.nodeOf(peer);
   }
 
+  double counter(String name) throws IOException {
+    return target.counter(name);
+  }
+
   long wrong() {
     return wrong;
   }

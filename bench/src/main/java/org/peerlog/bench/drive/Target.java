@@ -20,6 +20,11 @@ public interface Target extends AutoCloseable {
   /** Applies a write durably, but only if the peer has taken exactly {@code k}. */
   void write(int peer, int k, Writes.Write write) throws IOException;
 
+  /** The sum of one of Peerlog's counters over its nodes. 0 for a system that lacks it. */
+  default double counter(String name) throws IOException {
+    return 0;
+  }
+
   /** The name of the process that a peer's audits are sent to. */
   String nodeOf(int peer);
 

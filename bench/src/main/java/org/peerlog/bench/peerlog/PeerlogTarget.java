@@ -1,5 +1,6 @@
 package org.peerlog.bench.peerlog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
@@ -96,6 +97,23 @@ public final class PeerlogTarget implements Target {
           connections.open(each.getKey().url(), each.getValue());
           return each.getValue();
         });
+  }
+
+  @Override
+  public double counter(String name) throws IOException {
+    double sum = 0;
+    for (Cluster.Node node : peers.stream().map(Cluster.Peer::primary).distinct().toList()) {
+      var text = new StringBuilder();
+      var get = new Connections.Request(HttpMethod.GET, node.url(), "/metrics", "", new byte[0]);
+      connections.send(get, WRITE_TIMEOUT, bytes -> text.append(bytes.toString(UTF_8)));
+      sum +=
+          text.toString()
+              .lines()
+              .filter(line -> line.startsWith(name + " "))
+              .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+              .sum();
+    }
+    return sum;
   }
 
   @Override

@@ -14,7 +14,7 @@ public final class Printer {
   private static final List<String> COLUMNS =
       List.of(
           """
-          name second rate sent complete busy incomplete failed wrong p50_ms p90_ms p99_ms max_ms \
+          name pass second rate sent complete busy incomplete failed wrong p50_ms p90_ms p99_ms max_ms \
           goodput goodput_of_peak admitted_count missed refused_late admitted_on_time rows \
           facts_read_ratio tuples_shipped_ratio messages \
           cpu_ms_per_audit cpu_us_per_row failed_origin_sent failed_origin_complete cores \

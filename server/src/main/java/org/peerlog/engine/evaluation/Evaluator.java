@@ -79,8 +79,12 @@ public final class Evaluator {
    * @param hash that of the binding
    */
   public Expansion expand(Row binding, long hash) {
-    if (isCached && remembered(binding, hash) instanceof Expansion expansion) {
-      return expansion;
+    if (isCached) {
+      if (remembered(binding, hash) instanceof Expansion expansion) {
+        workspace.cache.hits.increment();
+        return expansion;
+      }
+      workspace.cache.misses.increment();
     }
     Value[] frame = plan.newFrame(peer.name(), peer.query.today);
     ByteReader in = binding.reader();

@@ -3,6 +3,7 @@ package org.peerlog.engine.evaluation;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.concurrent.atomic.LongAdder;
 import org.peerlog.value.ByteWriter;
 
 /**
@@ -32,6 +33,11 @@ public final class ExpansionCache {
   private static final int SLOTS_PER_BUCKET = 8;
   private static final int BYTES_PER_SLOT = 64;
   private static final int LARGEST_CHUNK_BITS = 18;
+
+  /** Counted by the {@link Evaluator}. An entry that is out of date is a miss. */
+  public final LongAdder hits = new LongAdder();
+
+  public final LongAdder misses = new LongAdder();
 
   private final long seed;
   private final long[] slots;

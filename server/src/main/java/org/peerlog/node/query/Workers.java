@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -68,6 +69,11 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
       MeterRegistry metrics) {
     MemoryBudget memory = settings.memory();
     quota = links.quota();
+    var cache = new ExpansionCache(settings.cacheBytes(), SecretSeed.VALUE);
+    FunctionCounter.builder("peerlog.query.cache.hits", cache.hits, LongAdder::sum)
+        .register(metrics);
+    FunctionCounter.builder("peerlog.query.cache.misses", cache.misses, LongAdder::sum)
+        .register(metrics);
     var context =
         new SiteContext(
             node,
@@ -77,7 +83,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             disclosures,
             EngineLimits.usual(settings.fewNodes()),
             memory,
-            new ExpansionCache(settings.cacheBytes(), SecretSeed.VALUE),
+            cache,
             settings.hints());
     admissions =
         new Admissions(
