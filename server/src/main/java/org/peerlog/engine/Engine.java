@@ -13,6 +13,7 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.engine.origin.CoordinatorContext;
 import org.peerlog.engine.origin.NodeHealth;
 import org.peerlog.engine.origin.QueryCoordinator;
+import org.peerlog.engine.origin.SharedRounds;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
@@ -49,6 +50,8 @@ public final class Engine {
   private final PiggybackBuffer piggybackBuffer;
   private final NodeHealth health = new NodeHealth();
   private final TimerQueue timers = new TimerQueue();
+  private final SharedRounds rounds = new SharedRounds();
+  private final TimerQueue.Timer roundsTimer = timers.newTimer(this::releaseRounds);
   private final Codec codec = new Codec();
   private final Long2ObjectMap<OwnQuery> ownQueries = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -257,6 +260,21 @@ public final class Engine {
       } else {
         own.timer.runNoLaterThan(Math.max(host.nowMillis(), own.coordinator.wakesAt()));
       }
+      scheduleRounds();
+    }
+  }
+
+  private void releaseRounds() {
+    rounds.release(host.nowMillis(), this::wake);
+    scheduleRounds();
+  }
+
+  private void scheduleRounds() {
+    long dueAt = rounds.dueAt();
+    if (dueAt == TimerQueue.NEVER) {
+      roundsTimer.cancel();
+    } else {
+      roundsTimer.runNoLaterThan(Math.max(host.nowMillis(), dueAt));
     }
   }
 
@@ -321,6 +339,11 @@ public final class Engine {
     @Override
     public Directory directory() {
       return context.directory().get();
+    }
+
+    @Override
+    public SharedRounds rounds() {
+      return rounds;
     }
 
     @Override

@@ -41,7 +41,7 @@ final class Attempt {
   private final ResultCollector results;
   private final byte[] terms;
   private final Ledger ledger = new Ledger();
-  private final BatchRelay batchRelay = new BatchRelay();
+  private final BatchRelay batchRelay;
   private final PathChecks paths = new PathChecks();
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final IntSet checkedNodes = new IntLinkedOpenHashSet(0);
@@ -60,6 +60,7 @@ final class Attempt {
     this.query = query;
 
     this.results = results;
+    this.batchRelay = new BatchRelay(query, context.rounds());
     this.terms = terms.encode();
     this.id = Terms.attemptId(query, this.terms);
     this.nextId = context.freshId();
@@ -280,6 +281,7 @@ final class Attempt {
 
   /** Tells every node that took part to drop its site. */
   void finish() {
+    batchRelay.close();
     var finish = new Message.Finish(query, id);
     boolean canWait = ledger.isSettled() && nodes.size() > FEW_NODES;
     nodes.addAll(checkedNodes);

@@ -17,8 +17,9 @@ import org.peerlog.engine.wire.SubgoalId;
  *
  * <p>A round leaves when nearly all the nodes of the last one have reported, so it keeps pace with
  * the network whatever that is. It also leaves soon after half of them have, so a slow node or a
- * lost packet does not hold it up. Stragglers join a later round. Nothing here affects the answer:
- * the ledger counts each sealed batch as a message from its sender to its addressee.
+ * lost packet does not hold it up. Stragglers join a later round. A large round may then wait for
+ * other queries' rounds: see {@link SharedRounds}. Nothing here affects the answer: the ledger
+ * counts each sealed batch as a message from its sender to its addressee.
  */
 final class BatchRelay {
   /** The next round does not wait for the last one in so many. */
@@ -29,11 +30,30 @@ final class BatchRelay {
 
   private static final long LONGEST_ROUND_MILLIS = 200;
 
+  /**
+   * A round to this many nodes is large. Chains, whose hops are an audit's wait, make small ones.
+   */
+  private static final int LARGE_ROUND_NODES = 8;
+
+  /** So many sites would call the same nodes next, even if this round merged nothing. */
+  private static final int WIDE_ROUND_NODES = 12;
+
+  /** Beyond this round trip, the few frames that that saves are not worth their detour. */
+  private static final long CHEAP_DETOUR_MILLIS = 20;
+
+  /** On a fast network, a large round's stragglers are only busy, and get at least this long. */
+  private static final long LEAST_PATIENCE_MILLIS = 40;
+
+  private static final long LONGEST_SHARING_MILLIS = 60;
+
   /** A round of this many leaves at once, and a bundle of this many takes no more. */
   private static final int MOST_BYTES = 1 << 20;
 
   /** Links do not say when they have drained, so a bundle that is held back looks this often. */
   private static final long CONGESTION_RETRY_MILLIS = 10;
+
+  private final SharedRounds rounds;
+  private final SharedRounds.Member sharing;
 
   /** By addressee. */
   private final Int2ObjectMap<Outgoing> gathering = new Int2ObjectLinkedOpenHashMap<>(0);
@@ -68,11 +88,16 @@ final class BatchRelay {
     }
   }
 
+  BatchRelay(long query, SharedRounds rounds) {
+    this.rounds = rounds;
+    this.sharing = rounds.newMember(query, this::roundEndsAt);
+  }
+
   /** For each report, even one without sealed batches. */
   void receive(
       int sender, List<Message.SealedBatch> reported, CriticalPath criticalPath, long now) {
     if (awaited.remove(sender) && awaited.size() == lastRoundNodes / 2) {
-      givesUpAt = Math.min(givesUpAt, now + (now - leftAt) / 4 + SLACK_MILLIS);
+      halfHaveReplied(now - leftAt);
     }
     for (Message.SealedBatch sealedBatch : reported) {
       Outgoing bundle = gathering.computeIfAbsent(sealedBatch.node(), Outgoing::new);
@@ -118,7 +143,7 @@ final class BatchRelay {
       return List.of();
     }
     List<Outgoing> candidates = new ArrayList<>(heldBack);
-    if (roundDueAt() <= now) {
+    if (roundDueAt() <= now && !waitsForOtherQueries(now)) {
       candidates.addAll(takeRound(now));
     }
     heldBack.clear();
@@ -145,17 +170,48 @@ final class BatchRelay {
     return bytes + heldBackBytes;
   }
 
+  /** The attempt is over. */
+  void close() {
+    sharing.withdraw();
+  }
+
+  private void halfHaveReplied(long millis) {
+    long patience = millis * 5 / 4 + SLACK_MILLIS;
+    if (lastRoundNodes >= LARGE_ROUND_NODES) {
+      patience = Math.max(patience, LEAST_PATIENCE_MILLIS);
+      rounds.halfReplied(millis);
+    }
+    givesUpAt = Math.min(givesUpAt, leftAt + patience);
+  }
+
   private long roundDueAt() {
-    return gathering.isEmpty() && full.isEmpty() ? Long.MAX_VALUE : roundEndsAt();
+    boolean isEmpty = gathering.isEmpty() && full.isEmpty();
+    return isEmpty || sharing.isWaiting() ? Long.MAX_VALUE : roundEndsAt();
+  }
+
+  /**
+   * The wait is at most what the last round took beyond two round trips. So it grows with the
+   * nodes' load, which is when writes are worth saving, and not with their distance.
+   */
+  private boolean waitsForOtherQueries(long now) {
+    long lastRoundMillis = lastRoundNodes == 0 ? 0 : now - leftAt;
+    long millis = Math.min(LONGEST_SHARING_MILLIS, lastRoundMillis - 2 * rounds.roundTripMillis());
+    return gathering.size() >= LARGE_ROUND_NODES
+        && bytes <= MOST_BYTES
+        && sharing.waitUntil(now + Math.max(0, millis));
   }
 
   private List<Outgoing> takeRound(long now) {
     List<Outgoing> leaving = new ArrayList<>(full);
     leaving.addAll(gathering.values());
-    isWide = 2 * sealedBatches >= 3 * leaving.size();
+    isWide =
+        2 * sealedBatches >= 3 * leaving.size()
+            || (leaving.size() >= WIDE_ROUND_NODES
+                && rounds.roundTripMillis() <= CHEAP_DETOUR_MILLIS);
     awaited.clear();
     leaving.forEach(bundle -> awaited.add(bundle.node));
     lastRoundNodes = awaited.size();
+    sharing.left(lastRoundNodes >= LARGE_ROUND_NODES);
     leftAt = now;
     givesUpAt = now + LONGEST_ROUND_MILLIS;
     full.clear();

@@ -15,6 +15,8 @@ public interface CoordinatorContext extends MessageSink {
 
   NodeHealth health();
 
+  SharedRounds rounds();
+
   /** Should the account be revoked, {@link QueryCoordinator#shed} is called. */
   MemoryAccount openAccount(long query, Question question);
 

@@ -2,6 +2,7 @@ package org.peerlog.engine.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -10,8 +11,10 @@ import org.peerlog.engine.wire.Message;
 
 class BatchRelayTest {
   private static final long AT_ONCE = Long.MIN_VALUE;
+  private static final int NODES = 10;
 
-  private final BatchRelay relay = new BatchRelay();
+  private final SharedRounds rounds = new SharedRounds();
+  private final BatchRelay relay = new BatchRelay(1, rounds);
   private long nextId;
 
   @Test
@@ -19,7 +22,7 @@ class BatchRelayTest {
     for (int caller = 1; caller <= 40; caller++) {
       report(caller, 0, 99);
     }
-    List<BatchRelay.Outgoing> round = relay.takeDue(0, _ -> false);
+    List<BatchRelay.Outgoing> round = send(relay, 0);
     assertThat(relay.isWide()).isTrue();
     assertThat(round).hasSize(1);
     assertThat(round.getFirst().sealedBatches)
@@ -29,11 +32,11 @@ class BatchRelayTest {
   }
 
   @Test
-  void chainsSideBySideAreNotWide() {
-    for (int caller = 1; caller <= 40; caller++) {
+  void aFewChainsSideBySideAreNotWide() {
+    for (int caller = 1; caller <= 11; caller++) {
       report(caller, 0, 100 + caller);
     }
-    assertThat(relay.takeDue(0, _ -> false)).hasSize(40);
+    assertThat(send(relay, 0)).hasSize(11);
     assertThat(relay.isWide()).isFalse();
   }
 
@@ -63,16 +66,93 @@ class BatchRelayTest {
     assertThat(relay.takeDue(60, _ -> false)).hasSize(1);
   }
 
+  @Test
+  void aLargeRoundIsPatientOnAFastNetwork() {
+    sendRoundTo(NODES);
+    IntStream.range(0, NODES / 2).forEach(node -> report(node, 4, 99));
+    assertThat(relay.dueAt()).isEqualTo(40);
+  }
+
+  @Test
+  void aRoundLeavesWithAnotherQuerysWhenThatIsBack() {
+    var other = new BatchRelay(2, rounds);
+    sendRoundTo(NODES);
+    sendRoundTo(other, NODES, 10);
+    allReply(relay, 2, 30);
+    assertThat(send(relay, 30)).isEmpty();
+    allReply(other, 12, 35);
+    assertThat(other.takeDue(35, _ -> false)).isEmpty();
+
+    List<Long> woken = new ArrayList<>();
+    rounds.release(35, woken::add);
+    assertThat(woken).containsExactly(1L, 2L);
+    assertThat(relay.takeDue(35, _ -> false)).hasSize(NODES);
+    assertThat(other.takeDue(35, _ -> false)).hasSize(NODES);
+  }
+
+  @Test
+  void aRoundWaitsForAnotherNoLongerThanItsOwnLastTook() {
+    sendRoundTo(NODES);
+    sendRoundTo(new BatchRelay(2, rounds), NODES, 0);
+    allReply(relay, 4, 20);
+    assertThat(send(relay, 20)).isEmpty();
+    assertThat(send(relay, 31)).isEmpty();
+    assertThat(send(relay, 32)).hasSize(NODES);
+  }
+
+  @Test
+  void distanceAloneMakesNoRoundWait() {
+    sendRoundTo(NODES);
+    sendRoundTo(new BatchRelay(2, rounds), NODES, 20);
+    allReply(relay, 40, 60);
+    assertThat(send(relay, 60)).hasSize(NODES);
+  }
+
+  @Test
+  void aQueryThatHasEndedIsNeitherAwaitedNorWoken() {
+    var other = new BatchRelay(2, rounds);
+    sendRoundTo(NODES);
+    sendRoundTo(other, NODES, 0);
+    allReply(relay, 2, 30);
+    assertThat(send(relay, 30)).isEmpty();
+    other.close();
+    assertThat(rounds.dueAt()).isEqualTo(AT_ONCE);
+    relay.close();
+    assertThat(rounds.dueAt()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  /** Half of the nodes reply early and the rest late, and each calls itself next. */
+  private void allReply(BatchRelay to, long early, long late) {
+    for (int node = 0; node < NODES; node++) {
+      report(to, node, node < NODES / 2 ? early : late, node);
+    }
+  }
+
+  /** What leaves when an engine wakes the query, and then its shared rounds. */
+  private List<BatchRelay.Outgoing> send(BatchRelay from, long now) {
+    List<BatchRelay.Outgoing> left = new ArrayList<>(from.takeDue(now, _ -> false));
+    rounds.release(now, _ -> left.addAll(from.takeDue(now, _ -> false)));
+    return left;
+  }
+
   private void sendRoundTo(int nodes) {
-    report(99, 0, IntStream.range(0, nodes).toArray());
-    relay.takeDue(0, _ -> false);
+    sendRoundTo(relay, nodes, 0);
+  }
+
+  private void sendRoundTo(BatchRelay from, int nodes, long now) {
+    report(from, 99, now, IntStream.range(0, nodes).toArray());
+    assertThat(send(from, now)).hasSize(nodes);
   }
 
   private void report(int sender, long now, int... addressees) {
+    report(relay, sender, now, addressees);
+  }
+
+  private void report(BatchRelay to, int sender, long now, int... addressees) {
     List<Message.SealedBatch> sealedBatches =
         IntStream.of(addressees)
             .mapToObj(node -> new Message.SealedBatch(node, nextId++, new byte[8]))
             .toList();
-    relay.receive(sender, sealedBatches, CriticalPath.START, now);
+    to.receive(sender, sealedBatches, CriticalPath.START, now);
   }
 }
