@@ -271,7 +271,7 @@ public final class Admissions implements Queries {
 
     @Override
     public void verdict(Verdict verdict) {
-      if (!verdict.isComplete() || clockMillis.getAsLong() >= ticket.deadline) {
+      if (!verdict.isComplete() || clockMillis.getAsLong() >= ticket.deadline - TICK_MILLIS) {
         // The tick that would have refused it may itself be late.
         update(now -> admissionQueue.review(ticket, now));
       }
