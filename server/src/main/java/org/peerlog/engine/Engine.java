@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
@@ -22,6 +23,7 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.store.Snapshot;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.Seals;
 
@@ -47,6 +49,7 @@ public final class Engine {
   private final SiteScheduler scheduler;
   private final Sites sites;
   private final IdleWalks walks;
+  private final DelegatedQueries delegated;
   private final PiggybackBuffer piggybackBuffer;
   private final NodeHealth health = new NodeHealth();
   private final TimerQueue timers = new TimerQueue();
@@ -61,7 +64,7 @@ public final class Engine {
   /** What to do for each memory account that was revoked. Any thread may add to it. */
   private final Queue<Runnable> revocations = new ConcurrentLinkedQueue<>();
 
-  /** A query that was asked at this node. */
+  /** A query that was asked at this node, or passed here by the copy at which it was. */
   private record OwnQuery(QueryCoordinator coordinator, TimerQueue.Timer timer) {}
 
   public Engine(SiteContext context, EngineHost host) {
@@ -73,16 +76,22 @@ public final class Engine {
     this.sites =
         new Sites(context, host, coordinatorContext, health, timers, scheduler, this::openAccount);
     this.walks = new IdleWalks(context, coordinatorContext);
+    this.delegated = new DelegatedQueries(this, coordinatorContext, timers);
   }
 
   /**
    * @param query fresh and random
    */
   public void ask(long query, Question question, AnswerListener listener) {
+    start(query, question, listener);
+    drainLoopback();
+  }
+
+  QueryCoordinator start(long query, Question question, AnswerListener listener) {
     var coordinator = new QueryCoordinator(coordinatorContext, query, question, listener);
     ownQueries.put(query, new OwnQuery(coordinator, timers.newTimer(() -> wake(query))));
-    advance(query, QueryCoordinator::startAttempt);
-    drainLoopback();
+    advance(query, QueryCoordinator::start);
+    return coordinator;
   }
 
   public void cancel(long query) {
@@ -110,6 +119,7 @@ public final class Engine {
       health.lost(node);
     }
     sites.lost(node);
+    delegated.lost(node);
     advanceAll(coordinator -> coordinator.lost(node));
   }
 
@@ -168,17 +178,17 @@ public final class Engine {
     switch (message) {
       case Message.Work work -> {
         // Batches for the origin travel inside reports, so that it sees them in causal order.
-        if (!ownQueries.containsKey(work.query())) {
+        if (!isCoordinatedHere(work)) {
           sites.receive(node, work);
         }
       }
       case Message.Bundle bundle -> {
-        if (node == context.node() || !ownQueries.containsKey(bundle.query())) {
+        if (node == context.node() || !isCoordinatedHere(bundle)) {
           sites.receive(node, bundle);
         }
       }
       case Message.VersionPins versionPins -> {
-        if (node == context.node() || !ownQueries.containsKey(versionPins.query())) {
+        if (node == context.node() || !isCoordinatedHere(versionPins)) {
           sites.receive(node, versionPins);
         }
       }
@@ -190,6 +200,15 @@ public final class Engine {
         }
       }
       case Message.Check check -> sites.check(node, check);
+      case Message.Delegate request -> {
+        if (!ownQueries.containsKey(request.query())) {
+          delegated.receive(node, request);
+        }
+      }
+      case Message.Results results ->
+          toCoordinator(node, results, origin -> origin.receive(results));
+      case Message.Finish finish when finish.attempt() == Message.DELEGATED ->
+          delegated.cancel(node, finish.query());
       case Message.Finish finish -> sites.finish(node, finish);
       case Message.Poll poll -> answer(node, poll);
       case Message.Serving serving ->
@@ -202,7 +221,7 @@ public final class Engine {
         }
       }
       case Message.Fault fault -> {
-        if (ownQueries.containsKey(fault.query()) || !sites.passOn(node, fault)) {
+        if (isCoordinatedHere(fault) || !sites.passOn(node, fault)) {
           toCoordinator(node, fault, coordinator -> coordinator.receive(node, fault));
         }
       }
@@ -211,16 +230,24 @@ public final class Engine {
 
   private void answer(int node, Message.Poll poll) {
     Peer peer = coordinatorContext.directory().peer(poll.peer());
-    if (peer != null
-        && peer.livesOn(context.node())
-        && context.snapshots().open(peer, new Pin.Latest()) instanceof Reading.Ready) {
+    if (peer != null && coordinatorContext.latest(peer) != null) {
       coordinatorContext.send(node, new Message.Serving(poll.query(), poll.attempt()));
     }
   }
 
+  /** The two copies of an origin may each be a site for the other's attempt at one query. */
+  private boolean isCoordinatedHere(Message message) {
+    return ownQueries.get(message.query()) instanceof OwnQuery own
+        && own.coordinator.isRunning(message.attempt());
+  }
+
   private void toCoordinator(int node, Message message, Consumer<QueryCoordinator> action) {
-    if (ownQueries.get(message.query()) instanceof OwnQuery own
-        && own.coordinator.isRunning(message.attempt())) {
+    boolean isFromDelegate =
+        message.attempt() == Message.DELEGATED
+            && !(message instanceof Message.Report)
+            && ownQueries.get(message.query()) instanceof OwnQuery own
+            && own.coordinator.isDelegatedTo(node);
+    if (isFromDelegate || isCoordinatedHere(message)) {
       advance(message.query(), action);
     } else {
       // That attempt is over, and the sender may not have been told.
@@ -239,7 +266,7 @@ public final class Engine {
   }
 
   /** Gives a coordinator one event, and then sets its timer, or forgets it if it is done. */
-  private void advance(long query, Consumer<QueryCoordinator> event) {
+  void advance(long query, Consumer<QueryCoordinator> event) {
     if (!(ownQueries.get(query) instanceof OwnQuery own)) {
       return;
     }
@@ -360,6 +387,19 @@ public final class Engine {
     @Override
     public long nowMillis() {
       return host.nowMillis();
+    }
+
+    @Override
+    public @Nullable Snapshot latest(Peer peer) {
+      return peer.livesOn(node())
+              && context.snapshots().open(peer, new Pin.Latest()) instanceof Reading.Ready ready
+          ? ready.snapshot()
+          : null;
+    }
+
+    @Override
+    public int load() {
+      return host.busyPercent();
     }
 
     @Override

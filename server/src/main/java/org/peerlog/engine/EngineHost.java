@@ -17,6 +17,11 @@ public interface EngineHost {
   /** No member can predict it, since ids and the key for tags are made from it. */
   long randomLong();
 
+  /** The share of the last moments in which the engine's thread was not free for other work. */
+  default int busyPercent() {
+    return 0;
+  }
+
   /** Of a node's engines, only the one that gets the frames of query 0 learns paths. */
   default boolean learnsPaths() {
     return true;

@@ -76,10 +76,12 @@ final class Peers {
   private IntPredicate lacksOrigin = _ -> false;
   private boolean othersServe = true;
   private boolean hasSeals;
+  private final Map<Integer, Integer> busyPercents = new HashMap<>();
 
   private record Delivery(int to, Runnable action) {}
 
   static final class Answer implements AnswerListener {
+    long query;
     boolean hasBegun;
     final List<List<Value>> cells = new ArrayList<>();
 
@@ -196,16 +198,18 @@ final class Peers {
   Answer start(String text, boolean isOwner, boolean wantsProof) {
     var question =
         new Question(
-            directory.peers().getFirst(),
-            "tester",
-            isOwner,
-            Query.parse(text, programs.getFirst(), isOwner),
-            Map.of(),
-            Dates.TODAY,
-            Duration.ofMinutes(1),
-            wantsProof);
+                directory.peers().getFirst(),
+                "tester",
+                isOwner,
+                Query.parse(text, programs.getFirst(), isOwner),
+                Map.of(),
+                Dates.TODAY,
+                Duration.ofMinutes(1),
+                wantsProof)
+            .withSource(Question.Source.of(text, Map.of()));
     var answer = new Answer();
-    origin().ask(random.nextLong(), question, answer);
+    answer.query = random.nextLong();
+    origin().ask(answer.query, question, answer);
     return answer;
   }
 
@@ -258,6 +262,10 @@ final class Peers {
   /** From now on, frames from the first node to the second wait for {@link #release}. */
   void hold(BiPredicate<Integer, Integer> which) {
     isHeld = which;
+  }
+
+  void setBusy(int node, int percent) {
+    busyPercents.put(node, percent);
   }
 
   /** From now on, the links to these nodes say that they are congested. */
@@ -409,6 +417,11 @@ final class Peers {
     @Override
     public boolean isCongested(int other) {
       return isCongested.test(other);
+    }
+
+    @Override
+    public int busyPercent() {
+      return busyPercents.getOrDefault(node, 0);
     }
 
     @Override

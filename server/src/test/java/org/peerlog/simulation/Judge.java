@@ -53,7 +53,7 @@ record Judge(
     }
     Liar liar = network.liar != null && network.liar.hasLiedTo(audit.id) ? network.liar : null;
     if (verdict.isComplete() && liar == null) {
-      var inFlight = wiretap.inFlight(audit.id, verdict.stats().attempts() - 1);
+      var inFlight = wiretap.inFlight(audit.id, audit.node.id, verdict.stats().attempts() - 1);
       audit.require(inFlight.isEmpty(), "done while messages were in flight", inFlight);
     }
     Map<Text, PeerState> states = statesAt(audit, verdict);

@@ -200,6 +200,11 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   }
 
   @Override
+  public int busyPercent() {
+    return monitor.busyPercent(nowMillis());
+  }
+
+  @Override
   public Links links() {
     return this;
   }

@@ -50,6 +50,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--paths", description = "Have nodes learn paths; goes with --modes and --liar.")
   boolean paths;
 
+  @Option(names = "--delegation", description = "Have nodes pass queries to their partners.")
+  boolean delegation;
+
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -96,6 +99,9 @@ final class Simulate implements Callable<Integer> {
   }
 
   private Coverage run(long seed) {
+    if (delegation) {
+      return Simulation.runWithDelegation(seed, trace);
+    }
     if (paths) {
       return Simulation.runWithPaths(seed, modes, liar, trace);
     }
@@ -121,6 +127,7 @@ final class Simulate implements Callable<Integer> {
         seed,
         failure,
         (paths ? " --paths" : "")
+            + (delegation ? " --delegation" : "")
             + (modes ? " --modes" : "")
             + (liar ? " --liar" : "")
             + (proofs ? " --proofs" : ""));

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
@@ -37,6 +38,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   private int longSilences;
 
   private long silentUntil = Long.MIN_VALUE;
+
+  /** How busy it takes itself to be, since work takes no time here. */
+  IntSupplier busyPercent = () -> 0;
+
+  boolean isBeingAsked;
 
   private final Scheduler scheduler;
   private final Network network;
@@ -111,7 +117,9 @@ final class SimulatedNode implements EngineHost, Links, Seals {
 
   void ask(Audit audit) {
     audits.add(audit);
+    isBeingAsked = true;
     handle(running -> running.ask(audit.id, audit.question, audit));
+    isBeingAsked = false;
   }
 
   void cancel(Audit audit) {
@@ -284,6 +292,11 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   @Override
   public long nowMillis() {
     return clockOffset + scheduler.now() / MILLISECOND;
+  }
+
+  @Override
+  public int busyPercent() {
+    return busyPercent.getAsInt();
   }
 
   @Override

@@ -56,6 +56,21 @@ class SimulationTest {
     }
   }
 
+  @Test
+  void everyPromiseHoldsWhenQueriesArePassedToThePartner() {
+    Coverage coverage =
+        LongStream.range(0, 200)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithDelegation(seed, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("delegated: complete, with rows from the partner"))
+        .isGreaterThan(200);
+    assertThat(coverage.counts().get("delegated: complete, taken back")).isGreaterThan(20);
+    assertThat(coverage.counts())
+        .containsKey("delegated: complete, taken back, with rows from the partner");
+  }
+
   /** A third of the seeds have a liar, and a sixth have more modes. */
   @Test
   void noHintChangesAnAnswerOrBlamesAPeerThatIsNotNeeded() {

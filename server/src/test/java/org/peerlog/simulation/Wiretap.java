@@ -28,6 +28,8 @@ import org.peerlog.value.Row;
 final class Wiretap {
   private record Attempt(long query, long id) {}
 
+  private record Numbered(long query, int originNode, long number) {}
+
   /** Hears of the checks and the starts that go to another node, as they are sent. */
   interface PathListener {
     void checked(long query, int node, List<SubgoalId> links);
@@ -99,10 +101,18 @@ final class Wiretap {
   private final Map<Long, Passage> sealedBatches = new HashMap<>();
 
   /** The id of each attempt that has left its origin, by the low byte of its number. */
-  private final Map<Attempt, Long> ids = new HashMap<>();
+  private final Map<Numbered, Long> ids = new HashMap<>();
 
   /** Pairs of an attempt and a node that it has sent checks to. */
   private final Set<List<Long>> checkedNodes = new HashSet<>();
+
+  /** The queries that were passed to a partner, and which node that was. */
+  final Map<Long, Integer> delegatedTo = new HashMap<>();
+
+  /** Those of them for which the partner has sent rows, and those that have been taken back. */
+  final Set<Long> forwarded = new HashSet<>();
+
+  final Set<Long> takenBack = new HashSet<>();
 
   private final Offers offers = new Offers();
   private long frames;
@@ -132,8 +142,15 @@ final class Wiretap {
     if (message instanceof Message.Opening opening && opening.terms().length > 0) {
       Terms terms = Terms.decode(opening.terms());
       if (from == terms.route().originNode()) {
-        ids.put(new Attempt(message.query(), terms.nonce() & 0xFF), message.attempt());
+        ids.put(new Numbered(message.query(), from, terms.nonce() & 0xFF), message.attempt());
       }
+    }
+    switch (message) {
+      case Message.Delegate _ -> delegatedTo.put(message.query(), to);
+      case Message.Results results when !results.rows().isEmpty() -> forwarded.add(message.query());
+      case Message.Finish finish when finish.attempt() == Message.DELEGATED ->
+          takenBack.add(message.query());
+      default -> {}
     }
     if (message instanceof Message.Work work) {
       offers.read(work, to);
@@ -193,8 +210,9 @@ final class Wiretap {
   /**
    * Subqueries, answers, releases and reports that were sent and have not arrived, or never will.
    */
-  List<Passage> inFlight(long query, int attempt) {
-    return ids.get(new Attempt(query, attempt & 0xFF)) instanceof Long id
+  List<Passage> inFlight(long query, int askedAt, int attempt) {
+    int origin = takenBack.contains(query) ? askedAt : delegatedTo.getOrDefault(query, askedAt);
+    return ids.get(new Numbered(query, origin, attempt & 0xFF)) instanceof Long id
         ? List.copyOf(underway(query, id))
         : List.of();
   }

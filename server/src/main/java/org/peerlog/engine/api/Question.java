@@ -1,11 +1,15 @@
 package org.peerlog.engine.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.fairness.Asker;
 import org.peerlog.language.Query;
 import org.peerlog.value.Date;
+import org.peerlog.value.Value;
 
 /**
  * A query as a client asked it.
@@ -19,6 +23,7 @@ import org.peerlog.value.Date;
  * @param timeLeft until the deadline
  * @param waited since it was asked
  * @param wantsProof whether each row is to be a {@link org.peerlog.proof.Proof} of the body
+ * @param source null unless the peer's other copy may coordinate it
  */
 public record Question(
     Peer origin,
@@ -29,7 +34,23 @@ public record Question(
     Date today,
     Duration timeLeft,
     Duration waited,
-    boolean wantsProof) {
+    boolean wantsProof,
+    @Nullable Source source) {
+  /** What the query was read from. It is short, since the other copy reads it on a worker. */
+  public record Source(String text, Map<String, Value> parameters) {
+    public static final int MOST_BYTES = 2048;
+    public static final int MOST_PARAMETERS = 32;
+
+    /** Null if it is not short. */
+    public static @Nullable Source of(String text, Map<String, Value> parameters) {
+      boolean isShort =
+          text.length() <= MOST_BYTES
+              && text.getBytes(UTF_8).length <= MOST_BYTES
+              && parameters.size() <= MOST_PARAMETERS;
+      return isShort ? new Source(text, parameters) : null;
+    }
+  }
+
   public Question(
       Peer origin,
       String token,
@@ -39,7 +60,7 @@ public record Question(
       Date today,
       Duration timeLeft,
       boolean wantsProof) {
-    this(origin, token, isOwner, query, asOf, today, timeLeft, Duration.ZERO, wantsProof);
+    this(origin, token, isOwner, query, asOf, today, timeLeft, Duration.ZERO, wantsProof, null);
   }
 
   public Question(
@@ -72,7 +93,13 @@ public record Question(
         today,
         spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
         waited.plus(spent),
-        wantsProof);
+        wantsProof,
+        source);
+  }
+
+  public Question withSource(@Nullable Source given) {
+    return new Question(
+        origin, token, isOwner, query, asOf, today, timeLeft, waited, wantsProof, given);
   }
 
   /** Another question from the same asker. */

@@ -1,10 +1,13 @@
 package org.peerlog.engine.origin;
 
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.store.Snapshot;
 import org.peerlog.transport.Links;
 
 /** What a {@link QueryCoordinator} needs from the engine that it runs in. */
@@ -21,6 +24,12 @@ public interface CoordinatorContext extends MessageSink {
   MemoryAccount openAccount(long query, Question question);
 
   long nowMillis();
+
+  /** The newest version of this node's copy, or null if that is not serving. */
+  @Nullable Snapshot latest(Peer peer);
+
+  /** The percentage of recent time in which this worker was busy. */
+  int load();
 
   /** Like {@link #send}, for a message that nothing waits for. */
   int sendLater(int node, Message message);

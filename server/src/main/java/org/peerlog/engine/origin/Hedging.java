@@ -14,7 +14,7 @@ final class Hedging {
   private static final int MOST_DOUBLINGS = 8;
 
   /** An attempt waits for at least this fraction of its age, so a long one outlasts a hiccup. */
-  private static final int AGE_DIVISOR = 4;
+  static final int AGE_DIVISOR = 4;
 
   private int hedges;
 

@@ -2,6 +2,8 @@ package org.peerlog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -22,6 +24,9 @@ public final class NodeHealth {
   private final IntSet lost = new IntLinkedOpenHashSet();
   private final Int2LongMap suspectedAt = new Int2LongLinkedOpenHashMap();
   private final Int2LongMap shunnedUntil = new Int2LongLinkedOpenHashMap();
+  private final Int2ObjectMap<HeardLoad> loads = new Int2ObjectOpenHashMap<>(0);
+
+  private record HeardLoad(int load, long until) {}
 
   public void lost(int node) {
     lost.add(node);
@@ -73,6 +78,15 @@ public final class NodeHealth {
 
   IntSet suspects() {
     return new IntOpenHashSet(suspectedAt.keySet());
+  }
+
+  void heardLoad(int partner, int load, long until) {
+    loads.put(partner, new HeardLoad(load, until));
+  }
+
+  /** 0 if nothing has been heard of late. */
+  int loadOf(int partner, long now) {
+    return loads.get(partner) instanceof HeardLoad heard && now < heard.until ? heard.load : 0;
   }
 
   void shun(int node, long now) {

@@ -11,6 +11,7 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.origin.CoordinatorState.AwaitingPeer;
+import org.peerlog.engine.origin.CoordinatorState.Delegated;
 import org.peerlog.engine.origin.CoordinatorState.Done;
 import org.peerlog.engine.origin.CoordinatorState.Retrying;
 import org.peerlog.engine.origin.CoordinatorState.Running;
@@ -19,6 +20,7 @@ import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.store.Snapshot;
 import org.peerlog.value.Value;
 
 /**
@@ -27,7 +29,7 @@ import org.peerlog.value.Value;
  * the states. After each event, the engine asks {@link #wakesAt} when to call {@link #wake}.
  *
  * <p>Invariant: the verdict is complete only when one attempt's ledger is settled with nothing
- * missing.
+ * missing, here or at the partner that the query was {@linkplain Delegation passed to}.
  */
 public final class QueryCoordinator {
   /** Attempts after these wait a little, so that a lasting fault is not hammered. */
@@ -99,7 +101,18 @@ public final class QueryCoordinator {
     reviewHedgeAt = startedAt;
   }
 
-  public void startAttempt() {
+  public void start() {
+    if (Delegation.isWorthwhile(context, question)
+        && context.latest(question.origin()) instanceof Snapshot latest) {
+      var delegation = new Delegation(context, question);
+      become(new Delegated(delegation));
+      context.send(delegation.partner, delegation.request(query, latest.version()));
+    } else {
+      startAttempt();
+    }
+  }
+
+  private void startAttempt() {
     long now = context.nowMillis();
     Route route = routePlanner.route(now);
     var pinning =
@@ -128,6 +141,14 @@ public final class QueryCoordinator {
 
   public boolean isRunning(long id) {
     return state instanceof Running(Attempt attempt) && attempt.id == id;
+  }
+
+  public boolean isDelegatedTo(int node) {
+    return state instanceof Delegated(Delegation delegation) && delegation.partner == node;
+  }
+
+  public Message.Totals totals() {
+    return results.totals(attempts);
   }
 
   /** 0 if none is running. */
@@ -166,7 +187,28 @@ public final class QueryCoordinator {
     }
   }
 
+  public void receive(Message.Results forwarded) {
+    if (!(state instanceof Delegated(Delegation delegation))) {
+      throw new IllegalStateException("a query that is " + state + " is not with a partner");
+    }
+    attempts = Math.max(attempts, forwarded.totals().attempts());
+    if (!delegation.accept(forwarded, results)) {
+      retry(/* atOnce= */ true);
+      return;
+    }
+    results.deliver(forwarded.rows(), listener);
+    listener.progress(delegation.partner, forwarded.totals().criticalPath().load());
+    notices.waitFor(forwarded.waits());
+    if (delegation.isComplete(results)) {
+      end(List.of());
+    }
+  }
+
   public void receive(int node, Message.Fault fault) {
+    if (state instanceof Delegated) { // The partner passes on no other kind.
+      listener.busy(node, fault.subject(), fault.cause() == Message.Fault.Cause.OVER_SHARE);
+      return;
+    }
     Attempt attempt = runningAttempt();
     if (!attempt.hasOnlyChecked(node)) {
       attempt.involve(node);
@@ -213,7 +255,9 @@ public final class QueryCoordinator {
   }
 
   public void lost(int node) {
-    if (state instanceof Running(Attempt attempt) && attempt.involves(node)) {
+    if (isDelegatedTo(node)) {
+      takeBack();
+    } else if (state instanceof Running(Attempt attempt) && attempt.involves(node)) {
       retry();
     }
   }
@@ -227,6 +271,7 @@ public final class QueryCoordinator {
               Math.min(
                   attempt.wakesAt(), attempt.involvesSuspect() ? reviewHedgeAt : Long.MAX_VALUE);
           case AwaitingPeer(long pollAt) -> pollAt;
+          case Delegated(Delegation delegation) -> delegation.wakesAt();
           case Done _ -> Long.MAX_VALUE;
         };
     // The clock rounds down, so the deadline has surely passed only a millisecond later.
@@ -241,7 +286,10 @@ public final class QueryCoordinator {
       return;
     }
     if (now > deadline) {
-      end(blame.atDeadline(state instanceof Running(Attempt attempt) ? attempt : null));
+      end(
+          state instanceof Delegated
+              ? blame.atDeadline(notices.told())
+              : blame.atDeadline(state instanceof Running(Attempt attempt) ? attempt : null));
       return;
     }
     switch (state) {
@@ -251,7 +299,8 @@ public final class QueryCoordinator {
         blame.absent().forEach(this::poll);
         become(new AwaitingPeer(now + POLL_MILLIS));
       }
-      case Retrying _, AwaitingPeer _, Done _ -> {}
+      case Delegated(Delegation delegation) when delegation.isOverdue(now) -> takeBack();
+      case Retrying _, AwaitingPeer _, Delegated _, Done _ -> {}
     }
   }
 
@@ -285,6 +334,9 @@ public final class QueryCoordinator {
       attempt.finish();
       memory.release(attemptBytes);
       attemptBytes = 0;
+    }
+    if (previous instanceof Delegated(Delegation delegation) && !delegation.isComplete(results)) {
+      context.send(delegation.partner, new Message.Finish(query, Message.DELEGATED));
     }
     if (next instanceof Done) {
       memory.close();
@@ -396,6 +448,12 @@ public final class QueryCoordinator {
     }
   }
 
+  /** A partner that has failed counts as an attempt, even if it never said that it began one. */
+  private void takeBack() {
+    attempts = Math.max(1, attempts);
+    retry(/* atOnce= */ true);
+  }
+
   private void hedge() {
     hedging.made();
     retry();
@@ -430,7 +488,10 @@ public final class QueryCoordinator {
 
   private void end(List<Missing> missing) {
     check(
-        !missing.isEmpty() || runningAttempt().isComplete(),
+        !missing.isEmpty()
+            || (state instanceof Delegated(Delegation delegation)
+                ? delegation.isComplete(results)
+                : runningAttempt().isComplete()),
         "a query was about to be called complete with work outstanding");
     become(new Done());
     listener.verdict(

@@ -14,6 +14,10 @@ final class WaitNotices {
     this.listener = listener;
   }
 
+  List<Wait> told() {
+    return told;
+  }
+
   boolean isWaiting() {
     return !told.isEmpty();
   }

@@ -1,13 +1,20 @@
 package org.peerlog.engine.wire;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Question;
+import org.peerlog.engine.api.Wait;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
+import org.peerlog.value.Value;
 
 /**
  * Messages to frames and back. Every frame starts with its query's id, by which a node picks the
@@ -19,6 +26,8 @@ public final class Codec {
 
   /** Negations nested across peers. */
   public static final int MAX_LEVEL = 4096;
+
+  private static final int KIND_OFFSET = 2 * Long.BYTES + LoadNote.BYTES;
 
   private static final int WORK = 1;
   private static final int RELEASE = 2;
@@ -32,9 +41,13 @@ public final class Codec {
   private static final int BRIEFING = 10;
   private static final int START = 11;
   private static final int WALK = 12;
+  private static final int DELEGATE = 13;
+  private static final int RESULTS = 14;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
   private static final List<Message.Fault.Cause> CAUSES = List.of(Message.Fault.Cause.values());
+  private static final List<Message.Results.Status> STATUSES =
+      List.of(Message.Results.Status.values());
 
   private final ByteWriter out = new ByteWriter(4096);
 
@@ -44,9 +57,12 @@ public final class Codec {
 
   /** For a frame that is known to be well formed. */
   public static boolean isBundle(byte[] frame) {
-    var in = new ByteReader(frame);
-    in.skip(2 * Long.BYTES + LoadNote.BYTES);
-    return in.getByte() == BUNDLE;
+    return frame[KIND_OFFSET] == BUNDLE;
+  }
+
+  /** For a frame that is known to be well formed. */
+  public static boolean isDelegate(byte[] frame) {
+    return frame[KIND_OFFSET] == DELEGATE;
   }
 
   public byte[] encode(Message message) {
@@ -77,10 +93,7 @@ public final class Codec {
       case Message.Walk walk -> out.putByte(WALK).putBytes(walk.steps());
       case Message.VersionPins versionPins -> {
         out.putByte(BRIEFING).putBytes(versionPins.terms()).putVarint(versionPins.millisLeft());
-        out.putVarint(versionPins.versions().size());
-        versionPins
-            .versions()
-            .forEach(each -> out.putVarint(each.peer()).putVarint(each.version()));
+        encodeVersions(versionPins.versions());
       }
       case Message.Report report -> encodeReport(report);
       case Message.Fault trouble ->
@@ -91,6 +104,8 @@ public final class Codec {
       case Message.Finish _ -> out.putByte(FINISH);
       case Message.Poll poll -> out.putByte(POLL).putVarint(poll.peer());
       case Message.Serving _ -> out.putByte(SERVING);
+      case Message.Delegate delegate -> encodeDelegate(delegate);
+      case Message.Results results -> encodeResults(results);
     }
     return out.toArray();
   }
@@ -129,12 +144,7 @@ public final class Codec {
           new Message.Start(query, attempt, in.getLong(), in.getInt(), SubgoalId.readAll(in));
       case WALK -> new Message.Walk(in.getBytes());
       case BRIEFING ->
-          new Message.VersionPins(
-              query,
-              attempt,
-              in.getBytes(),
-              in.getInt(),
-              list(in, () -> new Message.Version(in.getInt(), in.getVarint())));
+          new Message.VersionPins(query, attempt, in.getBytes(), in.getInt(), versions(in));
       case REPORT -> decodeReport(query, attempt, in);
       case TROUBLE -> {
         Message.Fault.Cause cause = CAUSES.get(in.getInt(CAUSES.size() - 1));
@@ -145,6 +155,8 @@ public final class Codec {
       case FINISH -> new Message.Finish(query, attempt);
       case POLL -> new Message.Poll(query, attempt, in.getInt());
       case SERVING -> new Message.Serving(query, attempt);
+      case DELEGATE -> decodeDelegate(query, in);
+      case RESULTS -> decodeResults(query, in);
       default -> throw new MalformedException("unknown kind of message");
     };
   }
@@ -167,14 +179,7 @@ public final class Codec {
     for (int level : report.waiting()) {
       out.putVarint(level);
     }
-    out.putVarint(report.peers().size());
-    for (Message.PeerWork work : report.peers()) {
-      out.putVarint(work.peer())
-          .putVarint(work.version())
-          .putVarint(work.epoch())
-          .putVarint(work.factsRead())
-          .putVarint(work.tuplesShipped());
-    }
+    encodePeerWork(report.peers());
     out.putVarint(report.failures().size());
     for (Message.Failure failure : report.failures()) {
       Missing missing = failure.missing();
@@ -186,6 +191,97 @@ public final class Codec {
     out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
     encodeSealedBatches(report.sealedBatches());
     encodePathNotes(report.paths());
+  }
+
+  private void encodeDelegate(Message.Delegate delegate) {
+    out.putByte(DELEGATE).putVarint(delegate.load()).putVarint(delegate.peer());
+    out.putString(delegate.token()).putString(delegate.source().text());
+    out.putVarint(delegate.source().parameters().size());
+    delegate.source().parameters().forEach((name, value) -> out.putString(name).putValue(value));
+    encodeVersions(delegate.asOf());
+    out.putValue(delegate.today());
+    out.putVarint(delegate.millisLeft()).putVarint(delegate.waitedMillis());
+  }
+
+  private static Message.Delegate decodeDelegate(long query, ByteReader in) {
+    return new Message.Delegate(
+        query,
+        in.getInt(),
+        in.getInt(),
+        in.getName(),
+        new Question.Source(in.getString(Question.Source.MOST_BYTES), parameters(in)),
+        versions(in),
+        Terms.readDate(in),
+        in.getInt(),
+        in.getInt());
+  }
+
+  private static Map<String, Value> parameters(ByteReader in) {
+    Map<String, Value> parameters = new HashMap<>();
+    for (int left = in.getInt(Question.Source.MOST_PARAMETERS); left > 0; left--) {
+      parameters.put(in.getString(), in.getValue());
+    }
+    if (!parameters.values().stream().allMatch(SizeLimits::fits)) {
+      throw new MalformedException(SizeLimits.LONG_TEXT);
+    }
+    return parameters;
+  }
+
+  private void encodeResults(Message.Results results) {
+    Message.Totals totals = results.totals();
+    out.putByte(RESULTS).putVarint(STATUSES.indexOf(results.status())).putVarint(results.load());
+    out.putVarint(totals.rows()).putVarint(totals.attempts());
+    out.putVarint(totals.messages()).putVarint(totals.bytes());
+    put(totals.criticalPath());
+    encodePeerWork(totals.peers());
+    out.putVarint(results.waits().size());
+    results.waits().forEach(wait -> out.putString(wait.peer()));
+    out.putVarint(results.rows().size());
+    results.rows().forEach(out::putRow);
+  }
+
+  private static Message.Results decodeResults(long query, ByteReader in) {
+    return new Message.Results(
+        query,
+        STATUSES.get(in.getInt(STATUSES.size() - 1)),
+        in.getInt(),
+        new Message.Totals(
+            in.getVarint(),
+            in.getInt(Integer.MAX_VALUE / 2),
+            in.getVarint(),
+            in.getVarint(),
+            criticalPath(in),
+            peerWork(in)),
+        list(in, () -> new Wait(in.getName(), Wait.Reason.SLOW)),
+        list(in, () -> in.getRow(new Row())));
+  }
+
+  private void encodeVersions(List<Message.Version> versions) {
+    out.putVarint(versions.size());
+    versions.forEach(each -> out.putVarint(each.peer()).putVarint(each.version()));
+  }
+
+  private static List<Message.Version> versions(ByteReader in) {
+    return list(in, () -> new Message.Version(in.getInt(), in.getVarint()));
+  }
+
+  private void encodePeerWork(List<Message.PeerWork> peers) {
+    out.putVarint(peers.size());
+    for (Message.PeerWork work : peers) {
+      out.putVarint(work.peer())
+          .putVarint(work.version())
+          .putVarint(work.epoch())
+          .putVarint(work.factsRead())
+          .putVarint(work.tuplesShipped());
+    }
+  }
+
+  private static List<Message.PeerWork> peerWork(ByteReader in) {
+    return list(
+        in,
+        () ->
+            new Message.PeerWork(
+                in.getInt(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()));
   }
 
   private void encodePathNotes(Message.PathNotes notes) {
@@ -244,12 +340,7 @@ public final class Codec {
     for (int i = 0; i < waiting.length; i++) {
       waiting[i] = in.getInt(MAX_LEVEL);
     }
-    List<Message.PeerWork> peers =
-        list(
-            in,
-            () ->
-                new Message.PeerWork(
-                    in.getInt(), in.getVarint(), in.getVarint(), in.getVarint(), in.getVarint()));
+    List<Message.PeerWork> peers = peerWork(in);
     List<Message.Failure> failures =
         list(
             in,

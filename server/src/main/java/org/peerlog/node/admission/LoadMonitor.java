@@ -9,10 +9,15 @@ import org.peerlog.engine.wire.LoadNote;
  * what the worker measures and hears. Confined to that worker.
  */
 public final class LoadMonitor {
+  /** How busy the worker is, is a mean over about this long. */
+  private static final double BUSY_MEMORY_MILLIS = 200;
+
   private final Forecast forecast;
   private final Int2ObjectMap<LinkDelay> links = new Int2ObjectOpenHashMap<>();
   private long turnBeganAt;
   private long lastTurnMillis;
+  private double busyShare;
+  private long busyAt;
 
   LoadMonitor(Forecast forecast) {
     this.forecast = forecast;
@@ -24,6 +29,21 @@ public final class LoadMonitor {
 
   public void endTurn(long now) {
     lastTurnMillis = now - turnBeganAt;
+    if (lastTurnMillis > 0) {
+      busyShare = busyShare(now);
+      busyAt = now;
+    }
+  }
+
+  /** Call it only during a turn. */
+  public int busyPercent(long now) {
+    return (int) (100 * busyShare(now));
+  }
+
+  private double busyShare(long now) {
+    double atStart =
+        busyShare * StrictMath.exp(Math.min(0, busyAt - turnBeganAt) / BUSY_MEMORY_MILLIS);
+    return 1 - (1 - atStart) * StrictMath.exp((turnBeganAt - now) / BUSY_MEMORY_MILLIS);
   }
 
   public void sending(byte[] frame, int backlogMillis, long now) {

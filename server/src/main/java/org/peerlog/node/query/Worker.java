@@ -177,6 +177,11 @@ final class Worker implements EngineHost, Jobs.Job {
   }
 
   @Override
+  public int busyPercent() {
+    return monitor.busyPercent(nowMillis());
+  }
+
+  @Override
   public void sending(byte[] frame) {
     monitor.sending(frame, engine.backlogMillis(), nowMillis());
   }

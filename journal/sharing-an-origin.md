@@ -1,0 +1,47 @@
+# Sharing an origin's work with its other copy
+
+**The problem.** An origin is one end of nearly every frame of its audits: it receives each report, and relays each small batch. On 100 one-core machines at 100 audits a second,
+the busiest origin was full while the median machine was 41% busy. Clients ask a peer's primary, so its replica did none of that work.
+
+## Where to pass a query on
+
+| option | |
+|---|---|
+| Redirect the client | Not built. It needs the client's doing, and its token would go to the replica's host. |
+| Proxy the HTTP request | Not built. If the partner died in mid-answer, the first copy would know neither the rows that it had sent nor their versions. |
+| The partner keeps only the ledger and the relay | Not built. Rows are made by the origin's own site, which sees batches in the ledger's order, so the two can't be parted cheaply. |
+| **Pass the query's text, in place of the first attempt** | The coordinator already survives a failed attempt with the same versions and no row twice. So a partner's failure needs no new recovery. |
+
+- **One kind of ending.** The partner says *complete*, or returns the query. It never sends an incomplete verdict, so the first copy names only what it has seen for itself, and a peer that only
+  the partner can't reach is not missing. The price is that a query that is denied or too large is run twice.
+- **No sequence numbers.** Every frame has all the versions so far, and the last has the number of rows. The answer is complete when so many distinct rows have come. Frames may be lost, repeated or reordered.
+- **A frame every 100 ms,** even with no rows. It carries the waits that admission needs, and the partner's load. After 200 ms of silence the partner is probed, and the query is taken back when it is suspected, or after a second.
+- **The first copy fixes its own peer's version.** A replica shows a write a moment before the primary does, so without this a primary's verdicts could go back a version.
+- **Admission stays at the first copy,** with the token's window, the form and the memory for the answer. Sites charge the same member and token as before.
+- **Some queries stay at home:** an owner's, a proof, a text of over 2 KiB, one whose `as_of` names the origin, and one with under 5 s left.
+
+It costs trust. The replica's host could not touch an audit that was asked at the primary, and now it can. [SECURITY.md](../SECURITY.md#what-a-replicas-host-can-do) says so, and `query.delegate` turns it off.
+
+## When
+
+We had meant to use the load notes that all frames carry. They do not fit. A note is 0 until a queue of sites has stood for 300 ms, which is too late for a p99, and an origin's load is mostly reports, which are not in that queue.
+Besides, a query keeps to nodes of its origin's parity, so partners send each other no frames. So each worker measures the share of the last 200 ms that it spent in turns, and the two new messages carry it.
+
+A copy passes a query on when it is at least 40% busy, and the partner was last 25 points less so, or has not been heard from for 400 ms. The partner checks again, and returns the query if it is not 25 points less busy, or is over 70%.
+
+That last limit came from two failures of `LoadTest`. These runs have 40 nodes on the lossy network, and each cell gives seeds 111 and 112.
+
+| | no sharing | whenever the partner is less busy | **and at most 70% busy** |
+|---|---|---|---|
+| beside one member's flood under many names: others admitted, of about 990 | 911, 968 | 563, 490 | 862, 910 |
+| of those, missed | 0, 0 | 28, 35 | 0, 0 |
+| just after an overload: admitted, of 500 | 500, 500 | 443, 500 | 500, 500 |
+| a one-core origin that is asked too much: admitted, of 500 | 274, 303 | not run | 351, 393 |
+| of those, missed | 12, 13 | not run | 0, 2 |
+
+A flooding member was held back by its own origin, and reached only half the nodes. Sharing gives it a second origin and the other half, so even with the limit it displaces 5% more of the others.
+
+## What went wrong
+
+- An engine dropped any batch that came straight to it for a query that it coordinates. Now each copy may be a site for the other's attempt at the same query, so the test is by attempt.
+- `tools/simulate --delegation` failed seeds 286, 533, 667, 1029 and 1111. A request that came twice was run twice, and the second run outlived the verdict. The partner now remembers the queries that have ended.
