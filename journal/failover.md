@@ -93,6 +93,24 @@ A later attempt must read the versions that the first one saw, and every frame l
 Nothing waits for a briefing. If work overtakes it and reads a later version, the origin refuses the report, as it always has, and the next attempt
 lists everything. That cost 0.3% more attempts, on a network that reorders on purpose. The first option stays for `as_of`, which the origin does not check.
 
+## Probing before the query stalls
+
+On [100 machines](../docs/hundred-machines.md#a-killed-or-paused-node) a pause raised p99 from 0.85 s to 2.0. Each origin learns of it alone, so about one audit in twenty pays, and p99 is among those.
+`LoadScenarios.failover` stops the busiest of 100 nodes at 40 ms. It showed that an origin probed only once its *whole* ledger stood still, and a wide audit's other branches go on for most of its life.
+Now an attempt looks every 100 ms, or a quarter of its age, and probes the nodes that owed a report at two looks in a row. Each cell gives seeds 201, 202 and 203; we tuned on seed 1.
+
+| | when the ledger stalls | **at two looks** |
+|---|---|---|
+| from an origin's first bundle to its suspicion, p50, s | 0.66, 0.70, 0.70 | 0.48, 0.48, 0.48 |
+| the same, p90 | 1.12, 1.25, 0.89 | 0.49, 0.49, 0.49 |
+| p99 of all audits in the next 10 s, s. With no fault it is about 1.4, since this model has no paths | 1.71, 1.82, 1.99 | 1.57, 1.64, 1.71 |
+| 40 nodes, lossy, no fault: audits that started over, of about 480 | 0, 0, 2 | 6, 2, 3 |
+| the same at 3× overload, of about 1,150 | 18, 10, 10 | 19, 36, 37 |
+| goodput in that overload | 83, 98, 91 | 93, 88, 95 |
+
+The model's detector is hastier than the real one, which takes any byte for a sign of life. Looking every 60 ms gained nothing, and sent seven times the pings with no fault.
+`Hedging` delayed nothing: a first hedge is due at once. What remains is 0.15 s to the probe, 0.33 s of silence, and the whole audit again.
+
 ## What went wrong
 
 - **Seed 3348 named a healthy peer,** on the first run with suspicion. The faults were older: with several nodes dead, sites always reported them before the origin's own

@@ -143,6 +143,45 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     return outcome(cluster, cluster.run(USUAL_LOAD * capacity, 10));
   }
 
+  /** What the failure detector did, beside the audits of the origins that were not paused. */
+  record Failover(Outcome all, Outcome restarted, LoadedProbes probes) {
+    double secondsToSuspect(double quantile) {
+      List<Double> sorted = probes.secondsToSuspect.stream().sorted().toList();
+      return sorted.isEmpty() ? 0 : sorted.get((int) (quantile * (sorted.size() - 1)));
+    }
+
+    @Override
+    public String toString() {
+      return String.format(
+          Locale.ROOT,
+          "%s; %d started over, p50 %.2f s; suspected after p50 %.2f, p90 %.2f s; %d pings, %d"
+              + " false suspicions",
+          all,
+          restarted.audits.size(),
+          restarted.seconds(0.5),
+          secondsToSuspect(0.5),
+          secondsToSuspect(0.9),
+          probes.pings,
+          probes.falseSuspicions);
+    }
+  }
+
+  /** The ten seconds after the busiest node has stopped for good, or has not. */
+  Failover failover(double load, boolean isPaused) {
+    LoadedCluster cluster = warm(start());
+    var probes = new LoadedProbes(cluster);
+    cluster.probes = probes;
+    LoadedNode hub = cluster.nodes.getFirst();
+    hub.pausedUntil = isPaused ? cluster.scheduler.now() + 100 * SECOND : 0;
+    List<LoadedAudit> all = cluster.run(load * capacity, 10);
+    cluster.pass(LoadedCluster.DEADLINE.toSeconds() + 1.0);
+    List<LoadedAudit> others = all.stream().filter(audit -> !audit.isAt(hub.id)).toList();
+    return new Failover(
+        new Outcome(others),
+        new Outcome(others.stream().filter(audit -> audit.attempts > 1).toList()),
+        probes);
+  }
+
   /** The largest audit alone, which shows whether the costs are like those of real machines. */
   Outcome largestAlone() {
     LoadedCluster cluster = start();
@@ -306,7 +345,7 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
     return new Outcome(audits);
   }
 
-  private record Row(String name, Supplier<Outcome> run) {}
+  private record Row(String name, Supplier<?> run) {}
 
   private Stream<Row> rows() {
     String shape =
@@ -319,6 +358,7 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
         new Row(shape + "change", this::afterNetworkChange),
         new Row(shape + "restart", () -> afterRestart().since(15)),
         new Row(shape + "pause", this::aroundPause),
+        new Row(shape + "failover", () -> failover(0.4, /* isPaused= */ true)),
         new Row(shape + "0.8x", () -> steady(0.8, 15)),
         new Row(shape + "1.2x", () -> steady(1.2, 30)),
         new Row(shape + "3x", () -> steady(3, 30)),

@@ -49,6 +49,14 @@ class LoadTest {
   }
 
   @Test
+  void anOriginSuspectsAStoppedNodeWithoutWaitingForItsQueryToStall() {
+    var failover = new LoadScenarios(111, 40, 100, Conditions.FAR).failover(0.4, true);
+    assertAllOnTime(failover.all());
+    assertThat(failover.probes().secondsToSuspect).hasSizeGreaterThan(10);
+    assertThat(failover.secondsToSuspect(0.9)).isLessThan(0.6);
+  }
+
+  @Test
   void nothingIsRefusedBesideALargeAuditAtAnOriginWithOneCore() {
     INTERNET.check(LoadScenarios::besideLargeAudits, LoadTest::assertAllOnTime);
   }

@@ -24,6 +24,7 @@ final class LoadedAudit implements Queries.Client {
   final long askedAt;
   Fate fate = Fate.OPEN;
   long endedAt;
+  int attempts;
 
   private final LoadedNode origin;
   private final int expectedRows;
@@ -86,6 +87,7 @@ final class LoadedAudit implements Queries.Client {
     if (verdict.isComplete() && rows != expectedRows) {
       throw new AssertionError(rows + " rows are not the whole answer of " + expectedRows);
     }
+    attempts = verdict.stats().attempts();
     boolean isInTime = origin.nowNanos() - askedAt <= LoadedCluster.DEADLINE.toNanos();
     end(verdict.isComplete() && isInTime ? Fate.ON_TIME : Fate.LATE);
   }

@@ -13,10 +13,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.wire.Codec;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.plan.compiler.Planner;
@@ -41,6 +43,7 @@ final class LoadedCluster {
   /** The network between any two nodes. */
   enum Conditions {
     NEAR(2, 0, 0),
+    FAR(40, 0, 0),
     LOSSY(40, 10, 0.005);
 
     final double roundTripMillis;
@@ -73,6 +76,12 @@ final class LoadedCluster {
 
   /** How many tokens ask at each origin. */
   int tokens = 5;
+
+  /** Whether a busy origin may pass queries to its partner. */
+  boolean delegates = true;
+
+  /** Null if no node is ever suspected. */
+  @Nullable LoadedProbes probes;
 
   /** Scales the cost of all work. */
   double slowness = 1;
@@ -157,6 +166,7 @@ final class LoadedCluster {
         _ -> {
           var cluster = new LoadedCluster(seed, nodes);
           cluster.slowness = 0.1;
+          cluster.delegates = false;
           for (Subject subject : cluster.dice.shuffled(cluster.mix.subjects())) {
             cluster.ask(cluster.mix.anyOrigin(), "auditor", subject);
             cluster.pass(0.005);
@@ -189,7 +199,9 @@ final class LoadedCluster {
     Peer peer = directory.peers().get(origin);
     Query query =
         parsed.computeIfAbsent(subject.query(), text -> Query.parse(text, program, false));
-    var question = new Question(peer, token, false, query, Map.of(), Dates.TODAY, DEADLINE);
+    var question =
+        new Question(peer, token, false, query, Map.of(), Dates.TODAY, DEADLINE)
+            .withSource(delegates ? Question.Source.of(subject.query(), Map.of()) : null);
     audits.add(
         new LoadedAudit(nodes.get(peer.primary()), question, subject.rows(), scheduler.now()));
     return audits.getLast();
@@ -228,6 +240,14 @@ final class LoadedCluster {
 
   void carry(LoadedNode from, int to, byte[] frame) {
     framesSent[from.id]++;
+    if (probes != null && Codec.isBundle(frame)) {
+      probes.sent(from, nodes.get(to));
+    }
+    scheduler.after(transit(from, to), () -> nodes.get(to).receive(from.id, frame));
+  }
+
+  /** How long from now a packet will take. */
+  long transit(LoadedNode from, int to) {
     interfaceFreeAt[from.id] =
         Math.max(interfaceFreeAt[from.id], from.nowNanos()) + interfaceNanos / from.cores;
     double millis = (conditions.roundTripMillis + dice.unit() * conditions.jitterMillis) / 2;
@@ -236,7 +256,6 @@ final class LoadedCluster {
     }
     long arrival = interfaceFreeAt[from.id] + (long) (millis * MILLISECOND);
     lastArrivals[from.id][to] = Math.max(lastArrivals[from.id][to], arrival);
-    scheduler.after(
-        lastArrivals[from.id][to] - scheduler.now(), () -> nodes.get(to).receive(from.id, frame));
+    return lastArrivals[from.id][to] - scheduler.now();
   }
 }

@@ -192,6 +192,13 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   }
 
   @Override
+  public void probe(int node) {
+    if (cluster.probes != null) {
+      cluster.probes.probe(this, cluster.nodes.get(node));
+    }
+  }
+
+  @Override
   public void sending(byte[] frame) {
     monitor.sending(frame, engine.backlogMillis(), nowMillis());
     if (lie != null) {

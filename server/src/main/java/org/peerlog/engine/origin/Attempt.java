@@ -22,6 +22,9 @@ final class Attempt {
   /** How long the ledger may stand still before links are probed. Doubles while nothing moves. */
   private static final long STALL_MILLIS = 250;
 
+  /** A node that owes a report at two looks in a row, this far apart, is probed. */
+  private static final long LOOK_MILLIS = 100;
+
   private static final long MAX_STALL_MILLIS = 1000;
   private static final long CHECK_ALL_MILLIS = 2500;
 
@@ -45,12 +48,14 @@ final class Attempt {
   private final PathChecks paths = new PathChecks();
   private final IntSet nodes = new IntLinkedOpenHashSet();
   private final IntSet checkedNodes = new IntLinkedOpenHashSet(0);
+  private final IntSet quietNodes = new IntLinkedOpenHashSet(0);
   private final MissingPeers missing = new MissingPeers();
   private boolean hasModeRefusal;
   private long nextId;
   private long stallMillis = STALL_MILLIS;
   private long movedAt;
   private long checkAt;
+  private long lookAt;
   private long allCheckedAt = Long.MIN_VALUE;
 
   Attempt(
@@ -68,6 +73,7 @@ final class Attempt {
     this.startedAt = context.nowMillis();
     this.movedAt = startedAt;
     this.checkAt = startedAt + stallMillis;
+    this.lookAt = startedAt + LOOK_MILLIS;
   }
 
   void start(Question question, Pinning pinning) {
@@ -95,6 +101,7 @@ final class Attempt {
     if (ledger.isDuplicate(node, report)) {
       return true;
     }
+    quietNodes.remove(node);
     if (report.consumed().length > 0 || !checkedNodes.contains(node)) {
       nodes.add(node);
     }
@@ -141,7 +148,7 @@ final class Attempt {
 
   long wakesAt() {
     long startsAt = paths.hasNews() ? batchRelay.roundEndsAt() : Long.MAX_VALUE;
-    return Math.min(Math.min(checkAt, startsAt), batchRelay.dueAt());
+    return Math.min(Math.min(Math.min(checkAt, lookAt), startsAt), batchRelay.dueAt());
   }
 
   void relayBatches(long now) {
@@ -235,9 +242,26 @@ final class Attempt {
   }
 
   /**
+   * A wide query goes on moving long after one node has stopped, so it does not wait for a stall.
+   * Once it has stalled, {@link #probeIfStalled} takes over, at its own slower pace.
+   */
+  void probeQuietNodes(long now) {
+    if (now < lookAt) {
+      return;
+    }
+    lookAt = now + Math.max(LOOK_MILLIS, (now - startedAt) / Hedging.AGE_DIVISOR);
+    IntSet owing = new IntLinkedOpenHashSet();
+    ledger.outstanding().forEach(each -> owing.add(each.message().node()));
+    owing.remove(context.node());
+    owing.intStream().filter(quietNodes::contains).forEach(context.links()::probe);
+    quietNodes.clear();
+    quietNodes.addAll(owing);
+  }
+
+  /**
    * Finds out why nothing moves, if nothing does. A fault can only hide at one end of an
-   * outstanding message, or between them. Nothing is probed while a query makes progress, so a
-   * healthy mesh carries no heartbeats.
+   * outstanding message, or between them. Only a query that is kept waiting probes, so a healthy
+   * mesh carries no heartbeats.
    *
    * @return whether a check was due
    */

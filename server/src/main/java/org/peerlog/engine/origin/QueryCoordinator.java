@@ -359,6 +359,7 @@ public final class QueryCoordinator {
       }
     }
     attempt.relayBatches(now);
+    attempt.probeQuietNodes(now);
     if (attempt.probeIfStalled(now) && attempt.stalledMillis(now) >= SLOW_MILLIS) {
       notices.waitFor(blame.waits(attempt));
     }
