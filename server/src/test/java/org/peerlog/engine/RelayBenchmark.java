@@ -61,7 +61,7 @@ import org.peerlog.value.Row;
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
   private static final double BYTE_MICROS = 0.03;
-  private static final long VISIT_MICROS = 50;
+  private static final long VISIT_MICROS = Long.getLong("visit", 50);
   private static final int BUSIEST_ORIGINS = 6;
   private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
   private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;

@@ -128,7 +128,7 @@ final class Candidate {
   Link link() {
     boolean isWhole = isOnLoop || ids.size() == LONGEST_PATH;
     if (!isWhole && backoff == 1 && before != null) {
-      return new Link(before.id(), subgoal, before.successors(), before.path(), Link.WHOLE / 4);
+      return new Link(before.id(), subgoal, before.successors(), before.path(), Link.CHANGED);
     }
     Map<Call, Long> calls = new LinkedHashMap<>(successors);
     var link = new Link(ids.getLong(0), subgoal, calls, Row.EMPTY, isWhole ? Link.WHOLE : backoff);

@@ -25,6 +25,9 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
    */
   static final int WHOLE = 16;
 
+  /** The backoff of a whole link that a write has since cut off or led elsewhere. */
+  static final int CHANGED = 4;
+
   public SubgoalId name() {
     return new SubgoalId(subgoal.peer(), id);
   }
@@ -46,8 +49,11 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
     return new Link(id, subgoal, successors, encoded, backoff);
   }
 
-  boolean isDueForMapping(long random) {
-    return Long.numberOfTrailingZeros(random) >= backoff;
+  /**
+   * @param hasChanged whether it no longer calls all its successors
+   */
+  boolean isDueForMapping(long random, boolean hasChanged) {
+    return Long.numberOfTrailingZeros(random) >= Math.min(backoff, hasChanged ? CHANGED : WHOLE);
   }
 
   ByteWriter writeTo(ByteWriter out) {

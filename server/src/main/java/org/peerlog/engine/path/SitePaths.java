@@ -138,7 +138,8 @@ public final class SitePaths {
     newChecks.add(
         new Message.Checked(
             link.name(), peer.snapshot().version(), peer.snapshot().epoch(), called));
-    if (link.isDueForMapping(HashCommon.mix(random ^ link.id()))) {
+    boolean hasChanged = called.size() < link.successors().size();
+    if (link.isDueForMapping(HashCommon.mix(random ^ link.id()), hasChanged)) {
       askWalker(link.subgoal(), Visit.MAP_AT_ONCE);
     }
     hints.counter(Hints.Event.CHECKS).increment();

@@ -204,7 +204,7 @@ public final class Walker {
     } else if (visit.depth() == Visit.MAP_AT_ONCE) {
       beginMapping(visit, caller, Long.MAX_VALUE);
     } else if (hints.find(visit.call()) instanceof Link link) {
-      if (link.isDueForMapping(context.randomLong())) {
+      if (link.isDueForMapping(context.randomLong(), /* hasChanged= */ false)) {
         beginMapping(visit, caller, FIRST_RETRY_MILLIS);
       }
     } else if (visit.depth() >= hints.settings().deep()) {
