@@ -17,9 +17,9 @@ import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.value.Row;
 
 /**
- * A subgoal that a mapping has reached, and that may turn out to be a link. It tells its callers
- * what lies beyond it once all its callees have told it, and again whenever that grows. On a loop
- * the news therefore goes round twice, backwards.
+ * A subgoal that a mapping has reached, and that is to be a link since it calls another peer. It
+ * tells its callers what lies beyond it once all its callees have told it, and again whenever that
+ * grows. On a loop the news therefore goes round twice, backwards.
  *
  * <p>Invariant: it listens only to its own callees. Whoever is on a path hears of the queries that
  * reach it, so a member that those queries would not reach must have no say in it.
@@ -31,7 +31,6 @@ final class Candidate {
   long mappedAt;
 
   private final Call subgoal;
-  private final int few;
   private final @Nullable Link before;
   private final List<Caller> callers = new ArrayList<>(1);
   private final Map<Call, Boolean> hasReplied = new HashMap<>(2);
@@ -43,21 +42,16 @@ final class Candidate {
 
   private boolean isOnLoop;
   private int backoff;
-  private int height = 1;
-  private int toldHeight;
-  private int toldLinks = 1;
+  private int toldLinks;
 
   /** A subgoal on that node, which made a visit. */
   record Caller(int node, long id) {}
 
   /**
-   * @param few a subgoal with fewer hops below it is no link. That leaves out the sub-assemblies
-   *     that hang from a loop, which take no longer than a check and a start would.
    * @param before what an earlier mapping left
    */
-  Candidate(long id, Call subgoal, int few, @Nullable Link before) {
+  Candidate(long id, Call subgoal, @Nullable Link before) {
     this.subgoal = subgoal;
-    this.few = few;
     this.before = before;
     backoff = before == null || before.backoff() == Link.WHOLE ? 0 : before.backoff();
     peers.add(subgoal.peer());
@@ -86,7 +80,6 @@ final class Candidate {
     if (hasReplied.replace(reply.call(), true) == null) {
       return;
     }
-    height = Math.clamp(reply.height() + 1L, height, few);
     if (!reply.path().isEmpty()) {
       successors.put(reply.call(), reply.path().getFirst().id());
     }
@@ -101,52 +94,35 @@ final class Candidate {
 
   /**
    * @param tell is given what is new for each caller, and that caller's node
-   * @return whether all its callees have replied
    */
-  boolean tellCallers(ObjIntConsumer<WalkStep.Beyond> tell) {
-    boolean haveAllReplied = !hasReplied.containsValue(false);
-    if ((height > toldHeight || ids.size() > toldLinks) && haveAllReplied) {
+  void tellCallers(ObjIntConsumer<WalkStep.Beyond> tell) {
+    if (ids.size() > toldLinks && !hasReplied.containsValue(false)) {
       callers.forEach(caller -> tell.accept(replyTo(caller, toldLinks), caller.node));
-      toldHeight = height;
       toldLinks = ids.size();
     }
-    return haveAllReplied;
-  }
-
-  long id() {
-    return ids.getLong(0);
-  }
-
-  boolean isLink() {
-    return height >= few;
   }
 
   /**
    * A loop that is found broken keeps its hints until the next mapping, since a write may mend it.
    * A short path would save no time, so such a link is kept only for others' paths to go through.
    */
-  Link link() {
+  Link link(int shortPath) {
     boolean isWhole = isOnLoop || ids.size() == LONGEST_PATH;
     if (!isWhole && backoff == 1 && before != null) {
       return new Link(before.id(), subgoal, before.successors(), before.path(), Link.CHANGED);
     }
     Map<Call, Long> calls = new LinkedHashMap<>(successors);
     var link = new Link(ids.getLong(0), subgoal, calls, Row.EMPTY, isWhole ? Link.WHOLE : backoff);
-    return ids.size() > few ? link.withPath(pathFrom(1)) : link;
+    return ids.size() > shortPath ? link.withPath(pathFrom(1)) : link;
   }
 
-  /** All that is known so far. */
-  WalkStep.Beyond replyTo(Caller caller) {
-    return replyTo(caller, 1);
-  }
-
-  private WalkStep.Beyond replyTo(Caller caller, int firstNew) {
-    List<SubgoalId> path = new ArrayList<>();
-    if (isLink()) {
-      path.add(new SubgoalId(subgoal.peer(), ids.getLong(0)));
-      path.addAll(pathFrom(firstNew));
-    }
-    return new WalkStep.Beyond(caller.id, subgoal, height, path);
+  /**
+   * @param known how many links of the path the caller has been told
+   */
+  WalkStep.Beyond replyTo(Caller caller, int known) {
+    List<SubgoalId> path = new ArrayList<>(pathFrom(Math.max(1, known)));
+    path.addFirst(new SubgoalId(subgoal.peer(), ids.getLong(0)));
+    return new WalkStep.Beyond(caller.id, subgoal, path);
   }
 
   private List<SubgoalId> pathFrom(int first) {

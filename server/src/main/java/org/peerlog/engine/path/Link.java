@@ -53,7 +53,8 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
    * @param hasChanged whether it no longer calls all its successors
    */
   boolean isDueForMapping(long random, boolean hasChanged) {
-    return Long.numberOfTrailingZeros(random) >= Math.min(backoff, hasChanged ? CHANGED : WHOLE);
+    return (hasPath() || hasChanged)
+        && Long.numberOfTrailingZeros(random) >= Math.min(backoff, hasChanged ? CHANGED : WHOLE);
   }
 
   ByteWriter writeTo(ByteWriter out) {

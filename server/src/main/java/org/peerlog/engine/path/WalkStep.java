@@ -36,10 +36,9 @@ sealed interface WalkStep {
   /**
    * The reply to a mapping's visit, which is repeated whenever there is more to say.
    *
-   * @param height how many calls between peers can follow this one, if they are few
    * @param path the callee and then the links beyond it that are news, or nothing if it is no link
    */
-  record Beyond(long callerId, Call call, int height, List<SubgoalId> path) implements WalkStep {}
+  record Beyond(long callerId, Call call, List<SubgoalId> path) implements WalkStep {}
 
   /** From a primary to its replica. */
   record Copy(Link link) implements WalkStep {}
@@ -53,9 +52,8 @@ sealed interface WalkStep {
           out.putLong(callerId);
         }
       }
-      case Beyond(long callerId, Call call, int height, List<SubgoalId> path) ->
-          SubgoalId.writeAll(
-              path, call.writeTo(out.putByte(BEYOND).putLong(callerId)).putVarint(height));
+      case Beyond(long callerId, Call call, List<SubgoalId> path) ->
+          SubgoalId.writeAll(path, call.writeTo(out.putByte(BEYOND).putLong(callerId)));
       case Copy(Link link) -> link.writeTo(out.putByte(COPY));
     }
   }
@@ -75,9 +73,7 @@ sealed interface WalkStep {
               in.getInt(),
               in.getLong(),
               kind == VISIT ? null : in.getLong());
-      case BEYOND ->
-          new Beyond(
-              in.getLong(), Call.readFrom(in), in.getInt(Short.MAX_VALUE), SubgoalId.readAll(in));
+      case BEYOND -> new Beyond(in.getLong(), Call.readFrom(in), SubgoalId.readAll(in));
       case COPY -> new Copy(Link.readFrom(in));
       default -> throw new MalformedException("an unknown step of a walk");
     };

@@ -116,11 +116,11 @@ public final class Walker {
     fuel = SLICE_FUEL;
     while (fuel > 0 && nextSettlesAt() <= now) {
       fuel -= STEP_FUEL;
-      keep(settlesAt.pollFirstEntry().getKey().link());
+      keep(settlesAt.pollFirstEntry().getKey().link(Math.ceilDiv(hints.settings().deep(), 3)));
     }
     takeSteps(mappings);
     if (mappings.isEmpty()) { // So the further behind it falls, the fewer replies it sends.
-      withNews.forEach(this::tellCallers);
+      withNews.forEach(each -> each.tellCallers((news, node) -> forMappings.add(node, news, now)));
       withNews.clear();
     }
     while (fuel > 0 && retries.peek() instanceof Retry due && due.at <= now) {
@@ -152,14 +152,6 @@ public final class Walker {
     }
   }
 
-  /** One that has ended short of being a link is the first to make room. */
-  private void tellCallers(Candidate candidate) {
-    if (candidate.tellCallers((news, node) -> forMappings.add(node, news, now))
-        && !candidate.isLink()) {
-      candidates.putFirst(candidate.id(), candidate);
-    }
-  }
-
   private static @Nullable WalkStep nextStep(Frame frame) {
     try {
       if (frame.steps.remaining() > 0) {
@@ -179,9 +171,7 @@ public final class Walker {
             && candidates.get(reply.callerId()) instanceof Candidate candidate) {
           candidate.take(reply);
           withNews.add(candidate);
-          if (candidate.isLink()) {
-            settlesAt.putLast(candidate, now + SETTLE_MILLIS);
-          }
+          settlesAt.putLast(candidate, now + SETTLE_MILLIS);
         }
       }
       case Copy(Link link) -> {
@@ -229,37 +219,34 @@ public final class Walker {
    * @param from null where a mapping begins
    */
   private void map(Visit visit, Peer caller, Candidate.@Nullable Caller from) {
-    long id = hints.idOf(visit.call());
-    Candidate candidate = candidates.get(id);
-    if (candidate != null && candidate.mappedAt + CANDIDATE_MILLIS < now) {
-      candidate = null;
+    while (candidates.firstEntry() instanceof Map.Entry<Long, Candidate> oldest
+        && (candidates.size() > MOST_CANDIDATES
+            || oldest.getValue().mappedAt + CANDIDATE_MILLIS < now)) {
+      withNews.remove(oldest.getValue());
+      settlesAt.remove(candidates.remove(oldest.getKey()));
     }
-    boolean isNew = candidate == null;
-    if (visit.depth() < DEEPEST_MAPPING
-        && (candidate == null || candidate.mappedAt + REMAP_MILLIS < now)
-        && calleesOf(visit, caller) instanceof Set<Call> callees
-        && !callees.isEmpty()) {
-      if (candidate == null) {
-        int few = Math.ceilDiv(hints.settings().deep(), 3);
-        candidate = new Candidate(id, visit.call(), few, hints.find(visit.call()));
-      }
+    long id = hints.idOf(visit.call());
+    Candidate known = candidates.get(id);
+    if (known != null && from != null) { // It can't wait for its callees: one may be this caller.
+      known.addCaller(from);
+      forMappings.add(from.node(), known.replyTo(from, 0), now);
+    }
+    boolean goesOn = known == null || known.mappedAt + REMAP_MILLIS < now;
+    Set<Call> callees =
+        goesOn && visit.depth() < DEEPEST_MAPPING ? calleesOf(visit, caller) : Set.of();
+    if (!callees.isEmpty()) {
+      Candidate candidate =
+          known != null ? known : new Candidate(id, visit.call(), hints.find(visit.call()));
       candidate.map(callees, now);
       candidates.putLast(id, candidate);
-      if (candidates.size() > MOST_CANDIDATES) {
-        Candidate oldest = candidates.pollFirstEntry().getValue();
-        settlesAt.remove(oldest);
-        withNews.remove(oldest);
-      }
       callees.forEach(callee -> forward(forMappings, visit.next(callee, id)));
-      hints.counter(Hints.Event.MAPPINGS).add(from == null ? 1 : 0);
-    }
-    if (from != null && candidate == null) {
-      forMappings.add(from.node(), new Beyond(from.id(), visit.call(), 0, List.of()), now);
-    } else if (from != null && candidate != null) {
-      candidate.addCaller(from);
-      if (!isNew) { // It can't wait for its callees, since one may be this very caller.
-        forMappings.add(from.node(), candidate.replyTo(from), now);
+      if (from != null) {
+        candidate.addCaller(from);
+      } else {
+        hints.counter(Hints.Event.MAPPINGS).increment();
       }
+    } else if (known == null && from != null) {
+      forMappings.add(from.node(), new Beyond(from.id(), visit.call(), List.of()), now);
     }
   }
 

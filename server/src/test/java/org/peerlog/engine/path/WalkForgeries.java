@@ -25,11 +25,11 @@ public final class WalkForgeries {
     for (var in = new ByteReader(honest.steps()); in.remaining() > 0; ) {
       switch (WalkStep.readFrom(in)) {
         case WalkStep.Visit _ -> {}
-        case WalkStep.Beyond(long callerId, Call call, int height, List<SubgoalId> _) -> {
+        case WalkStep.Beyond(long callerId, Call call, List<SubgoalId> _) -> {
           var path =
               new ArrayList<>(List.of(new SubgoalId(call.peer(), otherId.applyAsLong(call))));
           path.addAll(falsePath.get());
-          new WalkStep.Beyond(callerId, call, height + 1, path).writeTo(out);
+          new WalkStep.Beyond(callerId, call, path).writeTo(out);
         }
         case WalkStep.Copy(Link link) -> {
           var successors = new LinkedHashMap<>(link.successors());
