@@ -36,7 +36,7 @@ final class Candidate {
   private final Map<Call, Boolean> hasReplied = new HashMap<>(2);
   private final Map<Call, Long> successors = new LinkedHashMap<>(2);
 
-  // The path, which starts with this subgoal and only ever grows.
+  // The path, which starts with this subgoal. Once it has been told, it only grows at its end.
   private final IntList peers = new IntArrayList(1);
   private final LongList ids = new LongArrayList(1);
 
@@ -83,13 +83,17 @@ final class Candidate {
     if (!reply.path().isEmpty()) {
       successors.put(reply.call(), reply.path().getFirst().id());
     }
+    // The longest branch goes first, or large sub-assemblies would crowd the chain out of the path.
+    int at = toldLinks == 0 && reply.path().size() >= ids.size() - 1 ? 1 : ids.size();
     for (SubgoalId link : reply.path()) {
       isOnLoop |= link.id() == ids.getLong(0);
-      if (ids.size() < LONGEST_PATH && !ids.contains(link.id())) {
-        peers.add(link.peer());
-        ids.add(link.id());
+      if (at < LONGEST_PATH && !ids.contains(link.id())) {
+        peers.add(at, link.peer());
+        ids.add(at++, link.id());
       }
     }
+    peers.size(Math.min(peers.size(), LONGEST_PATH));
+    ids.size(peers.size());
   }
 
   /**
@@ -109,7 +113,7 @@ final class Candidate {
   Link link(int shortPath) {
     boolean isWhole = isOnLoop || ids.size() == LONGEST_PATH;
     if (!isWhole && backoff == 1 && before != null) {
-      return new Link(before.id(), subgoal, before.successors(), before.path(), Link.CHANGED);
+      return new Link(before.id(), subgoal, before.successors(), before.path(), 1);
     }
     Map<Call, Long> calls = new LinkedHashMap<>(successors);
     var link = new Link(ids.getLong(0), subgoal, calls, Row.EMPTY, isWhole ? Link.WHOLE : backoff);

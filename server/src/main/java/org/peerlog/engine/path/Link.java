@@ -23,10 +23,7 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
   /**
    * The backoff of a link whose path is full or leads back to it, so that nothing seems missing.
    */
-  static final int WHOLE = 16;
-
-  /** The backoff of a whole link that a write has since cut off or led elsewhere. */
-  static final int CHANGED = 4;
+  static final int WHOLE = 13;
 
   public SubgoalId name() {
     return new SubgoalId(subgoal.peer(), id);
@@ -49,12 +46,17 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
     return new Link(id, subgoal, successors, encoded, backoff);
   }
 
+  boolean isDueAtWalk(long random) {
+    return hasPath() && Long.numberOfTrailingZeros(random) >= backoff;
+  }
+
   /**
+   * A query checks all the links of a chain, so each has an eighth of the chance.
+   *
    * @param hasChanged whether it no longer calls all its successors
    */
-  boolean isDueForMapping(long random, boolean hasChanged) {
-    return (hasPath() || hasChanged)
-        && Long.numberOfTrailingZeros(random) >= Math.min(backoff, hasChanged ? CHANGED : WHOLE);
+  boolean isDueAtCheck(long random, boolean hasChanged) {
+    return (random & 7) == 0 && (hasChanged ? (random & 8) == 0 : isDueAtWalk(random >>> 3));
   }
 
   ByteWriter writeTo(ByteWriter out) {

@@ -116,7 +116,7 @@ public final class Walker {
     fuel = SLICE_FUEL;
     while (fuel > 0 && nextSettlesAt() <= now) {
       fuel -= STEP_FUEL;
-      keep(settlesAt.pollFirstEntry().getKey().link(Math.ceilDiv(hints.settings().deep(), 3)));
+      keep(settlesAt.pollFirstEntry().getKey().link(hints.settings().deep()));
     }
     takeSteps(mappings);
     if (mappings.isEmpty()) { // So the further behind it falls, the fewer replies it sends.
@@ -194,7 +194,7 @@ public final class Walker {
     } else if (visit.depth() == Visit.MAP_AT_ONCE) {
       beginMapping(visit, caller, Long.MAX_VALUE);
     } else if (hints.find(visit.call()) instanceof Link link) {
-      if (link.isDueForMapping(context.randomLong(), /* hasChanged= */ false)) {
+      if (link.isDueAtWalk(context.randomLong())) {
         beginMapping(visit, caller, FIRST_RETRY_MILLIS);
       }
     } else if (visit.depth() >= hints.settings().deep()) {
