@@ -106,17 +106,21 @@ final class Candidate {
     }
   }
 
+  boolean isWhole() {
+    return isOnLoop || ids.size() == LONGEST_PATH;
+  }
+
   /**
    * A loop that is found broken keeps its hints until the next mapping, since a write may mend it.
    * A short path would save no time, so such a link is kept only for others' paths to go through.
    */
   Link link(int shortPath) {
-    boolean isWhole = isOnLoop || ids.size() == LONGEST_PATH;
-    if (!isWhole && backoff == 1 && before != null) {
+    if (!isWhole() && backoff == 1 && before != null) {
       return new Link(before.id(), subgoal, before.successors(), before.path(), 1);
     }
     Map<Call, Long> calls = new LinkedHashMap<>(successors);
-    var link = new Link(ids.getLong(0), subgoal, calls, Row.EMPTY, isWhole ? Link.WHOLE : backoff);
+    var link =
+        new Link(ids.getLong(0), subgoal, calls, Row.EMPTY, isWhole() ? Link.WHOLE : backoff);
     return ids.size() > shortPath ? link.withPath(pathFrom(1)) : link;
   }
 

@@ -126,7 +126,9 @@ public final class Walker {
     while (fuel > 0 && retries.peek() instanceof Retry due && due.at <= now) {
       fuel -= STEP_FUEL;
       retries.remove();
-      if (!(hints.find(due.visit.call()) instanceof Link link && link.backoff() == Link.WHOLE)) {
+      // If its candidate has had to make room, more mappings are the last thing that is needed.
+      if (candidates.get(hints.idOf(due.visit.call())) instanceof Candidate root
+          && !root.isWhole()) {
         beginMapping(due.visit, due.caller, due.nextMillis);
       }
     }
