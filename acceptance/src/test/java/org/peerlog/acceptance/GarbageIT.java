@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.config.NodeFolder;
-import org.peerlog.transport.netty.handshake.Hello;
+import org.peerlog.transport.mesh.handshake.Hello;
 import org.peerlog.trust.Credentials;
 import org.peerlog.value.ByteWriter;
 

@@ -38,7 +38,7 @@ import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Stores;
 import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.transport.Lane;
-import org.peerlog.transport.netty.Mesh;
+import org.peerlog.transport.mesh.Mesh;
 import org.peerlog.value.ByteWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -16,7 +16,7 @@ import org.peerlog.client.Http;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.membership.ClusterInit;
-import org.peerlog.transport.netty.TestMesh;
+import org.peerlog.transport.mesh.TestMesh;
 import org.peerlog.trust.Credentials;
 
 class HttpsTest {

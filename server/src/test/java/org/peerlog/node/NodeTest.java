@@ -33,7 +33,7 @@ import org.peerlog.client.Query;
 import org.peerlog.client.RefusedException;
 import org.peerlog.config.ConfigException;
 import org.peerlog.membership.ClusterInit;
-import org.peerlog.transport.netty.TestMesh;
+import org.peerlog.transport.mesh.TestMesh;
 
 /** Two whole nodes in this process. */
 class NodeTest {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
-import org.peerlog.transport.netty.socket.Frame;
-import org.peerlog.transport.netty.socket.FrameDecoder;
+import org.peerlog.transport.mesh.socket.Frame;
+import org.peerlog.transport.mesh.socket.FrameDecoder;
 import org.peerlog.value.MalformedException;
 
 class FrameQuotaTest {

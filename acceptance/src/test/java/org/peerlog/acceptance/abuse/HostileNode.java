@@ -16,7 +16,7 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.replication.HostileReplicationFrames;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
-import org.peerlog.transport.netty.Mesh;
+import org.peerlog.transport.mesh.Mesh;
 import org.peerlog.value.MalformedException;
 
 /**

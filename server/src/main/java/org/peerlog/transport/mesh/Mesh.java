@@ -1,0 +1,155 @@
+package org.peerlog.transport.mesh;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.config.Settings;
+import org.peerlog.transport.FrameQuota;
+import org.peerlog.transport.Jobs;
+import org.peerlog.transport.Lane;
+import org.peerlog.transport.Links;
+import org.peerlog.transport.mesh.handshake.Candidate;
+import org.peerlog.transport.mesh.handshake.Gossip;
+import org.peerlog.transport.mesh.handshake.Handshaker;
+import org.peerlog.transport.mesh.socket.IoThread;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's links to all others. Make it, give each lane its listener, and start it. While it
+ * runs, it also keeps the node's directory and certificate up to date.
+ */
+public final class Mesh implements Jobs, AutoCloseable {
+  private static final int CORES_FOR_EACH_THREAD = 4;
+  private static final int MOST_THREADS = 4;
+  private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
+  private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
+
+  private final NodeFolder folder;
+  private final ScheduledExecutorService housekeeper =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("peerlog-directory").daemon().factory());
+  private final List<Flusher> flushers;
+  private final Map<Lane, LaneLinks> lanes = new EnumMap<>(Lane.class);
+  private final Handshaker handshaker;
+  private final AtomicInteger jobs = new AtomicInteger();
+
+  public Mesh(NodeFolder folder, MeterRegistry registry) {
+    this.folder = folder;
+    flushers =
+        IntStream.range(0, threads(folder))
+            .mapToObj(i -> new Flusher(new IoThread("peerlog-links-" + i)))
+            .toList();
+    LinkMetrics metrics = LinkMetrics.register(registry, folder);
+    handshaker =
+        new Handshaker(folder, new Gossip(folder, housekeeper), metrics.handshakes(), this::admit);
+    var quota = new FrameQuota(backlogBytes(folder));
+    for (Lane lane : Lane.values()) {
+      lanes.put(lane, new LaneLinks(lane, handshaker, flushers, quota, metrics));
+    }
+  }
+
+  /** May be used at once; what is sent waits for {@link #start}. */
+  public Links links(Lane lane) {
+    return lane(lane);
+  }
+
+  @Override
+  public Waker add(String name, Job job) {
+    return flushers.get(jobs.getAndIncrement() % flushers.size()).thread().add(name, job);
+  }
+
+  /** Before {@link #start}. */
+  public void listen(Lane lane, Links.Listener listener) {
+    lane(lane).listen(listener);
+  }
+
+  /**
+   * @throws org.peerlog.config.ConfigException if the port cannot be had
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // They run until the housekeeper is shut down.
+  public void start() {
+    handshaker.open();
+    LOG.info(
+        "Links on {} port {}, with {}", folder.listenHost(), folder.linkPort(), handshaker.tls());
+    var predialler = new Predialler(folder, lane(Lane.QUERY), handshaker.thread());
+    folder.onCredentialsChange(handshaker::renewCredentials);
+    folder.onDirectoryChange(
+        _ -> {
+          reviewLinks();
+          // Even with predialling off: this is how the news reaches nodes that we never talk to.
+          predialler.beginRound();
+        });
+    housekeeper.scheduleWithFixedDelay(this::refreshFolder, 1, 1, SECONDS);
+    housekeeper.scheduleWithFixedDelay(this::reviewLinks, 10, 10, MINUTES);
+    housekeeper.scheduleWithFixedDelay(this::warnOfExpiry, 0, 1, DAYS);
+    flushers.forEach(Flusher::start);
+    if (folder.get(Settings.LINKS_PREDIAL)) {
+      predialler.beginRound();
+    }
+  }
+
+  /** What is queued gets one last write. Listeners hear nothing more. */
+  @Override
+  public void close() {
+    lanes.values().forEach(LaneLinks::close);
+    flushers.forEach(Flusher::flush);
+    handshaker.thread().stop();
+    flushers.forEach(flusher -> flusher.thread().stop());
+    // Waits, so that no directory is saved or announced once this has returned.
+    housekeeper.close();
+  }
+
+  private void admit(Candidate candidate) {
+    lane(candidate.nodeIdentity().lane()).link(candidate.nodeIdentity().node()).take(candidate);
+  }
+
+  private void reviewLinks() {
+    lanes.values().forEach(lane -> lane.all().forEach(Link::review));
+  }
+
+  private void refreshFolder() {
+    try {
+      folder.refresh();
+    } catch (RuntimeException e) {
+      LOG.error("A change in {} could not be applied", folder.root(), e);
+    }
+  }
+
+  private void warnOfExpiry() {
+    Instant expiry = folder.credentials().certificate().getNotAfter().toInstant();
+    if (Instant.now().plus(EXPIRY_NOTICE).isAfter(expiry)) {
+      LOG.warn("This node's certificate expires at {}; see `peerlog member request`", expiry);
+    }
+  }
+
+  private LaneLinks lane(Lane lane) {
+    return Objects.requireNonNull(lanes.get(lane));
+  }
+
+  /** One node may take half, which must have room for the largest frame and others beside it. */
+  private static long backlogBytes(NodeFolder folder) {
+    long chosen = folder.get(Settings.LINKS_BACKLOG);
+    long least = 3L * Lane.REPLICATION.mostFrameBytes();
+    return chosen != 0 ? chosen : Math.max(least, Runtime.getRuntime().maxMemory() / 5);
+  }
+
+  private static int threads(NodeFolder folder) {
+    int chosen = folder.get(Settings.LINKS_THREADS);
+    int cores = Runtime.getRuntime().availableProcessors();
+    return chosen != 0 ? chosen : Math.clamp(cores / CORES_FOR_EACH_THREAD, 1, MOST_THREADS);
+  }
+}

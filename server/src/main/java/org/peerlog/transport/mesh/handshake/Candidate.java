@@ -1,0 +1,12 @@
+package org.peerlog.transport.mesh.handshake;
+
+import org.peerlog.transport.mesh.socket.Connection;
+
+/**
+ * A proven connection, which may become its link's one connection.
+ *
+ * @param dialled by this node
+ * @param sharedSerial of the directory that both ends had after the greeting
+ */
+public record Candidate(
+    Connection connection, NodeIdentity nodeIdentity, boolean dialled, long sharedSerial) {}

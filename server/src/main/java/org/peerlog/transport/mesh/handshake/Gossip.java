@@ -1,0 +1,121 @@
+package org.peerlog.transport.mesh.handshake;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.transport.mesh.socket.Connection;
+import org.peerlog.transport.mesh.socket.Frame;
+import org.peerlog.transport.mesh.socket.IoThread;
+import org.peerlog.trust.SignedDirectory;
+import org.peerlog.trust.TrustException;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.MalformedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Spreads a new directory. A node announces its serial; one that is behind answers with its own,
+ * and gets the directory. So each node is sent the text about once, not once by every other.
+ */
+public final class Gossip {
+  /** Asking at a random moment spreads the asking over those who have it by then. */
+  private static final long ASK_WITHIN_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final Logger LOG = LoggerFactory.getLogger(Gossip.class);
+
+  private final NodeFolder folder;
+  private final Executor housekeeper;
+
+  public Gossip(NodeFolder folder, Executor housekeeper) {
+    this.folder = folder;
+    this.housekeeper = housekeeper;
+  }
+
+  /** Checks and saves a directory, off the I/O threads. Fails if it is not what was claimed. */
+  CompletableFuture<Void> adopt(String text, long claimedSerial) {
+    return CompletableFuture.runAsync(
+        () -> {
+          if (folder.get().serial() < claimedSerial && !folder.offer(text)) {
+            throw new TrustException("the directory is older than was claimed");
+          }
+        },
+        housekeeper);
+  }
+
+  /** One connection's part, on its link's thread. Its state bounds what a member can make us do. */
+  public final class Exchange {
+    private final IoThread thread;
+    private final Consumer<Frame> send;
+    private long announced;
+    private long sent;
+    private long wanted;
+    private boolean asking;
+    private boolean adopting;
+
+    public Exchange(IoThread thread, Consumer<Frame> send, long sharedSerial) {
+      this.thread = thread;
+      this.send = send;
+      this.announced = sharedSerial;
+    }
+
+    public void announce() {
+      long serial = folder.get().serial();
+      if (serial > announced) {
+        announced = serial;
+        send.accept(Frame.serial(serial));
+      }
+    }
+
+    public void receivedSerial(Frame frame) {
+      long theirs = new ByteReader(frame.payload()).getLong();
+      SignedDirectory own = folder.signedDirectory();
+      if (theirs < own.serial() && sent < own.serial()) {
+        sent = own.serial();
+        send.accept(Frame.directory(own.text()));
+      } else if (theirs > own.serial()) {
+        wanted = Math.max(wanted, theirs);
+        askSoon();
+      }
+    }
+
+    public void receivedDirectory(Frame frame) {
+      if (frame.payload().length > Frame.MAX_DIRECTORY_BYTES) {
+        throw new MalformedException("the directory is too large");
+      }
+      // An honest node sends only when asked, and we never ask while adopting.
+      if (adopting) {
+        return;
+      }
+      adopting = true;
+      adopt(new String(frame.payload(), UTF_8), wanted)
+          .whenCompleteAsync((_, _) -> adopting = false, thread)
+          .exceptionally(
+              error -> {
+                LOG.warn("Ignoring a directory from another node: {}", Connection.describe(error));
+                return null;
+              });
+    }
+
+    private void askSoon() {
+      if (!asking) {
+        asking = true;
+        thread.after(ThreadLocalRandom.current().nextLong(ASK_WITHIN_NANOS), this::ask);
+      }
+    }
+
+    private void ask() {
+      asking = false;
+      long serial = folder.get().serial();
+      if (adopting) {
+        askSoon();
+      } else if (serial < wanted) {
+        send.accept(Frame.serial(serial));
+      }
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package org.peerlog.transport.mesh.handshake;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.SocketAddress;
+import java.nio.channels.SocketChannel;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.config.NodeFolder;
+import org.peerlog.transport.Lane;
+import org.peerlog.transport.mesh.socket.Connection;
+import org.peerlog.transport.mesh.socket.Frame;
+import org.peerlog.transport.mesh.socket.IoThread;
+import org.peerlog.trust.SignedDirectory;
+import org.peerlog.trust.TrustException;
+import org.peerlog.value.MalformedException;
+
+/**
+ * A connection's first steps, on the handshaker's thread: TLS, a hello each way, and the newer
+ * directory if the two differ. That last step lets a new member introduce itself to nodes that have
+ * not heard of it.
+ *
+ * <p>Invariant: it ends once, by handing a proven connection to a link or by closing it.
+ */
+final class Handshake implements Connection.Owner, IoThread.Watched {
+
+  /** In units of patience: the end even for one that keeps sending a byte now and then. */
+  private static final int LIFETIME = 10;
+
+  private enum Stage {
+    HELLO,
+    DIRECTORY,
+    ADOPTING,
+    REFUSED,
+    OVER
+  }
+
+  private final Handshaker handshaker;
+  private final NodeFolder folder;
+  private final Connection connection;
+  private final @Nullable Dialler dialler;
+  private final long startedAt;
+  private long heardAt;
+  private Stage stage = Stage.HELLO;
+  private Lane lane;
+  private long ownSerial;
+  private long theirSerial;
+  private @Nullable RuntimeException refusal;
+
+  /**
+   * @param dialler null if the other end dialled
+   */
+  Handshake(Handshaker handshaker, SocketChannel channel, @Nullable Dialler dialler) {
+    this.handshaker = handshaker;
+    this.folder = handshaker.folder();
+    this.dialler = dialler;
+    this.lane = dialler == null ? Lane.QUERY : dialler.lane();
+    this.startedAt = handshaker.thread().now();
+    this.heardAt = startedAt;
+    this.connection =
+        new Connection(
+            channel, handshaker.tls().newEngine(dialler != null), handshaker.thread(), this);
+  }
+
+  /**
+   * @param address to dial, or null if the other end dialled
+   */
+  void begin(@Nullable SocketAddress address) {
+    connection.whenClosed(this::closed);
+    handshaker.thread().watch(this);
+    connection.open(address);
+  }
+
+  Connection connection() {
+    return connection;
+  }
+
+  @Override
+  public void secured(Connection which) {
+    ownSerial = folder.get().serial();
+    connection.send(new Hello(lane, ownSerial).frame());
+  }
+
+  @Override
+  public void heard(Connection from, int bytes) {
+    heardAt = handshaker.thread().now();
+  }
+
+  @Override
+  public void received(Connection from, Frame frame) {
+    try {
+      if (stage == Stage.HELLO && frame.kind() == Frame.Kind.HELLO) {
+        greeted(Hello.read(frame.payload()));
+      } else if (stage == Stage.DIRECTORY && frame.kind() == Frame.Kind.DIRECTORY) {
+        adopt(new String(frame.payload(), UTF_8));
+      } else if (stage != Stage.REFUSED) {
+        throw new MalformedException("a frame of kind " + frame.kind() + " came out of turn");
+      }
+    } catch (MalformedException | TrustException e) {
+      refuse(e);
+    }
+  }
+
+  @Override
+  public boolean tick(long now) {
+    if (stage == Stage.OVER) {
+      return false;
+    }
+    long patience = handshaker.patienceNanos();
+    if (refusal != null && now - heardAt >= patience) {
+      connection.refuse(refusal);
+    } else if (!connection.isConnected() && now - startedAt >= patience + patience / 8) {
+      // A kernel answers however busy its process is, so this needs little more than a ping's time.
+      connection.abort("its machine does not answer");
+    } else if (now - heardAt >= handshaker.handshakeNanos()
+        || now - startedAt >= LIFETIME * patience) {
+      connection.abort("the handshake took too long");
+    }
+    return true;
+  }
+
+  private void greeted(Hello hello) {
+    theirSerial = hello.serial();
+    if (dialler == null) {
+      lane = hello.lane();
+    }
+    if (theirSerial > ownSerial) {
+      stage = Stage.DIRECTORY;
+      handshaker.awaitDirectory(this, certificate());
+      connection.allowFrames(Frame.MAX_DIRECTORY_BYTES);
+    } else {
+      handOver();
+    }
+  }
+
+  private void adopt(String directory) {
+    stage = Stage.ADOPTING;
+    connection.disown();
+    handshaker
+        .gossip()
+        .adopt(directory, theirSerial)
+        .whenCompleteAsync((_, error) -> adopted(error), handshaker.thread())
+        .exceptionally(_ -> null);
+  }
+
+  private void adopted(@Nullable Throwable error) {
+    if (stage != Stage.ADOPTING) {
+      return;
+    }
+    try {
+      if (error != null) {
+        throw new TrustException(Connection.describe(error), error);
+      }
+      handOver();
+    } catch (TrustException e) {
+      refuse(e);
+    }
+  }
+
+  private void handOver() {
+    SignedDirectory directory = folder.signedDirectory();
+    NodeIdentity nodeIdentity = NodeIdentity.check(folder, certificate(), lane);
+    if (dialler != null && nodeIdentity.node() != dialler.node()) {
+      throw new TrustException("another node answered at its address");
+    }
+    if (theirSerial < ownSerial) {
+      connection.send(Frame.directory(directory.text()));
+    }
+    stage = Stage.OVER;
+    connection.disown();
+    long shared = Math.max(ownSerial, theirSerial);
+    handshaker.admit(this, new Candidate(connection, nodeIdentity, dialler != null, shared));
+  }
+
+  /** The other end hangs up when it has read why: closing first could discard the reason. */
+  private void refuse(RuntimeException why) {
+    stage = Stage.REFUSED;
+    refusal = why;
+    connection.allowFrames(Frame.MAX_CONTROL_BYTES);
+    connection.send(Frame.refusal(String.valueOf(why.getMessage())));
+  }
+
+  private void closed() {
+    if (stage == Stage.OVER) {
+      return;
+    }
+    stage = Stage.OVER;
+    String why = refusal == null ? connection.failure() : String.valueOf(refusal.getMessage());
+    boolean refused = refusal != null || connection.wasRefused();
+    handshaker.leave(this, why, refused && dialler == null);
+    if (dialler != null) {
+      dialler.dialFailed(why, refused);
+    }
+  }
+
+  private X509Certificate certificate() {
+    try {
+      return connection.certificate();
+    } catch (SSLPeerUnverifiedException e) {
+      throw new TrustException("no certificate was shown", e);
+    }
+  }
+}
