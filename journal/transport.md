@@ -4,6 +4,8 @@
 trial, made before this code, put a lone flush at 35 µs of CPU, against about 4 µs for a fact. So the transport is judged by the CPU
 for a lone frame, and by what a full mesh costs to set up and to keep.
 
+Links have since left Netty's channels for [a plain loop](frame-cost.md). What is said here of epoll, NIO and Netty describes the time before.
+
 ## Sockets and TLS
 
 ```

@@ -37,8 +37,7 @@ other nodes would suspect this one after 250 ms, and its replication would stop 
 | Leader and followers: wake another thread to watch the sockets before each turn | Not built. That is the very wake-up that we want to save. |
 | **A standby thread that looks every 40 ms** | If a turn has lasted 10 ms, it serves the sockets until the turn ends, and moves other workers to their own threads. It cost 0.6% of the CPU, and it sleeps on an idle node. |
 
-Netty ties a socket to one thread, but only by asking its event loop "is this your thread?". `JobLoop` answers yes for whichever thread holds
-its lock. `JobsTest` blocks a job and checks that pings, frames and other jobs go on, with both epoll and NIO.
+The sockets belong to whichever thread holds `JobLoop`'s lock. `JobsTest` blocks a job and checks that pings, frames and other jobs go on.
 
 ## Figures
 
