@@ -43,6 +43,13 @@ class LoadTest {
   }
 
   @Test
+  @KnownMiss("Slow nodes all have short queues, and a chain of sixty calls waits in each.")
+  void anOverloadOfNewJvmsMakesNoAdmittedQueryLate() {
+    new Setting(100, 300, Conditions.LOSSY, 1, 2)
+        .check(scenarios -> scenarios.overloadFromCold(0.5), LoadTest::assertFewAreMissed);
+  }
+
+  @Test
   void nothingIsRefusedBecauseTheBusiestNodePauses() {
     new Setting(40, 100, Conditions.LOSSY, 7, 8, 9, 111, 112)
         .check(LoadScenarios::aroundPause, LoadTest::assertAllOnTime);
@@ -227,10 +234,18 @@ class LoadTest {
   }
 
   @Test
-  @KnownMiss("A burst is let in whatever its size.")
+  @KnownMiss("Each origin has only a few, and none has ended by the time that it must decide.")
   void andTheRestAreRefusedPromptly() {
     new Setting(12, 100, Conditions.NEAR, 117, 118)
         .check(LoadScenarios::surge, LoadTest::assertFewAreMissed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12, 50", "12, 100", "400, 50"})
+  @KnownMiss("An origin sees only its own part of a burst, which may be too little to judge by.")
+  void asIsTheExcessOfABurstOfOrdinaryAudits(int nodes, int capacity) {
+    new Setting(nodes, capacity, Conditions.NEAR, 115)
+        .check(scenarios -> scenarios.burst(2000, 0.2), LoadTest::assertFewAreMissed);
   }
 
   /** The cluster itself fails if a reply comes over a second after its deadline. */
@@ -243,7 +258,7 @@ class LoadTest {
             burst -> assertThat(burst.count(Fate.LATE)).isZero());
   }
 
-  private static void assertAllOnTime(Outcome outcome) {
+  static void assertAllOnTime(Outcome outcome) {
     assertThat(outcome.count(Fate.ON_TIME)).isEqualTo(outcome.audits().size());
   }
 
@@ -252,7 +267,7 @@ class LoadTest {
         .isGreaterThanOrEqualTo(99L * outcome.audits().size());
   }
 
-  private static void assertRestartIsHandled(Outcome restart) {
+  static void assertRestartIsHandled(Outcome restart) {
     assertThat(restart.count(Fate.LATE)).isZero();
     assertAllOnTime(restart.since(15));
   }
@@ -261,7 +276,7 @@ class LoadTest {
     assertThat(overload.missed()).isLessThanOrEqualTo(overload.count(Fate.ON_TIME) / 1000);
   }
 
-  private static void assertOverloadIsHandled(Outcome overload, double peak) {
+  static void assertOverloadIsHandled(Outcome overload, double peak) {
     assertFewAreMissed(overload);
     assertThat(overload.slowRefusals()).isLessThan(0.01);
     assertThat(overload.refusalSeconds()).isLessThan(0.5);
