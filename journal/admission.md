@@ -20,13 +20,74 @@ Our test hid that: it ran only the seed that we had tuned on, and left out late 
 5. **A query's id fixes the backlog that it tolerates:** a twenty-fifth of its deadline, plus an exponential draw with a mean of 200 ms. All nodes agree on it, so ten full nodes refuse no more than one does.
    The query is refused if the forecast is longer, or if it meets a longer backlog in its first 0.85 s.
 6. **Each token has a `Window`.** A cheap query adds a place, and a costly one takes two away.
-7. **A response is held back** while load threatens the query, so that a late one gets 429 and not `deadline`.
+7. **At 0.7 to 0.85 s, the origin judges by its own `Pace`.** If its queue is long for the rate at which it moves, and either goes on filling or is a burst that can't fit, the origin is overloaded.
+   A query then stays only if it has started, and those ahead of it will leave within a fifth of its time. Each token's waiting queries are judged in the same way. [See below](#the-origins-own-pace).
+8. **A response is held back** while load threatens the query, so that a late one gets 429 and not `deadline`.
 
 DAGOR, WeChat's overload control, is its nearest relative.
 
-## Ten new seeds
+## The origin's own pace
 
-These two tables, and the figures on real processes, are from before the [later changes](#refusals-at-half-load).
+Nine strict tests failed, and on 100 machines a step to 10× gave 0.13% to 0.15% of the admitted a late 429. Most had one cause: **a query was admitted whenever nothing had spoken against it.**
+Only a node's queue of first turns could speak, and only about queries asked after a burst. So nothing saw a queue at the origin, in a link, or spread over many nodes, and nothing bounded the first half second.
+On seed 111 that half second let in 680 audits, which is 7 s of work, and most of the misses were small audits with a loop of sixty hops.
+
+An origin can count two things without believing anyone: how many of its queries are open, and how many have just ended. By Little's law their ratio is the wait, wherever the queue is.
+It also sees every arrival, even those that it refuses, so by 0.7 s it knows whether a burst has stopped. `Pace` uses those three counts. It replaced four rules that went by time alone: a window's burst period, shutting a token out,
+the short wait for a place, and withdrawing running queries by the forecast. It judges only while there is some sign of load, so that distance or a dead peer never becomes a 429.
+
+The cells are misses, on the seeds that we tuned on, and then goodput where it matters.
+
+| | before | with `Pace` |
+|---|---|---|
+| 40 nodes with loss at 10×, seeds 111 and 126 | 56, 94 a second; 15, 87 | 1, 107; 0, 104 |
+| a link as the bottleneck at 10×, seeds 117 and 118 | 4, 90; 792, 83 | 0, 93; 0, 92 |
+| a one-core origin overloaded by itself, seeds 111 and 112 | 12; 13 | 0; 0 |
+| 2,000 at once on 12 nodes that need 40 s; that need 20 s | 1,717; not run | 216; 546 |
+| the same on 400 nodes that need 40 s | 1,494 | 1,237 |
+| 100 of the largest audits at once | 88 | 88 |
+| a flood under new names: refused at other origins, seeds 111 and 112 | 75; 24 | 15; 2 |
+
+The link's misses had a cause of their own. A node can't see the queue in its own link. Witnesses told it, but its own word that it had no backlog overruled them, so it alone went on admitting. It now believes them.
+
+These were switches in a working copy, and have no commits.
+
+| tried | result |
+|---|---|
+| Serving by the age that a query claims, and not by its arrival at the node | We guessed that this was the common cause, since a chain joins the back of each new node's queue. The step missed 30 in place of 31, and the small origin 17 in place of 12. It also lets a liar overtake. |
+| A node's open sites times its work for each closed one, as a second backlog | With slow nodes, 24, 42 and 14 missed in place of 56, 57 and 45. It did nothing for bursts, since most of a burst has not reached a node in time, and a member could inflate it with idle sites. |
+| Keeping the withdrawal by forecast beside `Pace` | No fewer misses in a step, and goodput of 92 and 95 in place of 99 and 100. |
+| Finding an overload from the bare count of departures | One audit in 500 was refused around a pause, and up to 14 in 100 beside a flood. The count is now given one standard deviation. |
+| The same margin when refusing, too | The step missed again, and a bystander was still refused. |
+| Calling a burst hopeless at three times its deadline, with no margin | The 40 s burst missed none, but 97 to 247 were refused of a burst that fits in 7 s. Its largest origin has 5% of its audits done at 0.85 s, where the mean is 11%. |
+| Measuring a burst's progress in reports | Less noise, but the same bias: a burst that took 7 s read as up to 15 s, and one that needed 20 s as 3 to 40 s. |
+| Ending an overload 1 s after its last refusal, in place of 3 s | The small origin missed on four seeds of eight, against none. |
+| A tighter share of the time, 0.15 | Shorter waits, and about 3% less goodput. |
+| Adding a query's earlier waits to a node's backlog, and overlooking at most 100 ms of sites | With slow nodes, 217 missed in place of 354 over six runs, with much noise. A half more were withdrawn at 10× on nodes of the usual speed, so we left it out. |
+| Judging with no sign of load until 16 queries have ended, and ticking on arrival when the worker is in a long turn | On new JVMs, 57 to 339 missed in three runs, and 283 and 383 without. We could not tell it from noise. |
+
+**Why a burst that can't fit still misses.** One that fills 70% of its deadline must be served whole, and the decision falls when a tenth of it is done. An origin with five audits, none of them ended, looks the same in a burst of 7 s and in one of 40 s.
+Only the sum over all origins tells them apart. Each frame could carry its sender's count of open queries, for the hub to multiply by its cost for each. We did not build that: it is a second protocol of gossip, on a number that any member can inflate.
+
+### New JVMs
+
+The simulation now has nodes that are five to ten times slower for half a minute. At half of their later capacity, 1.6% to 2.1% of the admitted miss on 100 nodes, and 4% to 11% on 40. `Pace` changes little there,
+since each origin has only a few queries open. Every node has a short queue, which a `Backlog` overlooks as chance, and a chain waits in each.
+
+Real processes are worse. Six new JVMs shared three cores, with 100 peers and 2 million facts, and the driver had a fourth. Deadlines were 10 s, and each cell is one run.
+
+| admitted; missed; goodput | before | with `Pace` |
+|---|---|---|
+| 200 a second from the start, for 25 s | 1,424; 1,322; 3 | 894; 383; 19 |
+| the next 25 s | 1,099; 13; 39 | 2,349; 0; 91 |
+| 2,000 at once, which the driver sent up to 0.44 s late | 1,375; 132; 182 | 1,889; 349; 255 |
+
+Shorter runs from the start missed 313 before, and 283 with `Pace`, so the first row may be partly chance. Where we listed the misses, nearly all had been asked in the first 1.25 s. In that time even refusals took over a second,
+so we infer that those requests lay unread while the node loaded its code. Admission can't mend that. In the burst, every miss was a refusal after one second, and none of the others took over 7 s.
+
+## Earlier seeds
+
+The sections from here to the known limits are from before `Pace`. These two tables, and the figures on real processes, are also from before the [later changes](#refusals-at-half-load).
 These are from the [load simulation](../docs/simulation.md#under-load), with deadlines of 10 s and overloads that begin in one step and last 30 s. For an overload, a cell gives the misses, and then goodput as a share
 of the peak. The peak is the nominal capacity, or the goodput at 1.5× if that is more. Bold cells break the bound of 0.1% missed or 90% of the peak. Other cells count the audits that were refused or late.
 
@@ -184,16 +245,15 @@ Near the deadline some nodes have turns of 1.4 to 3.6 s, with either code, and a
 
 ## Known limits
 
-The first seven have tests that fail, which `-Dmisses` runs.
+The first six have tests that fail, which `-Dmisses` runs.
 
-- A burst is let in whatever its size, since the pace of its queue is not known until its queries have all arrived. Of 100 huge audits at once, 84 to 98 get 429 at their deadline, and so do 1,502 of 2,000 small ones that need 40 s.
-- Clients that each await their answer are refused once their queue is longer than about a second, even if all would be in time.
-- A queue in a link is seen only by frames that have waited in it, so that control oscillates, and goodput can be a quarter short. At 10×, seeds 116 and 118 missed 18% and 21% of the admitted, 7 each with `deadline`.
-- A one-core origin that its own clients overload misses a few in a hundred.
+- A burst that can't fit is cut only at origins that hold enough of it to tell. Of 2,000 audits that need 40 s, 216 get 429 at their deadline on 12 nodes, and 1,237 on 400.
+- Of 100 huge audits at once, 88 to 96 get 429 at their deadline. Their size is not known until they have run.
+- An overload of new JVMs misses [several in a hundred](#new-jvms), and more on real processes.
+- Clients that each await their answer are refused once their queue is longer than about a second, even if all would be in time. An overload that is held steady looks the same to a node, and there a longer queue makes the largest audits late.
 - Beside a flood at a one-core origin, others' p99 rises by 0.28 s on seed 113 and by 0.41 s on seed 114, since a round of the flood's frames is sent and received in one piece.
-- A member that floods under a new name for each query gets a window for each. It got from none to 18% of other origins' audits refused, though none that was admitted missed.
-- A step to 10× admits about half a second of it, which is half of a deadline of 10 s, and on some seeds that breaks the bounds. Steeper steps, shorter deadlines and new JVMs miss more.
-- A burst that takes over 0.3 s to be read is partly refused, even if it would fit. Overlooking more of a new queue mends that, and makes the last item worse.
+- A member that floods under a new name for each query gets a window for each, and its origin's `Pace` still lets about five run. Up to 1.5% of other origins' audits were refused, though none that was admitted missed.
+- A burst that takes over 0.3 s to be read is partly refused, even if it would fit.
 - Three nodes together can speak for any other, and a member has two.
 - A query that is refused after it began has been disclosed to the peers that it reached. One whose response began just before a surge can still be late.
 - Time before the request is read, as in the kernel's queue of connections, is not seen.
