@@ -65,6 +65,10 @@ These were switches in a working copy, and have no commits.
 | A tighter share of the time, 0.15 | Shorter waits, and about 3% less goodput. |
 | Adding a query's earlier waits to a node's backlog, and overlooking at most 100 ms of sites | With slow nodes, 217 missed in place of 354 over six runs, with much noise. A half more were withdrawn at 10× on nodes of the usual speed, so we left it out. |
 | Judging with no sign of load until 16 queries have ended, and ticking on arrival when the worker is in a long turn | On new JVMs, 57 to 339 missed in three runs, and 283 and 383 without. We could not tell it from noise. |
+| Two or three standard deviations before finding an overload | It did not end the refusals at 0.8× that are described next, and the step's largest audits came closer to their deadline. |
+| A link's delay must last for four samples, not three | It saved the one audit in 24,000 that loss got refused at half load on 12 nodes. With a link as the bottleneck, goodput fell to 87 and 76 on two seeds of three. |
+
+**What it costs.** At 0.8× on 12 nodes with loss, three seeds of four now have 0.5% to 1.4% refused, where none was before. The slowest audits there take over 4 s.
 
 **Why a burst that can't fit still misses.** One that fills 70% of its deadline must be served whole, and the decision falls when a tenth of it is done. An origin with five audits, none of them ended, looks the same in a burst of 7 s and in one of 40 s.
 Only the sum over all origins tells them apart. Each frame could carry its sender's count of open queries, for the hub to multiply by its cost for each. We did not build that: it is a second protocol of gossip, on a number that any member can inflate.
