@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.acceptance.harness.Launcher;
+import org.peerlog.acceptance.harness.Ports;
 
 class LauncherIT {
   @Test
@@ -44,15 +45,18 @@ class LauncherIT {
 
   @Test
   @Tag("long")
-  void aTrainedCacheIsUsedOnlyWithTheJarsThatItWasMadeFrom(@TempDir Path tree) throws Exception {
+  void aNodeTrainsACacheThatIsUsedOnlyWithTheSameJars(@TempDir Path tree) throws Exception {
     String script =
         """
         set -e
         cp -rp "$1"/peerlog "$1"/server/target/{peerlog.jar,lib} .
         main() { PEERLOG_JAVA_OPTS="-Xlog:class+load" ./peerlog --version | grep 'cli.Main source'; }
-        ./peerlog train & first=$!
+        echo acme > peers
+        ./peerlog cluster init cluster --peers peers --nodes 2 --base-port "$2" > /dev/null
+        PEERLOG_NO_TRAINING= PEERLOG_TRAINING_DELAY=1 ./peerlog node cluster/nodes/n0 &> node.log &
+        trap "kill $!; wait" EXIT
+        until compgen -G 'training.*' > /dev/null; do ((SECONDS < 60)); sleep 0.1; done
         ./peerlog train
-        wait $first
         main
         PEERLOG_JAVA_OPTS=-XX:-UseCompactObjectHeaders ./peerlog --version
         cp lib/peerlog-client-*.jar lib/peerlog-more.jar
@@ -60,14 +64,13 @@ class LauncherIT {
         """;
     ProcessBuilder train =
         Launcher.command()
-            .command("bash", "-c", script, "train", Launcher.ROOT.toString())
+            .command("bash", "-c", script, "train", Launcher.ROOT.toString(), "" + Ports.free(4))
             .directory(tree.toFile());
 
     Launcher.Result result = Launcher.run(train).expect(0);
-    assertThat(result.err()).containsOnlyOnce("training");
+    assertThat(result.err()).as("the second training only waits for the first").isEmpty();
     assertThat(result.out().lines())
         .satisfiesExactly(
-            line -> assertThat(line).startsWith("Trained"),
             line -> assertThat(line).startsWith("Trained"),
             line -> assertThat(line).endsWith("shared objects file"),
             line -> assertThat(line).startsWith("peerlog "),

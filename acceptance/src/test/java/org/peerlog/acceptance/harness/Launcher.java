@@ -44,6 +44,7 @@ public final class Launcher {
     var builder = new ProcessBuilder(words);
     builder.environment().keySet().removeIf(name -> name.startsWith("PEERLOG_"));
     builder.environment().put("PEERLOG_NO_BUILD", "1");
+    builder.environment().put("PEERLOG_NO_TRAINING", "1");
     builder.environment().put("PEERLOG_JAVA_OPTS", QUICK_START);
     return builder;
   }

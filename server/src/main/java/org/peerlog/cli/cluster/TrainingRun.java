@@ -3,6 +3,7 @@ package org.peerlog.cli.cluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.peerlog.cli.output.Failure;
 import org.peerlog.client.Changes;
 import org.peerlog.client.Cluster;
 import org.peerlog.client.PeerClient;
+import org.peerlog.config.NodeFolder;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
 import org.peerlog.keelworks.Facts;
@@ -34,14 +36,17 @@ import org.peerlog.node.Node;
  * methods are kept, so no answer depends on it.
  */
 final class TrainingRun {
-  private static final int NODES = 3;
-  private static final Scale SCALE = new Scale(12, 200_000);
+  private static final int NODES = 4;
+  private static final Scale SCALE = new Scale(40, 200_000);
+
+  /**
+   * So few nodes would otherwise never seal and relay a batch, which is most of a real one's work.
+   */
+  private static final String AS_IF_LARGE = "query.sort-above = 0\n";
+
   private static final int CLIENTS = 4;
   private static final int QUESTIONS = 800;
   private static final int QUESTIONS_PER_GUARD = 40;
-
-  /** A slow machine learns less, and takes no longer. */
-  private static final Duration LONGEST_ASKING = Duration.ofSeconds(12);
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -61,12 +66,14 @@ final class TrainingRun {
         .run();
     List<Node> nodes = new ArrayList<>();
     try (Cluster cluster = Cluster.read(folder)) {
-      cluster.nodes().forEach(node -> nodes.add(Node.start(node.folder(), null)));
+      for (Cluster.Node node : cluster.nodes()) {
+        Files.writeString(node.folder().resolve(NodeFolder.CONFIGURATION), AS_IF_LARGE);
+        nodes.add(Node.start(node.folder(), null));
+      }
       var rehearsal = new TrainingRun(world, cluster);
       rehearsal.awaitServing();
       together(SCALE.peers(), rehearsal::load);
-      long endNanos = System.nanoTime() + LONGEST_ASKING.toNanos();
-      together(CLIENTS, client -> rehearsal.ask(client, endNanos));
+      together(CLIENTS, rehearsal::ask);
     } finally {
       nodes.forEach(Node::close);
     }
@@ -94,15 +101,16 @@ final class TrainingRun {
     }
   }
 
-  private void ask(int client, long endNanos) throws IOException {
+  private void ask(int client) throws IOException {
     var audits = new Audits(world, Audits.Subjects.ZIPF, client);
     Guard[] guards = Guard.values();
-    for (int n = client; n < QUESTIONS && System.nanoTime() - endNanos < 0; n += CLIENTS) {
+    for (int n = client; n < QUESTIONS; n += CLIENTS) {
       Ask ask =
           n % QUESTIONS_PER_GUARD == 0
               ? guards[n / QUESTIONS_PER_GUARD % guards.length].ask(world, Audits.LOWEST_TIER, n)
               : audits.next();
-      var _ = owner(ask.origin()).ask(ask.text(world));
+      PeerClient asker = owner(ask.origin());
+      var _ = (ask.form().needsOwner() ? asker : asker.asAuditor()).ask(ask.text(world));
 
       int writer = n % SCALE.peers();
       Writes.Write write = writes.write(writer, n / SCALE.peers());
