@@ -41,6 +41,9 @@ final class BatchRelay {
   /** Beyond this round trip, the few frames that that saves are not worth their detour. */
   private static final long CHEAP_DETOUR_MILLIS = 20;
 
+  /** The network is fast if half of the nodes of a large round have replied within this time. */
+  private static final long FAST_REPLY_MILLIS = 30;
+
   /** On a fast network, a large round's stragglers are only busy, and get at least this long. */
   private static final long LEAST_PATIENCE_MILLIS = 40;
 
@@ -69,6 +72,7 @@ final class BatchRelay {
   private long heldBackBytes;
   private long retryAt = Long.MAX_VALUE;
   private boolean isWide;
+  private boolean isFast;
   private int lastRoundNodes;
   private long leftAt;
   private long givesUpAt;
@@ -82,6 +86,7 @@ final class BatchRelay {
     final List<SubgoalId> checks = new ArrayList<>(0);
     CriticalPath criticalPath = CriticalPath.START;
     long bytes;
+    private boolean hasStayedBehind;
 
     private Outgoing(int node) {
       this.node = node;
@@ -180,6 +185,7 @@ final class BatchRelay {
     if (lastRoundNodes >= LARGE_ROUND_NODES) {
       patience = Math.max(patience, LEAST_PATIENCE_MILLIS);
       rounds.halfReplied(millis);
+      isFast |= millis <= FAST_REPLY_MILLIS;
     }
     givesUpAt = Math.min(givesUpAt, leftAt + patience);
   }
@@ -203,11 +209,18 @@ final class BatchRelay {
 
   private List<Outgoing> takeRound(long now) {
     List<Outgoing> leaving = new ArrayList<>(full);
-    leaving.addAll(gathering.values());
+    gathering.values().stream().filter(bundle -> !staysBehind(bundle)).forEach(leaving::add);
+    int nodes = full.size() + gathering.size();
     isWide =
-        2 * sealedBatches >= 3 * leaving.size()
-            || (leaving.size() >= WIDE_ROUND_NODES
-                && rounds.roundTripMillis() <= CHEAP_DETOUR_MILLIS);
+        leaving.size() < nodes
+            || 2 * sealedBatches >= 3 * nodes
+            || (nodes >= WIDE_ROUND_NODES && rounds.roundTripMillis() <= CHEAP_DETOUR_MILLIS);
+    for (Outgoing bundle : leaving) {
+      gathering.remove(bundle.node, bundle);
+      sealedBatches -= bundle.sealedBatches.size();
+      bytes -= bundle.bytes;
+    }
+    gathering.values().forEach(bundle -> bundle.hasStayedBehind = true);
     awaited.clear();
     leaving.forEach(bundle -> awaited.add(bundle.node));
     lastRoundNodes = awaited.size();
@@ -215,9 +228,18 @@ final class BatchRelay {
     leftAt = now;
     givesUpAt = now + LONGEST_ROUND_MILLIS;
     full.clear();
-    gathering.clear();
-    sealedBatches = 0;
-    bytes = 0;
     return leaving;
+  }
+
+  /**
+   * Where rounds are quick, a bundle that is smaller than the mean misses one, since more will
+   * probably come for its node. The largest bundle always leaves, and so does every check.
+   */
+  private boolean staysBehind(Outgoing bundle) {
+    return isFast
+        && gathering.size() >= LARGE_ROUND_NODES
+        && !bundle.hasStayedBehind
+        && bundle.checks.isEmpty()
+        && bundle.bytes * gathering.size() < bytes;
   }
 }

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.SubgoalId;
 
 class BatchRelayTest {
   private static final long AT_ONCE = Long.MIN_VALUE;
@@ -119,6 +120,30 @@ class BatchRelayTest {
     assertThat(rounds.dueAt()).isEqualTo(AT_ONCE);
     relay.close();
     assertThat(rounds.dueAt()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void onAFastNetworkASmallBundleMissesOneRoundAndNoMore() {
+    sendRoundTo(NODES);
+    allReply(relay, 2, 3);
+    report(99, 3, 0, 0, 0, 1, 1, 1);
+    relay.addCheck(2, new SubgoalId(2, 7));
+    assertThat(send(relay, 3)).extracting(bundle -> bundle.node).containsExactly(0, 1, 2);
+    assertThat(relay.isWide()).isTrue();
+
+    IntStream.range(0, 3).forEach(node -> report(node, 5, 0, 0, 0, 3));
+    List<BatchRelay.Outgoing> next = send(relay, 5);
+    assertThat(next).extracting(bundle -> bundle.node).containsExactly(3, 4, 5, 6, 7, 8, 9, 0);
+    assertThat(next.getFirst().sealedBatches).hasSize(4);
+    assertThat(relay.memoryBytes()).isZero();
+  }
+
+  @Test
+  void onASlowNetworkEveryBundleLeaves() {
+    sendRoundTo(NODES);
+    allReply(relay, 40, 41);
+    report(99, 41, 0, 0, 0, 1, 1, 1);
+    assertThat(send(relay, 41)).hasSize(NODES);
   }
 
   /** Half of the nodes reply early and the rest late, and each calls itself next. */
