@@ -27,6 +27,9 @@ final class Worker implements EngineHost, Jobs.Job {
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Admissions.TICK_MILLIS);
 
+  /** With no query of its own, a node ticks when frames wake it, or else after this long. */
+  private static final long IDLE_TICK_NANOS = 4 * TICK_NANOS;
+
   /** The frames that all queries send to one node during a turn share one write. */
   private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -153,9 +156,10 @@ final class Worker implements EngineHost, Jobs.Job {
       return now;
     }
     isTicking = false; // Set first, so that a query that arrives during the check wakes us.
-    isTicking = sites != null && admissions.needsTicks();
+    isTicking = sites != null && admissions.hasQueries();
+    long sleep = sites != null && admissions.needsTicks() ? IDLE_TICK_NANOS : LONGEST_SLEEP_NANOS;
     long wakesAt = TimeUnit.MILLISECONDS.toNanos(engine.wakesAt());
-    return Math.min(wakesAt, isTicking ? nextTick : now + LONGEST_SLEEP_NANOS);
+    return Math.min(wakesAt, isTicking ? nextTick : now + sleep);
   }
 
   private void guarded(Consumer<Engine> event) {
