@@ -1,6 +1,7 @@
 package org.peerlog.engine.path;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -157,16 +157,15 @@ public final class SitePaths {
     return null;
   }
 
-  /** The subgoals that were checked, and then not called. The others are logged as calls. */
+  /** At the end: the subgoals that were checked and not called. The others are logged as calls. */
   public List<Call> onlyChecked() {
     if (checked.isEmpty()) {
       return List.of();
     }
-    Set<Long> called = arrivals.stream().map(Arrival::id).collect(Collectors.toSet());
-    return checked.entrySet().stream()
-        .filter(each -> !called.contains(each.getKey().id()))
-        .map(Map.Entry::getValue)
-        .toList();
+    var called = new LongOpenHashSet(arrivals.size());
+    arrivals.forEach(arrival -> called.add(arrival.id));
+    checked.keySet().removeIf(name -> called.contains(name.id()));
+    return List.copyOf(checked.values());
   }
 
   /** What the next report is to tell the origin. */

@@ -7,14 +7,21 @@ import org.peerlog.value.ByteWriter;
 
 /** Short names for bytes, such that no member can find other bytes for a name that it is given. */
 public final class Digests {
+  /** Every site needs one, and to find the algorithm costs more than to run it. */
+  private static final ThreadLocal<MessageDigest> SHA = ThreadLocal.withInitial(Digests::newSha);
+
   private Digests() {}
 
   /** The first 64 bits of SHA-256. */
   public static long of(ByteWriter bytes) {
+    MessageDigest sha = SHA.get();
+    sha.update(bytes.array(), 0, bytes.size());
+    return ByteBuffer.wrap(sha.digest()).getLong();
+  }
+
+  private static MessageDigest newSha() {
     try {
-      var sha = MessageDigest.getInstance("SHA-256");
-      sha.update(bytes.array(), 0, bytes.size());
-      return ByteBuffer.wrap(sha.digest()).getLong();
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("this JDK lacks SHA-256", e);
     }

@@ -212,6 +212,10 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   }
 
   private long total(ToLongFunction<Engine.Footprint> measure) {
-    return workers.stream().map(Worker::footprint).mapToLong(measure).sum();
+    long total = 0;
+    for (Worker worker : workers) {
+      total += measure.applyAsLong(worker.footprint());
+    }
+    return total;
   }
 }

@@ -156,14 +156,17 @@ public final class ChangeFeed {
   /** Whether some indexes' writes since a version are forgotten, or take a third of the table. */
   boolean willSoonForget(long version, List<StoredIndex> indexes) {
     Table known = table;
+    int most = mostKeys() / 3;
     long since = 0;
     for (int group : indexes.stream().mapToInt(ChangeFeed::groupOf).distinct().toArray()) {
       if (known.floors()[group] > version) {
         return true;
       }
-      since += known.versions(group).filter(written -> written > version).count();
+      if (known.newest()[group] > version && known.slots().length / 2 > most) {
+        since += known.versions(group).filter(written -> written > version).count();
+      }
     }
-    return since > mostKeys() / 3;
+    return since > most;
   }
 
   /**
