@@ -10,7 +10,7 @@ of fewer than 16 nodes, held up everyone else for 100 ms.
 
 `RelayBenchmark` runs the real engine on the Keelworks graph (400 peers, 20 million facts), with a made-up network and clock. There are 100 nodes of one core, but for the six busiest origins, which have four.
 A node spends 60 µs on each frame that it sends or receives, and 30 ns on each byte. Those costs are assumptions, so compare the rows and do not trust the absolute figures. A lossy network adds
-up to 10 ms of jitter, and holds 0.5% of the frames for 200 ms. Every cell is one run of the same 600 audits, so a p99 rests on six. None of this has been confirmed on real machines.
+up to 10 ms of jitter, and holds 0.5% of the frames for 200 ms. Every cell is one run of the same 600 audits, so a p99 rests on six. None of this has been confirmed on real machines. The model has [changed since](verified-paths.md#why-the-model-was-wrong).
 
 ## Stragglers
 

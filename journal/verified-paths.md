@@ -37,23 +37,21 @@ Queries alone teach too slowly: in a model of full size, 7% of audits still met 
 
 - A **walk** follows all the tail calls below one subgoal, with no answers and no return address. It follows all, since on a loop that carries sub-assemblies a random walk falls off
   at once. The mean walk makes about ten visits. It stops at a link.
-- A walk that is 12 hops deep becomes a **mapping**, and a query that is 20 hops deep asks for one. In a mapping each subgoal replies to its callers with what lies beyond it, so
-  the paths grow backwards along the chain, and twice round a loop. Subgoals with fewer than four hops below them are left out.
+- A walk that is 12 hops deep becomes a **mapping**. A query that is 20 hops deep begins a walk, which needs only six more. In a mapping each subgoal that calls another peer becomes a link, and replies
+  to its callers with what lies beyond it. So the paths grow backwards along the chain, and twice round a loop. The longest branch goes first, and a path of 12 links or fewer is not kept.
+- A link is **whole** if its path leads back to it or is full. Others may lack something, so they are [mapped again](#mapping-again).
 - Once a walk has brought a goal to a peer, that peer **sweeps** it: it begins walks from a random eighth of the keys that the goal's rules look up. A loop of 30 links is then
   missed with a chance of under 2%, before counting the walks that enter it from above. A consortium whose queries never go deep never walks.
 
 All of it runs only while the worker has no query to run. The links and the list of finished sweeps are saved in `data/paths`.
 
-## Measured
+## The first version, measured
+
+The figures of this section are from before [the work below](#mapping-again), and from an earlier form of the model.
 
 `RelayBenchmark` runs the real engine on a made-up network and clock: 100 nodes, 400 peers, 20 million facts, 100 audits a second, 40 ms. Each cell is one run of 600 audits, so a p99 rests on
 six. The audits are of subjects never asked before, from streams that we had not run while tuning; the graph's seed is the one that we tuned on. Nothing is written during a run. The lossy network has 10 ms of jitter, and holds 0.5% of
 the frames for 200 ms. Cells are p50 / p90 / p99 in ms, and then the frames for an audit, those of learning included.
-
-```sh
-tools/test-java -Dstream=31 -Dsubjects=FRESH [-DnoPaths=true] [-DmanyLoops=true] \
-  org.peerlog.engine.RelayBenchmark DIR 100 100,40,0,0,200 100,40,0,0,200 100,40,10,0.5,200
-```
 
 | graph | | without paths | with |
 |---|---|---|---|
@@ -76,12 +74,11 @@ On real processes at 40 ms (one machine, 5 nodes, 100 peers, 2 million facts, se
 | thousands of loops, which writes break and mend | 143 | 282 / 666 | 284 / 646 |
 
 On [100 machines](../docs/hundred-machines.md) the model held for the main job, with a p99 of 0.85 s, and 1.06 s with loss. **It did not hold for thousands of loops:** p99 was 1.5 s, and p90 0.8 s. Before the last change below they were
-1.7 s and 1.0 s, on another seed. Stopping the writes then changed nothing, and a quarter of the load gave 1.4 s. Our guess, which we have not tested, is that a loop which was mapped while it was broken, or while steps were lost,
-keeps short paths, since a walk stops at a link. The model has no writes, and its walks cost no CPU.
+1.7 s and 1.0 s, on another seed. Stopping the writes then changed nothing, and a quarter of the load gave 1.4 s.
 
 [The simulation](simulation.md#after-verified-paths) covers stale, false and hostile hints.
 
-## What we tried, and what went wrong
+## What we tried for the first version, and what went wrong
 
 Each is named by the subject of its commit. The figures are p99 once learnt, on the main job and on thousands of loops, with the audits that we tuned on.
 
@@ -93,11 +90,9 @@ Each is named by the subject of its commit. The figures are p99 once learnt, on 
 | Only what is new goes backwards ("Send only what is new along a mapped chain") | 787; 1,012 | On audits that we had not tuned on, it gave 785 and **1,813**. Every reply caused one of its own, so the braid still filled the queues |
 | **The same, with one reply for all that have queued up** ("Answer all the replies that have queued up for a candidate") | 715; 902, on those same new audits | Kept. No queue overflows. The table above is from yet another stream |
 
-A step that is lost still leaves a loop partly mapped, until a walk or a deep query comes to the gap at least a minute later.
-
-- **A node that loses its file of hints gives its links new ids,** and other nodes' links keep the old ones. After one node of three had lost it, a loop of 90 peers was back to 7 hops in 4 s. When a second node lost it
+- **A node that loses its file of hints gave its links new ids,** and other nodes' links kept the old ones. After one node of three had lost it, a loop of 90 peers was back to 7 hops in 4 s. When a second node lost it
   soon after, two origins in three still took over 50 hops 100 s later. We guessed that a deep query should ask for a mapping even where it finds a link (a95c1f7). In one trial of each, with one loss just after
-  the learning, the loop recovered within about a minute without that change, and stayed at 23 hops with it. So we removed it, and the cause is not known. Every answer was right.
+  the learning, the loop recovered within about a minute without that change, and stayed at 23 hops with it. So we removed it. Every answer was right. [Ids now outlive the file](#mapping-again).
 - **Walks had no bound on their work at first.** A rule that counts upwards with two tail calls would have kept the walkers busy for ever. Each walk and mapping now has a limit at each node.
 - **A wrong guess: that paths would add traffic.** A link is visited three times, by its check, its start and the repeated real call, where it was visited once. We had planned to suppress the
   third. But the audit's frames *fell* by a fifth, because all the loops of a large audit now share a few rounds. So we did not build that, and the answer never depends on a call being left out.
@@ -112,3 +107,70 @@ Rejected by argument, with no figures:
 | Walks are ordinary queries with no rows | They would have ledgers, retries and blame, none of which a hint needs, and the walk's origin would hand out the paths |
 
 The cost is about 2,200 lines of the server, twice what we aimed at. Nothing became needless, since a chain that is not known is still followed hop by hop.
+
+## Mapping again
+
+### Why the model was wrong
+
+It had no writes, a tenth of the facts, and walks that cost nothing. `RelayBenchmark` now works its facts out from the graph, so it can have 200 million. It takes 250 writes a second, charges 50 µs for a visit, and gives a node 170 MB for paths.
+A frame's bytes now hold up only their own query. Before, one audit of a million rows stopped its origin for over a second, and alone decided p99.
+
+```sh
+tools/test-java -Xmx11g -Dseed=202 -Dfacts=200000000 -DmanyLoops=true -Dstream=2 org.peerlog.engine.RelayBenchmark \
+  100 10,40,0,0,200,50 rest 100,40,0,0,200,2000 100,40,0,0,200,2000
+```
+
+That asks 50 audits, waits until the learning is over, and then measures 2,000 audits twice. It takes about 20 minutes. **It shows the miss:** the old code had a p99 of 1,842 ms and then 1,440, with 13.4% and then 6.1% of the frames for learning.
+The 100 machines had 1,506 ms and 7.5%. For the main job at 20 million facts the model gives 695 ms, where the machines had 846 at 200 million. So expect real machines to add about 150 ms.
+
+We looked at the rounds of the slowest 2% of those audits, and compared the links on their loops with the graph. Of the 80, 53 met a loop in which some parts were no links, 10 one that lacked a successor, and 2 one with a short path. None met an unknown loop.
+The other 15 were whole by the end of the run, when we looked. The count of successors is too high, since it includes calls within one peer. The slow audits crawl hop by hop through gaps of up to 40 parts. The relay's rounds took 40 to 60 ms, and were not the cause.
+
+- **A mapping that failed was never repeated,** since later walks stopped at the links that it had left. It failed if a write had broken the loop just then. At 20 million facts, about 3% of the loops had gaps.
+- **Walks crowded out mappings.** They shared one queue, and at 200 million facts 8% of the loops' parts never became links. This cause rests on the second table below, and not on a count of lost steps.
+- The fullest nodes had used up the half of their memory that is for paths.
+
+### What we changed
+
+| | |
+|---|---|
+| Mappings go first | They have their own queue, and walks may fill only half of the room |
+| Two retries | If a walk's mapping does not find its chain whole, it is repeated after 15 s, and 45 s after that. It keeps what it has heard, and no longer waits for a callee that did not reply |
+| Use maps again | A walk that meets a link which is not whole maps it again with a chance of a half, and a check with a sixteenth. Each mapping halves those, so a chain that truly ends costs little. A check of a whole link has one chance in 65,536, or one in 16 if it no longer calls a successor |
+| A broken loop keeps its path | Only a second mapping that finds it broken replaces it |
+| Ids outlive `data/paths` | Their secret comes from the node's key. A site that is checked for a link which it lacks has the query's next calls to that peer mapped. So a lost loop is slow for the queries that first meet it |
+| Sub-assemblies are links | They are started with their loop, which saves up to two rounds. That removed the count of hops below each subgoal |
+| Links are kept encoded | The fullest node's 14.8 MB became 10.1, and is 13.3 with the sub-assemblies |
+
+Each row adds to the one above, and is one run on seed 202, with 20 million facts and thousands of loops. It is of the first 2,000 audits after the learning. Later ones flatter, because queries had mended the popular loops even before: the old code's next 2,000 had 821 ms.
+
+| | p90 / p99, ms | frames an audit | for learning |
+|---|---|---|---|
+| the old code | 600 / 1,118 | 624 | 3.7% |
+| use maps again, and mappings go first ("Map a chain again until it is found whole") | 600 / 1,095 | 633 | 5.4% |
+| retries ("Repeat a mapping twice if it does not find its chain whole") | 586 / 796 | 615 | 4.5% |
+| a deep query begins a walk, where it began a mapping ("Let a deep query begin a walk, and not a mapping") | 590 / 775 | 605 | 2.4% |
+| a link needs two hops below it, where it needed four (not committed) | 569 / 745 | 586 | 2.4% |
+| it needs one ("Make a link of every mapped subgoal that calls another peer") | 547 / 722 | 580 | 4.1% |
+| checks map again less often, and short paths are not kept ("Put the longest branch first in a path, and map short ones no more") | 550 / 746 | 567 | 1.4% |
+
+With `-Dvisit=1000`, which overloads the hubs as they learn:
+
+| | whole loops, of 3,152 | frames to learn |
+|---|---|---|
+| one queue | 2,829 | 6.5 million |
+| mappings go first | 3,140 | 1.5 million |
+
+The second row also let finished sub-assemblies make room first, which we later removed.
+
+FINAL
+
+### Wrong guesses, and what is left
+
+- **We expected repair by queries to be enough.** It changed nothing for p99: a large audit meets fifty loops, some for the first time, so nearly all must be right before any query comes.
+- **Retries made an endless recursion six times as costly,** and `RunawayWalkTest` failed. A mapping whose first candidate has been pushed out is now not repeated.
+- We did not build replies to checks that carry further paths, or change the relay. Neither showed in the slow audits once the loops were whole.
+- A node that has lost its file heals only as queries use its loops. Copying the links back from the peers' other nodes would be quicker, but is another mechanism.
+- The first 12 hops of a chain that is no loop never become links.
+- Ids still do not expire. Each successor could give its callers a key, and a start could need a ticket that is made from that key and the attempt's id. That changes every message about paths, and we did not build it.
+- This added about 90 lines to the server, where the aim was none.

@@ -19,6 +19,6 @@
  *
  * <p>The {@code Walker} learns the paths in idle time. A {@code Sweep} tells it where to begin
  * walks, and once a walk or a query has gone deep, each {@code Candidate} on the chain works out
- * its path.
+ * its path. A chain that may be only partly known is mapped again: see {@code Link.backoff}.
  */
 package org.peerlog.engine.path;
