@@ -55,8 +55,8 @@ import org.peerlog.value.Row;
  *
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
- * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects}
- * how they are drawn.
+ * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dstream} chooses
+ * the first run's audits, and {@code -Dsubjects} how they are drawn.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);

@@ -106,6 +106,32 @@ final class Consortium {
     }
   }
 
+  /** Has one of its links lead to another key of the same supplier, which is easy to overlook. */
+  void redirectLink(Peer peer) {
+    History history = history(peer);
+    List<Fact> facts = new ArrayList<>(history.facts());
+    List<Fact> links = facts.stream().filter(Consortium::isKeyedLink).toList();
+    if (links.isEmpty()) {
+      return;
+    }
+    Fact old = dice.pick(links);
+    List<Value> keys =
+        histories.values().stream()
+            .flatMap(each -> each.facts().stream())
+            .filter(fact -> isKeyedLink(fact) && fact.row().getLast().equals(old.row().getLast()))
+            .map(fact -> fact.row().get(1))
+            .toList();
+    facts.remove(old);
+    facts.add(
+        new Fact(
+            old.relation(), List.of(old.row().getFirst(), dice.pick(keys), old.row().getLast())));
+    history.write(history.program(), facts);
+  }
+
+  private static boolean isKeyedLink(Fact fact) {
+    return fact.relation().matches("link|bom") && fact.row().size() == 3;
+  }
+
   /** Draws all its facts anew, which puts back the links that a supply graph should have. */
   void mendLinks(Peer peer) {
     History history = history(peer);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.path.Link;
@@ -28,6 +29,11 @@ import org.peerlog.value.Value;
  * met, since a run in which no path was used proves nothing.
  */
 final class PathFaults implements Wiretap.PathListener {
+  private static final int PEERS_BROKEN = 6;
+
+  /** One check in 16 of a link that has changed sets off a mapping. */
+  private static final int ROUNDS_AFTER_WRITES = 5;
+
   private final Scheduler scheduler;
   private final Network network;
   private final Consortium consortium;
@@ -39,6 +45,7 @@ final class PathFaults implements Wiretap.PathListener {
   private final Map<Long, Set<String>> met = new HashMap<>();
 
   private boolean hasLearned;
+  private boolean hasMended;
   private boolean hasFalsePaths;
   private int blowsLeft;
 
@@ -51,15 +58,40 @@ final class PathFaults implements Wiretap.PathListener {
     this.dice = dice;
   }
 
+  /** To be called before any write has made a path stale. */
+  void checkWhatWasLearned() {
+    if (consortium.workload instanceof LongChains chains) {
+      network.links().forEach(link -> checkThatItsPathLiesBeyond(link, chains));
+    }
+  }
+
+  /**
+   * In a third of the seeds, the nodes map their loops while writes have broken them, and again
+   * once writes have mended them.
+   *
+   * @param useAndLearn asks some queries, and leaves time for the mappings that they set off
+   */
+  void breakAndMendLoops(Dice writes, Runnable useAndLearn) {
+    if (network.links().isEmpty() || !writes.chance(0.33)) {
+      return;
+    }
+    List<Peer> broken = writes.shuffled(peersOnPaths()).stream().limit(PEERS_BROKEN).toList();
+    Consumer<Peer> harm = writes.chance(0.5) ? consortium::breakLink : consortium::redirectLink;
+    for (Consumer<Peer> write : List.of(harm, consortium::mendLinks)) {
+      broken.forEach(write);
+      for (int round = 0; round < ROUNDS_AFTER_WRITES; round++) {
+        useAndLearn.run();
+      }
+    }
+    hasMended = true;
+  }
+
   /** To be called when the nodes have learned, and before the faults are planned. */
   void begin() {
-    List<Peer> onPaths = network.links().stream().map(link -> peerOf(link.name())).toList();
+    List<Peer> onPaths = peersOnPaths();
     hasLearned = !onPaths.isEmpty();
     if (!hasLearned) {
       return;
-    }
-    if (consortium.workload instanceof LongChains chains) {
-      network.links().forEach(link -> checkThatItsPathLiesBeyond(link, chains));
     }
     if (network.liar != null) {
       network.liar.falsifyOwnLinks();
@@ -121,6 +153,10 @@ final class PathFaults implements Wiretap.PathListener {
         throw new AssertionError("the path of " + link.subgoal() + " has a stranger: " + each);
       }
     }
+  }
+
+  private List<Peer> peersOnPaths() {
+    return network.links().stream().map(link -> peerOf(link.name())).toList();
   }
 
   private Peer peerNamed(String name) {
@@ -195,6 +231,9 @@ final class PathFaults implements Wiretap.PathListener {
               words.add("checked a dead peer that they never called");
             }
           }
+        }
+        if (hasMended && words.contains("started")) {
+          words.add("started links on loops that were broken and mended");
         }
         if (hasFalsePaths && words.contains("checked")) {
           words.add("checked among false paths");

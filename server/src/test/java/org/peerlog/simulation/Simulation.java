@@ -144,6 +144,9 @@ final class Simulation {
     }
     Liar liar = hasLiar ? run.addLiar(seed, List.of(Liar.Lie.values())) : null;
     run.learnPaths();
+    run.pathFaults.checkWhatWasLearned();
+    run.pathFaults.breakAndMendLoops(new Dice(seed + (1L << 42)), run::repeatFamiliarQueries);
+    run.audits.clear();
     run.pathFaults.begin();
     Coverage coverage = run.run();
     return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
@@ -202,11 +205,14 @@ final class Simulation {
         .forEach(audit -> familiarQueries.add(audit.text));
     // Only some of a deep query's hops ask for a mapping, so a short chain needs several tries.
     for (int round = 0; round < 8 && (round < 2 || network.links().isEmpty()); round++) {
-      familiarQueries.forEach(this::ask);
-      awaitVerdicts();
-      scheduler.runUntil(scheduler.now() + TIME_TO_LEARN, () -> false);
+      repeatFamiliarQueries();
     }
-    audits.clear();
+  }
+
+  private void repeatFamiliarQueries() {
+    familiarQueries.forEach(this::ask);
+    awaitVerdicts();
+    scheduler.runUntil(scheduler.now() + TIME_TO_LEARN, () -> false);
   }
 
   private void awaitVerdicts() {

@@ -26,7 +26,8 @@ import org.peerlog.value.MalformedException;
  *
  * <p>A <i>walk</i> follows all the tail calls below one subgoal, and leaves nothing behind. Nearly
  * all end within a few hops. One that goes deep becomes a <i>mapping</i>, which follows the same
- * calls, but makes each subgoal that calls another peer a {@link Candidate}, which replies to its callers.
+ * calls, but makes each subgoal that calls another peer a {@link Candidate}, which replies to its
+ * callers.
  */
 public final class Walker {
   /** The asker's name in the disclosure log. */
