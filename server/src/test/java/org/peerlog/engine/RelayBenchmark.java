@@ -27,6 +27,7 @@ import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.Link;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
@@ -62,6 +63,7 @@ public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
   private static final double BYTE_MICROS = 0.03;
   private static final long VISIT_MICROS = Long.getLong("visit", 50);
+  private static final double RECENT_MICROS = 200_000;
   private static final int BUSIEST_ORIGINS = 6;
   private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
   private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;
@@ -131,12 +133,13 @@ public final class RelayBenchmark implements Snapshots {
             : measure(Arrays.stream(words).mapToDouble(Double::parseDouble).toArray());
     Map<Hints.Event, Long> counts = pathEvents();
     counts.replaceAll((event, count) -> count - before.getOrDefault(event, 0L));
-    return "%s; now %d s%n  %s; %d links, in at most %d KB a node"
+    return "%s; now %d s%n  %s; %d links, %d of them whole, in at most %d KB a node"
         .formatted(
             result,
             micros / 1_000_000,
             counts,
             machines.stream().mapToInt(each -> each.hints.size()).sum(),
+            machines.stream().flatMap(each -> each.hints.links().stream()).filter(Link::isWhole).count(),
             machines.stream().mapToLong(each -> each.hints.memoryBytes()).max().orElseThrow()
                 >> 10);
   }
@@ -239,6 +242,8 @@ public final class RelayBenchmark implements Snapshots {
     private int cores = 1;
     private long freeAt;
     private long busyMicros;
+    private double recentMicros;
+    private long spentAt;
     private long alarmAt = Long.MAX_VALUE;
     private boolean isTurnPlanned;
 
@@ -309,7 +314,18 @@ public final class RelayBenchmark implements Snapshots {
       return new ClearSeals(node);
     }
 
+    @Override
+    public int busyPercent() {
+      return (int) (100 * recentMicros() / RECENT_MICROS);
+    }
+
+    private double recentMicros() {
+      return recentMicros * Math.exp((spentAt - micros) / RECENT_MICROS);
+    }
+
     private void spend(long cost) {
+      recentMicros = recentMicros() + cost;
+      spentAt = micros;
       freeAt = Math.max(freeAt, micros) + cost;
       busyMicros += cost;
     }

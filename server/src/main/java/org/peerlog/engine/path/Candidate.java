@@ -53,7 +53,7 @@ final class Candidate {
   Candidate(long id, Call subgoal, @Nullable Link before) {
     this.subgoal = subgoal;
     this.before = before;
-    backoff = before == null || before.backoff() == Link.WHOLE ? 0 : before.backoff();
+    backoff = before == null || before.isWhole() ? 0 : before.backoff();
     peers.add(subgoal.peer());
     ids.add(id);
   }

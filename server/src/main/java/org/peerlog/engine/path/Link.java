@@ -29,6 +29,10 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
     return new SubgoalId(subgoal.peer(), id);
   }
 
+  public boolean isWhole() {
+    return backoff == WHOLE;
+  }
+
   public boolean hasPath() {
     return path.length() > 0;
   }
