@@ -100,6 +100,11 @@ final class IdleWalks implements WalkContext {
     return engine.freshId();
   }
 
+  @Override
+  public int load() {
+    return engine.load();
+  }
+
   private @Nullable PeerContext openLatest(Peer peer, Date today) {
     if (!(context.snapshots().open(peer, new Pin.Latest()) instanceof Reading.Ready(Snapshot at))) {
       return null;

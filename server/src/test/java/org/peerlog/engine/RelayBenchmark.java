@@ -139,7 +139,10 @@ public final class RelayBenchmark implements Snapshots {
             micros / 1_000_000,
             counts,
             machines.stream().mapToInt(each -> each.hints.size()).sum(),
-            machines.stream().flatMap(each -> each.hints.links().stream()).filter(Link::isWhole).count(),
+            machines.stream()
+                .flatMap(each -> each.hints.links().stream())
+                .filter(Link::isWhole)
+                .count(),
             machines.stream().mapToLong(each -> each.hints.memoryBytes()).max().orElseThrow()
                 >> 10);
   }

@@ -36,6 +36,7 @@ final class Simulation {
   private static final int REPETITIONS = 3;
   private static final int QUERIES_TO_LEARN_FROM = 6;
   private static final long TIME_TO_LEARN = 5 * SECOND;
+  private static final long TIME_TO_MAP_AGAIN = 30 * SECOND;
   private static final long TIME_FOR_WALKS_TO_END = 120 * SECOND;
 
   private final Dice dice;
@@ -145,7 +146,8 @@ final class Simulation {
     Liar liar = hasLiar ? run.addLiar(seed, List.of(Liar.Lie.values())) : null;
     run.learnPaths();
     run.pathFaults.checkWhatWasLearned();
-    run.pathFaults.breakAndMendLoops(new Dice(seed + (1L << 42)), run::repeatFamiliarQueries);
+    run.pathFaults.breakAndMendLoops(
+        new Dice(seed + (1L << 42)), () -> run.repeatFamiliarQueries(TIME_TO_MAP_AGAIN));
     run.audits.clear();
     run.pathFaults.begin();
     Coverage coverage = run.run();
@@ -205,14 +207,14 @@ final class Simulation {
         .forEach(audit -> familiarQueries.add(audit.text));
     // Only some of a deep query's hops ask for a mapping, so a short chain needs several tries.
     for (int round = 0; round < 8 && (round < 2 || network.links().isEmpty()); round++) {
-      repeatFamiliarQueries();
+      repeatFamiliarQueries(TIME_TO_LEARN);
     }
   }
 
-  private void repeatFamiliarQueries() {
+  private void repeatFamiliarQueries(long pause) {
     familiarQueries.forEach(this::ask);
     awaitVerdicts();
-    scheduler.runUntil(scheduler.now() + TIME_TO_LEARN, () -> false);
+    scheduler.runUntil(scheduler.now() + pause, () -> false);
   }
 
   private void awaitVerdicts() {

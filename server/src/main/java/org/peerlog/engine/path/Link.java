@@ -17,13 +17,15 @@ import org.peerlog.value.Row;
  * @param successors calls that it has made to other peers, with their ids
  * @param path the encoded ids of this link and then of those beyond it, or nothing. It came from
  *     its successors, and may be stale or false.
- * @param backoff each step of it halves the chance that a use has the link mapped again
+ * @param backoff each step of it halves the chance that a check has the link mapped again
  */
 public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, int backoff) {
   /**
    * The backoff of a link whose path is full or leads back to it, so that nothing seems missing.
    */
   static final int WHOLE = 13;
+
+  private static final int FEWEST_HALVINGS = 3;
 
   public SubgoalId name() {
     return new SubgoalId(subgoal.peer(), id);
@@ -50,17 +52,15 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
     return new Link(id, subgoal, successors, encoded, backoff);
   }
 
-  boolean isDueAtWalk(long random) {
-    return hasPath() && Long.numberOfTrailingZeros(random) >= backoff;
-  }
-
   /**
-   * A query checks all the links of a chain, so each has an eighth of the chance.
+   * Whether a check is to have it mapped again. A query checks all the links of a chain, and one
+   * mapping covers them all, so the chance for each is small.
    *
    * @param hasChanged whether it no longer calls all its successors
    */
-  boolean isDueAtCheck(long random, boolean hasChanged) {
-    return (random & 7) == 0 && (hasChanged ? (random & 8) == 0 : isDueAtWalk(random >>> 3));
+  boolean isDue(long random, boolean hasChanged) {
+    int halvings = Long.numberOfTrailingZeros(random) - FEWEST_HALVINGS;
+    return hasChanged ? halvings > 0 : hasPath() && halvings >= backoff;
   }
 
   ByteWriter writeTo(ByteWriter out) {

@@ -139,7 +139,7 @@ public final class SitePaths {
         new Message.Checked(
             link.name(), peer.snapshot().version(), peer.snapshot().epoch(), called));
     boolean hasChanged = called.size() < link.successors().size();
-    if (link.isDueAtCheck(HashCommon.mix(random ^ link.id()), hasChanged)) {
+    if (link.isDue(HashCommon.mix(random ^ link.id()), hasChanged)) {
       askWalker(link.subgoal(), Visit.MAP_AT_ONCE);
     }
     hints.counter(Hints.Event.CHECKS).increment();

@@ -18,6 +18,11 @@ final class Sweeps {
   private static final int MOST_WAITING = 1024;
   private static final long TICK_MILLIS = 250;
 
+  /** A worker that is busier than this begins walks at a fraction of the usual rate. */
+  private static final int BUSY_PERCENT = 35;
+
+  private static final int SLOWER_WHEN_BUSY = 5;
+
   private final Hints hints;
   private final WalkContext context;
   private final SequencedMap<Hints.PeerGoal, Sweep> waiting = new LinkedHashMap<>();
@@ -56,8 +61,10 @@ final class Sweeps {
       return null;
     }
     if (walksLeft == 0) {
-      walksLeft = Math.ceilDiv(hints.settings().walksPerSecond() * TICK_MILLIS, 1000);
-      tickAt = now + walksLeft * 1000 / hints.settings().walksPerSecond();
+      int slowdown = context.load() > BUSY_PERCENT ? SLOWER_WHEN_BUSY : 1;
+      int perSecond = Math.ceilDiv(hints.settings().walksPerSecond(), slowdown);
+      walksLeft = Math.ceilDiv(perSecond * TICK_MILLIS, 1000);
+      tickAt = now + walksLeft * 1000 / perSecond;
     }
     Sweep sweep = waiting.firstEntry().getValue();
     try {

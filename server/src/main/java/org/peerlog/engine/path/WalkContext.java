@@ -18,6 +18,9 @@ public interface WalkContext extends Disclosures {
 
   long randomLong();
 
+  /** The percentage of recent time in which this worker was busy, with walks or queries. */
+  int load();
+
   /** A peer's latest version, for the rest of this slice; or null if its copy is not serving. */
   @Nullable PeerContext open(Peer peer, Date today);
 

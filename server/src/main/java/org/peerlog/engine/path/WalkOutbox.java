@@ -1,43 +1,58 @@
 package org.peerlog.engine.path;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.value.ByteWriter;
 
-/** Holds steps for a while, so that those for one node share a frame. */
+/**
+ * Sends one frame at a time, at a steady pace, to the node that has waited longest. So a few steps
+ * leave soon, and many make the frames larger, but not more frequent.
+ */
 final class WalkOutbox {
   private static final int FULL_BYTES = 64 << 10;
 
-  private final long holdMillis;
+  /** The pace is that of a turn for each of so many nodes, unless more are waiting. */
+  private static final int NODES = 100;
+
+  private final long longestWaitMillis;
   private final BiConsumer<Integer, Message.Walk> send;
-  private final Int2ObjectMap<ByteWriter> drafts = new Int2ObjectLinkedOpenHashMap<>();
+  private final SequencedMap<Integer, ByteWriter> drafts = new LinkedHashMap<>();
   private long dueAt = Long.MAX_VALUE;
 
-  WalkOutbox(long holdMillis, BiConsumer<Integer, Message.Walk> send) {
-    this.holdMillis = holdMillis;
+  WalkOutbox(long longestWaitMillis, BiConsumer<Integer, Message.Walk> send) {
+    this.longestWaitMillis = longestWaitMillis;
     this.send = send;
   }
 
   void add(int node, WalkStep step, long now) {
     ByteWriter draft = drafts.computeIfAbsent(node, _ -> new ByteWriter(256));
     step.writeTo(draft);
-    dueAt = Math.min(dueAt, now + holdMillis);
+    dueAt = Math.min(dueAt, now + gapMillis());
     if (draft.size() > FULL_BYTES) {
-      send.accept(node, new Message.Walk(drafts.remove(node).toArray()));
+      sendTo(node);
     }
   }
 
   long dueAt() {
-    return dueAt;
+    return drafts.isEmpty() ? Long.MAX_VALUE : dueAt;
   }
 
   void sendIfDue(long now) {
-    if (dueAt <= now) {
-      drafts.forEach((node, draft) -> send.accept(node, new Message.Walk(draft.toArray())));
-      drafts.clear();
-      dueAt = Long.MAX_VALUE;
+    if (dueAt() <= now) {
+      sendTo(drafts.firstEntry().getKey());
+      dueAt = drafts.isEmpty() ? Long.MAX_VALUE : now + gapMillis();
     }
+  }
+
+  private long gapMillis() {
+    return longestWaitMillis / Math.max(NODES, drafts.size());
+  }
+
+  private void sendTo(int node) {
+    send.accept(node, new Message.Walk(requireNonNull(drafts.remove(node)).toArray()));
   }
 }

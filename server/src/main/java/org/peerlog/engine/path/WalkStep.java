@@ -59,7 +59,7 @@ sealed interface WalkStep {
   }
 
   static boolean beginsWithWalk(byte[] steps) {
-    return steps.length == 0 || steps[0] == VISIT || steps[0] == COPY;
+    return steps.length == 0 || steps[0] == VISIT;
   }
 
   static WalkStep readFrom(ByteReader in) {

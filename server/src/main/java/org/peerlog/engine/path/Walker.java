@@ -1,12 +1,10 @@
 package org.peerlog.engine.path;
 
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -39,38 +37,45 @@ public final class Walker {
   private static final int STEP_FUEL = 4;
 
   private static final int MOST_WAITING_BYTES = 8 << 20;
-  private static final int MOST_CANDIDATES = 16_384;
+
+  /** About the most that one takes. Together they may take as much as the links. */
+  private static final int CANDIDATE_BYTES = 4096;
+
   private static final int DEEPEST_MAPPING = 512;
 
   /** For this long after one mapping has passed a candidate, the others stop there. */
-  private static final long REMAP_MILLIS = 10_000;
+  private static final long REMAP_MILLIS = 25_000;
 
-  private static final long CANDIDATE_MILLIS = 60_000;
-  private static final long FIRST_RETRY_MILLIS = 15_000;
-  private static final long LAST_RETRY_MILLIS = 45_000;
+  private static final long CANDIDATE_MILLIS = 120_000;
+
+  /** About as long as a mapping takes while all nodes are learning. */
+  private static final long RETRY_MILLIS = 40_000;
+
+  private static final int RETRIES = 2;
 
   /** A candidate becomes a link once it has heard nothing for this long. */
   private static final long SETTLE_MILLIS = 500;
 
   private static final long LOG_MILLIS = 10_000;
 
-  /** A walk from a subgoal with more calls than this would cover a whole airframe. */
-  private static final int MOST_FIRST_CALLS = 6;
+  /** Each further call halves the chance that a walk sets out, since wide trees cost the most. */
+  private static final int FEW_CALLS = 2;
 
   private final Hints hints;
   private final WalkContext context;
   private final Sweeps sweeps;
+  private final long mostCandidates;
 
-  /** Walks are many and can wait. Mappings are few and long. */
-  private final WalkOutbox forWalks = new WalkOutbox(1000, this::send);
+  /** A walk has a dozen hops, and keeps nothing. A mapping has hundreds, and keeps candidates. */
+  private final WalkOutbox forWalks = new WalkOutbox(4000, this::send);
 
-  private final WalkOutbox forMappings = new WalkOutbox(10, this::send);
+  private final WalkOutbox forMappings = new WalkOutbox(500, this::send);
   private final ArrayDeque<Frame> walks = new ArrayDeque<>();
   private final ArrayDeque<Frame> mappings = new ArrayDeque<>();
   private final SequencedMap<Long, Candidate> candidates = new LinkedHashMap<>();
   private final SequencedMap<Candidate, Long> settlesAt = new LinkedHashMap<>();
   private final Set<Candidate> withNews = new LinkedHashSet<>();
-  private final Queue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::at));
+  private final Queue<Retry> retries = new ArrayDeque<>();
   private final Map<Logged, Long> unlogged = new LinkedHashMap<>();
   private final RecentVisits recent = new RecentVisits();
 
@@ -81,13 +86,14 @@ public final class Walker {
 
   private record Frame(int sender, ByteReader steps, int bytes) {}
 
-  private record Retry(long at, Visit visit, Peer caller, long nextMillis) {}
+  private record Retry(long at, Visit visit, Peer caller, int left) {}
 
   private record Logged(Peer peer, Peer caller, String relation) {}
 
   public Walker(Hints hints, WalkContext context) {
     this.hints = hints;
     this.context = context;
+    this.mostCandidates = Math.max(1024, hints.settings().memoryBytes() / CANDIDATE_BYTES);
     this.sweeps = new Sweeps(hints, context);
   }
 
@@ -130,7 +136,7 @@ public final class Walker {
       // If its candidate has had to make room, more mappings are the last thing that is needed.
       if (candidates.get(hints.idOf(due.visit.call())) instanceof Candidate root
           && !root.isWhole()) {
-        beginMapping(due.visit, due.caller, due.nextMillis);
+        beginMapping(due.visit, due.caller, due.left);
       }
     }
     takeSteps(walks);
@@ -195,25 +201,28 @@ public final class Walker {
     if (visit.callerId() instanceof Long id) {
       map(visit, caller, new Candidate.Caller(sender, id));
     } else if (visit.depth() == Visit.MAP_AT_ONCE) {
-      beginMapping(visit, caller, Long.MAX_VALUE);
-    } else if (hints.find(visit.call()) instanceof Link link) {
-      if (link.isDueAtWalk(context.randomLong())) {
-        beginMapping(visit, caller, FIRST_RETRY_MILLIS);
-      }
-    } else if (visit.depth() >= hints.settings().deep()) {
-      beginMapping(visit, caller, FIRST_RETRY_MILLIS);
+      beginMapping(visit, caller, 0);
+    } else if (hints.find(visit.call()) == null) {
+      walk(visit, caller);
+    }
+  }
+
+  private void walk(Visit visit, Peer caller) {
+    if (visit.depth() >= hints.settings().deep()) {
+      beginMapping(visit, caller, RETRIES);
     } else {
       Set<Call> callees = calleesOf(visit, caller);
-      if (visit.depth() > 0 || callees.size() <= MOST_FIRST_CALLS) {
+      int halvings = visit.depth() == 0 ? callees.size() - FEW_CALLS : 0;
+      if (halvings <= 0 || Long.numberOfTrailingZeros(context.randomLong()) >= halvings) {
         callees.forEach(callee -> forward(forWalks, visit.next(callee, null)));
       }
     }
   }
 
   /** Unless it finds the chain whole it is repeated, since a step or a fact may be missing. */
-  private void beginMapping(Visit at, Peer caller, long retryMillis) {
-    if (retryMillis <= LAST_RETRY_MILLIS && retries.size() < MOST_CANDIDATES) {
-      retries.add(new Retry(now + retryMillis, at, caller, 3 * retryMillis));
+  private void beginMapping(Visit at, Peer caller, int retriesLeft) {
+    if (retriesLeft > 0 && retries.size() < mostCandidates) {
+      retries.add(new Retry(now + RETRY_MILLIS, at, caller, retriesLeft - 1));
     }
     map(new Visit(caller.id(), at.call(), at.today(), 0, context.randomLong(), null), caller, null);
   }
@@ -223,7 +232,7 @@ public final class Walker {
    */
   private void map(Visit visit, Peer caller, Candidate.@Nullable Caller from) {
     while (candidates.firstEntry() instanceof Map.Entry<Long, Candidate> oldest
-        && (candidates.size() > MOST_CANDIDATES
+        && (candidates.size() > mostCandidates
             || oldest.getValue().mappedAt + CANDIDATE_MILLIS < now)) {
       withNews.remove(oldest.getValue());
       settlesAt.remove(candidates.remove(oldest.getKey()));
@@ -256,7 +265,7 @@ public final class Walker {
   private void keep(Link link) {
     hints.keep(link);
     if (context.directory().peer(link.subgoal().peer()) instanceof Peer peer) {
-      forWalks.add(peer.replica(), new Copy(link), now);
+      forMappings.add(peer.replica(), new Copy(link), now);
     }
   }
 
