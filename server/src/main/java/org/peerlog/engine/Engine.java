@@ -162,6 +162,11 @@ public final class Engine {
     drainLoopback();
   }
 
+  /** Takes in steps from another of this node's engines. */
+  public void learn(Message.Walk walk) {
+    walks.walker.receive(context.node(), walk);
+  }
+
   /** How long a new query would wait here, unless the queue is only a burst. */
   public int backlogMillis() {
     return scheduler.backlogMillis();
@@ -197,6 +202,8 @@ public final class Engine {
       case Message.Walk walk -> {
         if (host.learnsPaths()) {
           walks.walker.receive(node, walk);
+        } else if (node == context.node()) {
+          host.passToLearner(walk);
         }
       }
       case Message.Check check -> sites.check(node, check);

@@ -27,6 +27,9 @@ public interface EngineHost {
     return true;
   }
 
+  /** For the others: has that engine {@link Engine#learn} what a query here has asked for. */
+  default void passToLearner(Message.Walk walk) {}
+
   /** {@link Engine#hasWork} has become true without an event. Any thread may call. */
   default void wake() {}
 

@@ -1,5 +1,7 @@
 package org.peerlog.node.query;
 
+import static java.util.Objects.requireNonNull;
+
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +41,7 @@ final class Worker implements EngineHost, Jobs.Job {
   /** Stands for a node, as the source of the events that begin at this one. */
   private static final int HERE = -1;
 
-  private final int number;
+  private final @Nullable Worker learner;
   private final Links links;
   private final Engine engine;
   private final LoadMonitor monitor;
@@ -57,6 +59,7 @@ final class Worker implements EngineHost, Jobs.Job {
   /**
    * @param sites for the one worker that tells admission that time has passed: how many queries
    *     have tables on this node
+   * @param learner the worker that learns paths, or null if this one does
    */
   Worker(
       int number,
@@ -64,9 +67,10 @@ final class Worker implements EngineHost, Jobs.Job {
       Links links,
       Jobs jobs,
       Admissions admissions,
-      @Nullable LongSupplier sites) {
+      @Nullable LongSupplier sites,
+      @Nullable Worker learner) {
     this.monitor = admissions.newMonitor();
-    this.number = number;
+    this.learner = learner;
     this.links = links;
     this.admissions = admissions;
     this.sites = sites;
@@ -177,7 +181,12 @@ final class Worker implements EngineHost, Jobs.Job {
 
   @Override
   public boolean learnsPaths() {
-    return number == 0;
+    return learner == null;
+  }
+
+  @Override
+  public void passToLearner(Message.Walk walk) {
+    requireNonNull(learner).submit(other -> other.learn(walk));
   }
 
   @Override

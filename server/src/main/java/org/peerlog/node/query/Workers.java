@@ -105,7 +105,15 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             metrics);
     LongSupplier sites = () -> total(Engine.Footprint::sites);
     for (int i = 0; i < settings.threads(); i++) {
-      workers.add(new Worker(i, context, links, jobs, admissions, i == 0 ? sites : null));
+      workers.add(
+          new Worker(
+              i,
+              context,
+              links,
+              jobs,
+              admissions,
+              i == 0 ? sites : null,
+              i == 0 ? null : workers.getFirst()));
     }
     malformed = Counter.builder("peerlog.query.frames.malformed").register(metrics);
     bundles =
