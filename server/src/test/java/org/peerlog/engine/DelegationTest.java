@@ -12,6 +12,7 @@ import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.value.Dates;
 import org.peerlog.value.Row;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Value;
 
 /** Peer a is asked at node 0, which is busy, and has its other copy on node 1. */
@@ -46,6 +47,13 @@ class DelegationTest {
   void anOwnersQueryStaysWhereItWasAsked() {
     assertWhole(peers.asOwner(QUERY));
     assertThat(offers()).isZero();
+  }
+
+  @Test
+  void aQueryWhoseParametersThePartnerCouldNotDecodeStaysWhereItWasAsked() {
+    String longName = "n".repeat(SizeLimits.TEXT_BYTES + 1);
+    assertThat(Question.Source.of("?- X = $x.", Map.of("x", Value.of(1)))).isNotNull();
+    assertThat(Question.Source.of("?- X = 1.", Map.of(longName, Value.of(1)))).isNull();
   }
 
   @Test

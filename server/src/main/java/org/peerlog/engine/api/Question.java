@@ -41,12 +41,13 @@ public record Question(
     public static final int MOST_BYTES = 2048;
     public static final int MOST_PARAMETERS = 32;
 
-    /** Null if it is not short. */
+    /** Null if it is not short. A parameter that the text does not use may have any name. */
     public static @Nullable Source of(String text, Map<String, Value> parameters) {
       boolean isShort =
           text.length() <= MOST_BYTES
               && text.getBytes(UTF_8).length <= MOST_BYTES
-              && parameters.size() <= MOST_PARAMETERS;
+              && parameters.size() <= MOST_PARAMETERS
+              && parameters.keySet().stream().allMatch(text::contains);
       return isShort ? new Source(text, parameters) : null;
     }
   }
