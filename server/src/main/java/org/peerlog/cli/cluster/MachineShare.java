@@ -19,18 +19,10 @@ record MachineShare(int cores, long memoryBytes) {
   /** As for a lone node: half for the heap, half for RocksDB and the page cache. */
   private static final double HEAP_PERCENT = 50;
 
-  private static final int CROWD = 32;
-  private static final int CROWD_PER_CORE = 10;
-
   static MachineShare ofThisMachine() {
     return new MachineShare(
         Runtime.getRuntime().availableProcessors(),
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
-  }
-
-  /** Whether so many nodes repay training the launcher first. See journal/jvm.md. */
-  boolean isCrowdedBy(int nodes) {
-    return nodes >= Math.max(CROWD, CROWD_PER_CORE * cores);
   }
 
   /** In percentages, so that an {@code -Xmx} from the user wins wherever it stands. */

@@ -116,9 +116,6 @@ final class Supervisor {
       List<ProcessHandle> nodes = NodeProcess.all();
       absent.removeIf(node -> nodes.stream().anyMatch(p -> NodeProcess.runs(p, node.folder())));
     }
-    if (started.isEmpty() && MachineShare.ofThisMachine().isCrowdedBy(absent.size())) {
-      train();
-    }
     for (Cluster.Node node : absent) {
       started.add(start(node, lifetime));
     }
@@ -159,16 +156,6 @@ final class Supervisor {
             (users, share) -> share + " " + users);
     long logOffset = log.length();
     return new Started(node, builder.start(), logOffset);
-  }
-
-  /** Takes no time if it has been done. If it fails, the nodes only start more slowly. */
-  private static void train() throws IOException, InterruptedException {
-    var builder =
-        new ProcessBuilder(launcher(), "train")
-            .redirectOutput(Redirect.DISCARD)
-            .redirectError(Redirect.INHERIT);
-    builder.environment().put("PEERLOG_NO_BUILD", "1");
-    builder.start().waitFor();
   }
 
   private static String launcher() {
