@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
 import org.peerlog.bench.report.Json;
 import org.peerlog.client.Cluster;
 
@@ -17,6 +18,7 @@ import org.peerlog.client.Cluster;
  */
 record Versions(Connections connections) {
   private static final Duration TIMEOUT = Duration.ofSeconds(35);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   long latest(Cluster.Peer peer) throws IOException {
     return send(peer, HttpMethod.GET, "/status", new byte[0]).getFirst().path("version").asLong();
@@ -47,12 +49,22 @@ record Versions(Connections connections) {
             "/v1/peers/" + peer.name() + path,
             peer.ownerToken(),
             json);
-    var body = new ByteArrayOutputStream();
-    int status =
-        connections.send(request, TIMEOUT, bytes -> bytes.readBytes(body, bytes.readableBytes()));
-    if (status != 200) {
-      throw new IOException("%s answered %s with HTTP %s".formatted(peer.name(), path, status));
+    long giveUpAt = System.nanoTime() + TIMEOUT.toNanos();
+    while (true) {
+      var body = new ByteArrayOutputStream();
+      int status =
+          connections.send(request, TIMEOUT, bytes -> bytes.readBytes(body, bytes.readableBytes()));
+      if (status == 200) {
+        return Json.MAPPER
+            .readerFor(JsonNode.class)
+            .<JsonNode>readValues(body.toByteArray())
+            .readAll();
+      }
+      // A node may still be busy with the last run, or be starting.
+      if ((status != 429 && status != 503) || System.nanoTime() - giveUpAt > 0) {
+        throw new IOException("%s answered %s with HTTP %s".formatted(peer.name(), path, status));
+      }
+      LockSupport.parkNanos(RETRY_PAUSE.toNanos());
     }
-    return Json.MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(body.toByteArray()).readAll();
   }
 }
