@@ -59,7 +59,8 @@ class HostileMemberTest {
             second.terms(),
             CriticalPath.START,
             1000,
-            false,
+            /* isWide= */ false,
+            /* canWait= */ false,
             List.of(sealedBatch),
             List.of()));
     peers.pass(5);
@@ -165,7 +166,8 @@ class HostileMemberTest {
             terms,
             CriticalPath.START,
             1000,
-            false,
+            /* isWide= */ false,
+            /* canWait= */ false,
             List.of(),
             List.of()));
     assertThat(peers.memory(2).heldBytes()).isGreaterThan(MIB);
@@ -228,7 +230,8 @@ class HostileMemberTest {
         one.terms(),
         one.criticalPath(),
         one.millisLeft(),
-        true,
+        /* isWide= */ true,
+        /* canWait= */ true,
         one.sealedBatches(),
         one.checks());
   }

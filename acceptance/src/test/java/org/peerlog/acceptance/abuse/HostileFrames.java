@@ -178,7 +178,8 @@ final class HostileFrames {
                   terms,
                   CriticalPath.START,
                   deadline,
-                  true,
+                  /* isWide= */ true,
+                  /* canWait= */ true,
                   sealed,
                   List.of())
               : new Message.VersionPins(

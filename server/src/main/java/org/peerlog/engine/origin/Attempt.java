@@ -167,6 +167,7 @@ final class Attempt {
               each.criticalPath,
               millisLeft(),
               batchRelay.isWide(),
+              batchRelay.isFast(),
               each.sealedBatches,
               each.checks));
     }

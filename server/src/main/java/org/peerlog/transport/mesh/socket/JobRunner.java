@@ -61,6 +61,10 @@ final class JobRunner implements Jobs.Waker {
     return isBehind;
   }
 
+  boolean prefersBatches() {
+    return !isRunning && job.prefersBatches();
+  }
+
   /** Whether its last turn was long. */
   boolean wasSlow() {
     return wasSlow;
