@@ -43,11 +43,6 @@ public final class Engine {
 
   private static final long DEFERRED_WAKE_MILLIS = 50;
 
-  /** Bundles must come more often than one in this time, for a pause to gather several frames. */
-  private static final long BUNDLE_GAP_MILLIS = 8;
-
-  private static final long BUSY_LEAD_MILLIS = 100;
-
   private final SiteContext context;
   private final EngineHost host;
   private final CoordinatorContext coordinatorContext = new Context();
@@ -68,9 +63,6 @@ public final class Engine {
 
   /** What to do for each memory account that was revoked. Any thread may add to it. */
   private final Queue<Runnable> revocations = new ConcurrentLinkedQueue<>();
-
-  /** A leaky bucket of the bundles that can wait: the time at which it will be empty. */
-  private long bundlesDrainAt = Long.MIN_VALUE;
 
   /** A query that was asked at this node, or passed here by the copy at which it was. */
   private record OwnQuery(QueryCoordinator coordinator, TimerQueue.Timer timer) {}
@@ -180,11 +172,6 @@ public final class Engine {
     return scheduler.backlogMillis();
   }
 
-  /** Whether so many frames come that can wait, that the host should take several at a time. */
-  public boolean prefersBatches() {
-    return bundlesDrainAt > host.nowMillis() + BUSY_LEAD_MILLIS;
-  }
-
   public Footprint footprint() {
     return new Footprint(ownQueries.size(), sites.size());
   }
@@ -201,11 +188,6 @@ public final class Engine {
         }
       }
       case Message.Bundle bundle -> {
-        if (bundle.canWait()) {
-          long now = host.nowMillis();
-          bundlesDrainAt =
-              Math.clamp(bundlesDrainAt, now, now + 2 * BUSY_LEAD_MILLIS) + BUNDLE_GAP_MILLIS;
-        }
         if (node == context.node() || !isCoordinatedHere(bundle)) {
           sites.receive(node, bundle);
         }

@@ -22,14 +22,6 @@ public interface Jobs {
      * @return the {@link System#nanoTime} at which it wants its next turn, even if it is not woken
      */
     long runTurn();
-
-    /**
-     * Asked between turns: whether frames come so often, and are so little urgent, that the sockets
-     * should be read only every few milliseconds.
-     */
-    default boolean prefersBatches() {
-      return false;
-    }
   }
 
   /** Gives a job a turn that begins after the call. Any thread may call. */

@@ -59,8 +59,7 @@ class HostileMemberTest {
             second.terms(),
             CriticalPath.START,
             1000,
-            /* isWide= */ false,
-            /* canWait= */ false,
+            false,
             List.of(sealedBatch),
             List.of()));
     peers.pass(5);
@@ -166,8 +165,7 @@ class HostileMemberTest {
             terms,
             CriticalPath.START,
             1000,
-            /* isWide= */ false,
-            /* canWait= */ false,
+            false,
             List.of(),
             List.of()));
     assertThat(peers.memory(2).heldBytes()).isGreaterThan(MIB);
@@ -230,8 +228,7 @@ class HostileMemberTest {
         one.terms(),
         one.criticalPath(),
         one.millisLeft(),
-        /* isWide= */ true,
-        /* canWait= */ true,
+        true,
         one.sealedBatches(),
         one.checks());
   }

@@ -41,7 +41,6 @@ class SiteSchedulerTest {
               CriticalPath.START,
               work.millisLeft(),
               /* isWide= */ false,
-              /* canWait= */ false,
               List.of(),
               List.of(new SubgoalId(1, query)));
       peers.node(NODE).receive(0, new Codec().encode(check));

@@ -178,8 +178,7 @@ final class HostileFrames {
                   terms,
                   CriticalPath.START,
                   deadline,
-                  /* isWide= */ true,
-                  /* canWait= */ true,
+                  true,
                   sealed,
                   List.of())
               : new Message.VersionPins(

@@ -167,7 +167,6 @@ final class Attempt {
               each.criticalPath,
               millisLeft(),
               batchRelay.isWide(),
-              batchRelay.isFast(),
               each.sealedBatches,
               each.checks));
     }

@@ -171,11 +171,6 @@ final class BatchRelay {
     return isWide;
   }
 
-  /** Whether rounds are so quick that the query can spare a few milliseconds in each. */
-  boolean isFast() {
-    return isFast;
-  }
-
   long memoryBytes() {
     return bytes + heldBackBytes;
   }

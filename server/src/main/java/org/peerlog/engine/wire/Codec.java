@@ -84,7 +84,6 @@ public final class Codec {
       case Message.Bundle bundle -> {
         out.putByte(BUNDLE).putBytes(bundle.terms());
         put(bundle.criticalPath()).putVarint(bundle.millisLeft()).putByte(bundle.isWide() ? 1 : 0);
-        out.putByte(bundle.canWait() ? 1 : 0);
         encodeSealedBatches(bundle.sealedBatches());
         SubgoalId.writeAll(bundle.checks(), out);
       }
@@ -138,7 +137,6 @@ public final class Codec {
               in.getBytes(),
               criticalPath(in),
               in.getInt(),
-              in.getInt(1) == 1,
               in.getInt(1) == 1,
               sealedBatches(in),
               SubgoalId.readAll(in));

@@ -68,7 +68,6 @@ public sealed interface Message {
    *
    * @param isWide whether the origin expects to save frames by sorting the sealed batches that
    *     these lead to
-   * @param canWait whether the network is so fast that a few more milliseconds don't matter
    * @param checks the links whose tail calls the origin would like to know. They are outside the
    *     ledger, and need no reply.
    */
@@ -79,7 +78,6 @@ public sealed interface Message {
       CriticalPath criticalPath,
       long millisLeft,
       boolean isWide,
-      boolean canWait,
       List<SealedBatch> sealedBatches,
       List<SubgoalId> checks)
       implements Opening {

@@ -129,11 +129,6 @@ final class Worker implements EngineHost, Jobs.Job {
     }
   }
 
-  @Override
-  public boolean prefersBatches() {
-    return engine.prefersBatches();
-  }
-
   private long work() {
     long start = System.nanoTime();
     long now = start;

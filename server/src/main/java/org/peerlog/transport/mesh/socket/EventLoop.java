@@ -13,7 +13,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -28,9 +27,6 @@ import org.slf4j.LoggerFactory;
 final class EventLoop {
   /** How long tasks may keep the sockets, and so pings, waiting. */
   private static final long TASK_QUANTUM_NANOS = MILLISECONDS.toNanos(2);
-
-  /** A frame costs much less while the code for it is still in the processor's caches. */
-  private static final long BATCH_PERIOD_NANOS = MILLISECONDS.toNanos(5);
 
   private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
 
@@ -50,7 +46,6 @@ final class EventLoop {
   private final DelayedAcks delayedAcks = new DelayedAcks();
   private final AtomicBoolean isAsleep = new AtomicBoolean();
   private final Consumer<SelectionKey> dispatch = this::dispatch;
-  private long polledAt = System.nanoTime();
 
   EventLoop() {
     try {
@@ -90,13 +85,8 @@ final class EventLoop {
    * Sleeps until there is something to do, and then serves the sockets and the timers.
    *
    * @param idleNanos how long the caller has no work of its own
-   * @param inBatches whether an idle loop lets frames gather, as a network card does before it
-   *     interrupts. Nothing then wakes it until a few milliseconds after its last poll.
    */
-  void poll(LongSupplier idleNanos, boolean inBatches) {
-    if (inBatches && tasks.isEmpty() && idleNanos.getAsLong() > 0) {
-      LockSupport.parkNanos(polledAt + BATCH_PERIOD_NANOS - System.nanoTime());
-    }
+  void poll(LongSupplier idleNanos) {
     delayedAcks.renew();
     isAsleep.set(true);
     long nanos = tasks.isEmpty() ? idleNanos.getAsLong() : 0;
@@ -115,8 +105,8 @@ final class EventLoop {
     } finally {
       isAsleep.set(false);
     }
-    polledAt = System.nanoTime();
-    while (timers.peek() instanceof Timer first && first.dueAt - polledAt < 0) {
+    long now = System.nanoTime();
+    while (timers.peek() instanceof Timer first && first.dueAt - now < 0) {
       tasks.add(timers.remove().task);
     }
   }

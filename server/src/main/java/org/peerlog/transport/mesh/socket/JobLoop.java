@@ -103,7 +103,7 @@ final class JobLoop {
     try {
       // A selector never sleeps on a thread that has been interrupted, as a job may have left it.
       Thread.interrupted();
-      events.poll(idleNanos, prefersBatches());
+      events.poll(idleNanos);
       events.runTasks();
       runJobs();
       // This writes what the jobs sent.
@@ -112,14 +112,6 @@ final class JobLoop {
       LOG.error("The sockets could not be served", e);
       LockSupport.parkNanos(STANDBY_PERIOD_NANOS);
     }
-  }
-
-  private boolean prefersBatches() {
-    boolean prefers = false;
-    for (JobRunner job : jobs) {
-      prefers |= job.prefersBatches();
-    }
-    return prefers && !isStandingBy;
   }
 
   private long idleNanos() {

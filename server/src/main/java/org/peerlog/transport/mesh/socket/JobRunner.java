@@ -61,10 +61,6 @@ final class JobRunner implements Jobs.Waker {
     return isBehind;
   }
 
-  boolean prefersBatches() {
-    return !isRunning && job.prefersBatches();
-  }
-
   /** Whether its last turn was long. */
   boolean wasSlow() {
     return wasSlow;
