@@ -22,7 +22,7 @@ import org.peerlog.engine.wire.SubgoalId;
  * counts each sealed batch as a message from its sender to its addressee.
  */
 final class BatchRelay {
-  /** The next round does not wait for the last one in so many. */
+  /** The next round does not wait for the last one in so many, unless the network is fast. */
   private static final int STRAGGLERS = 16;
 
   /** Nor for any that takes a quarter longer than the median node did, and this much more. */
@@ -133,7 +133,8 @@ final class BatchRelay {
 
   /** When the last round is over, whether or not there is anything for the next. */
   long roundEndsAt() {
-    boolean isReady = awaited.size() <= lastRoundNodes / STRAGGLERS || bytes > MOST_BYTES;
+    int stragglers = isFast ? 0 : lastRoundNodes / STRAGGLERS;
+    boolean isReady = awaited.size() <= stragglers || bytes > MOST_BYTES;
     return isReady ? Long.MIN_VALUE : givesUpAt;
   }
 

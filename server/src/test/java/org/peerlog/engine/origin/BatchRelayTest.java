@@ -46,8 +46,17 @@ class BatchRelayTest {
     sendRoundTo(32);
     for (int node = 0; node < 30; node++) {
       assertThat(relay.dueAt()).isNotEqualTo(AT_ONCE);
-      report(node, 1, 99);
+      report(node, 40, 99);
     }
+    assertThat(relay.dueAt()).isEqualTo(AT_ONCE);
+  }
+
+  @Test
+  void onAFastNetworkARoundWaitsForAll() {
+    sendRoundTo(32);
+    IntStream.range(0, 31).forEach(node -> report(node, 1, 99));
+    assertThat(relay.dueAt()).isEqualTo(40);
+    report(31, 2, 99);
     assertThat(relay.dueAt()).isEqualTo(AT_ONCE);
   }
 
