@@ -18,7 +18,6 @@ import org.peerlog.engine.origin.NodeHealth;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.table.Tags;
-import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Message.Fault.Cause;
@@ -69,7 +68,6 @@ final class Sites {
   private final TimerQueue timers;
   private final Accounts accounts;
   private final Workspace workspace;
-  private final BufferPool buffers = new BufferPool();
   private final Tags tags;
   private final SiteScheduler scheduler;
 
@@ -335,8 +333,7 @@ final class Sites {
         throw MemoryLimitException.nodeIsFull();
       }
       slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
-      slot.site =
-          new Site(context, workspace, buffers, tags, first, terms, slot.memory, host.randomLong());
+      slot.site = new Site(context, workspace, tags, first, terms, slot.memory, host.randomLong());
     } catch (MemoryLimitException e) {
       giveUp(slot, causeOf(e), origin.id());
     }

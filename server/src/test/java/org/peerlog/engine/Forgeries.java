@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.BatchWriter;
-import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.CriticalPath;
@@ -78,7 +77,7 @@ public final class Forgeries {
   }
 
   public byte[] batch(Consumer<Batch> entries) {
-    var writer = new BatchWriter(new BufferPool(), memory);
+    var writer = new BatchWriter(memory);
     entries.accept(writer);
     return writer.finish();
   }

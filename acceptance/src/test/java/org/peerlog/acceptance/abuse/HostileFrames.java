@@ -23,7 +23,6 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.path.Call;
 import org.peerlog.engine.path.HostileWalkFrames;
 import org.peerlog.engine.wire.BatchWriter;
-import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.Codec;
@@ -325,7 +324,7 @@ final class HostileFrames {
     CallHeader header =
         new CallHeaders(memory)
             .of(CallHeader.Kind.CALL, new Goal(relation, adornment, Evidence.NONE), address);
-    var batch = new BatchWriter(new BufferPool(), memory);
+    var batch = new BatchWriter(memory);
     int tag = 0;
     for (Row binding : bindings) {
       batch.call(header, origin.id(), callee.peer.id(), 2L * tag++, binding);

@@ -10,7 +10,6 @@ import java.util.Set;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchWriter;
-import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
@@ -28,7 +27,6 @@ public final class Outbox {
 
   private static final int ROW_OBJECT_BYTES = 48;
 
-  private final BufferPool buffers;
   private final MemoryAccount memory;
   private final int fullBytes;
   private final Runnable whenFull;
@@ -68,8 +66,7 @@ public final class Outbox {
   /**
    * @param whenFull is run whenever a batch, or the rows, have grown past {@code fullBytes}
    */
-  public Outbox(BufferPool buffers, MemoryAccount memory, int fullBytes, Runnable whenFull) {
-    this.buffers = buffers;
+  public Outbox(MemoryAccount memory, int fullBytes, Runnable whenFull) {
     this.memory = memory;
     this.fullBytes = fullBytes;
     this.whenFull = whenFull;
@@ -79,7 +76,7 @@ public final class Outbox {
   public Batch batchFor(int node, int peer, int level) {
     Draft draft = drafts.get(node);
     if (draft == null) {
-      draft = new Draft(node, peer, new BatchWriter(buffers, memory));
+      draft = new Draft(node, peer, new BatchWriter(memory));
       drafts.put(node, draft);
     }
     draft.level = Math.max(draft.level, level);

@@ -23,7 +23,6 @@ import org.peerlog.engine.path.SitePaths;
 import org.peerlog.engine.table.Agenda;
 import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.table.Tags;
-import org.peerlog.engine.wire.BufferPool;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
@@ -78,7 +77,6 @@ public final class Site {
   public Site(
       SiteContext context,
       Workspace workspace,
-      BufferPool buffers,
       Tags tags,
       Message.Opening first,
       Terms terms,
@@ -99,7 +97,7 @@ public final class Site {
     boolean mayRelay = terms.mayRelay() && directory.nodes().size() > limits.fewNodes();
     var evaluation = new QueryContext(directory, origin, terms.today(), limits, memory, workspace);
     agenda = new Agenda(workspace, memory);
-    outbox = new Outbox(buffers, memory, limits.batchBytes(), this::endSlice);
+    outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
     peers = new LocalPeers(context, directory, terms, evaluation, outbox);
     paths = new SitePaths(context.hints(), directory, memory, terms.today(), (int) id);
@@ -205,10 +203,6 @@ public final class Site {
     if (!workspace.spendInExpansion(fuel)) {
       agenda.spend(fuel);
     }
-  }
-
-  public long fuelSpent() {
-    return agenda.spent();
   }
 
   /** The peer to name if this site is late, too big or broken. */

@@ -32,20 +32,20 @@ public final class BatchWriter implements Batch {
   /** More than an entry takes, apart from its row and its header. */
   private static final int ENTRY_BYTES = 48;
 
+  /** The buffer holds this much before the query is charged for it. */
+  private static final int FIRST_BYTES = 256;
+
   /** The buffer doubles as it grows, and is then copied into a frame. */
   private static final long COPIES = 3;
 
   private final MemoryAccount memory;
-  private final BufferPool buffers;
-  private final ByteWriter out;
+  private final ByteWriter out = new ByteWriter(FIRST_BYTES);
   private final List<CallHeader> headers = new ArrayList<>(2);
-  private long reservedFor = BufferPool.FIRST_BYTES;
+  private long reservedFor = FIRST_BYTES;
   private long lastSite;
   private long lastTag;
 
-  public BatchWriter(BufferPool buffers, MemoryAccount memory) {
-    this.buffers = buffers;
-    this.out = buffers.take();
+  public BatchWriter(MemoryAccount memory) {
     this.memory = memory;
   }
 
@@ -99,10 +99,8 @@ public final class BatchWriter implements Batch {
 
   /** Returns the batch, and gives the writer's memory back. Nothing more may be written. */
   public byte[] finish() {
-    memory.release(COPIES * (reservedFor - BufferPool.FIRST_BYTES));
-    byte[] batch = out.toArray();
-    buffers.giveBack(out);
-    return batch;
+    memory.release(COPIES * (reservedFor - FIRST_BYTES));
+    return out.toArray();
   }
 
   private int numberOf(CallHeader header) {
