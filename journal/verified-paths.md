@@ -36,14 +36,14 @@ successor's id stands for that subgoal. That came from the successor's own prima
 Queries alone teach too slowly: in a model of full size, 7% of audits still met an unknown loop after ten minutes. So there is one mechanism with two triggers.
 
 - A **walk** follows all the tail calls below one subgoal, with no answers and no return address. It follows all, since on a loop that carries sub-assemblies a random walk falls off
-  at once. The mean walk makes about ten visits. It stops at a link.
+  at once. It stops at a link. Each call of its first subgoal beyond two halves the chance that it sets out.
 - A walk that is 12 hops deep becomes a **mapping**. A query that is 20 hops deep begins a walk, which needs only six more. In a mapping each subgoal that calls another peer becomes a link, and replies
   to its callers with what lies beyond it. So the paths grow backwards along the chain, and twice round a loop. The longest branch goes first, and a path of 12 links or fewer is not kept.
 - A link is **whole** if its path leads back to it or is full. Others may lack something, so they are [mapped again](#mapping-again).
 - Once a walk has brought a goal to a peer, that peer **sweeps** it: it begins walks from a random eighth of the keys that the goal's rules look up. A loop of 30 links is then
   missed with a chance of under 2%, before counting the walks that enter it from above. A consortium whose queries never go deep never walks.
 
-All of it runs only while the worker has no query to run. The links and the list of finished sweeps are saved in `data/paths`.
+All of it runs only while the worker has no query to run, and its frames are [paced](#pacing-the-learning). The links and the list of finished sweeps are saved in `data/paths`.
 
 ## The first version, measured
 
@@ -120,7 +120,7 @@ tools/test-java -Xmx11g -Dseed=202 -Dfacts=200000000 -DmanyLoops=true -Dstream=2
   100 10,40,0,0,200,50 rest 100,40,0,0,200,2000 100,40,0,0,200,2000
 ```
 
-That asks 50 audits, waits until the learning is over, and then measures 2,000 audits twice. It takes about 20 minutes. **It shows the miss:** the old code had a p99 of 1,842 ms and then 1,440, with 13.4% and then 6.1% of the frames for learning.
+That asks 50 audits, waits until the learning is over, and then measures 2,000 audits twice. It takes about 20 minutes and 11 GB. **It shows the miss:** the old code had a p99 of 1,842 ms and then 1,440, with 13.4% and then 6.1% of the frames for learning.
 The 100 machines had 1,506 ms and 7.5%. For the main job at 20 million facts the model gives 695 ms, where the machines had 846 at 200 million. So expect real machines to add about 150 ms.
 
 We looked at the rounds of the slowest 2% of those audits, and compared the links on their loops with the graph. Of the 80, 53 met a loop in which some parts were no links, 10 one that lacked a successor, and 2 one with a short path. None met an unknown loop.
@@ -135,8 +135,8 @@ The other 15 were whole by the end of the run, when we looked. The count of succ
 | | |
 |---|---|
 | Mappings go first | They have their own queue, and walks may fill only half of the room |
-| Two retries | If a walk's mapping does not find its chain whole, it is repeated after 15 s, and 45 s after that. It keeps what it has heard, and no longer waits for a callee that did not reply |
-| Use maps again | A walk that meets a link which is not whole maps it again with a chance of a half, and a check with a sixteenth. Each mapping halves those, so a chain that truly ends costs little. A check of a whole link has one chance in 65,536, or one in 16 if it no longer calls a successor |
+| Two retries | If a walk's mapping does not find its chain whole, it is repeated twice, now at intervals of 40 s. It keeps what it has heard, and no longer waits for a callee that did not reply |
+| Use maps again | A check of a link which is not whole maps it again with a chance of a sixteenth. Until [later](#what-still-pays), so did half of the walks that met it. Each mapping halves the chance, so a chain that truly ends costs little. A check of a whole link has one chance in 65,536, or one in 16 if it no longer calls a successor |
 | A broken loop keeps its path | Only a second mapping that finds it broken replaces it |
 | Ids outlive `data/paths` | Their secret comes from the node's key. A site that is checked for a link which it lacks has the query's next calls to that peer mapped. So a lost loop is slow for the queries that first meet it |
 | Sub-assemblies are links | They are started with their loop, which saves up to two rounds. That removed the count of hops below each subgoal |
@@ -163,8 +163,6 @@ With `-Dvisit=1000`, which overloads the hubs as they learn:
 
 The second row also let finished sub-assemblies make room first, which we later removed.
 
-FINAL
-
 ### Wrong guesses, and what is left
 
 - **We expected repair by queries to be enough.** It changed nothing for p99: a large audit meets fifty loops, some for the first time, so nearly all must be right before any query comes.
@@ -174,3 +172,67 @@ FINAL
 - The first 12 hops of a chain that is no loop never become links.
 - Ids still do not expire. Each successor could give its callers a key, and a start could need a ticket that is made from that key and the attempt's id. That changes every message about paths, and we did not build it.
 - This added about 90 lines to the server, where the aim was none.
+
+## Pacing the learning
+
+### What 100 machines showed
+
+With the code above (6d3b037, seed 606, thousands of loops, 200 million facts, 40 ms), **both goals were still missed.** Six and a half minutes after the first audit, at 140 audits a second, p99 was 1,446 ms, and 1,835 on the lossy network.
+Learning was still 10.5% of the frames. Worse, it kept the one-core machines 65 to 80% busy for three minutes at 80 audits a second, and audits were refused. In seven minutes it sent 22.5 million frames, as many as the audits, for 36 million visits.
+
+| rows in the answer | audits | p50 / p90, ms | over 1 s |
+|---|---|---|---|
+| under 5,000 | 4,584 | under 520 / 700 | 28 |
+| 5,000 to 20,000 | 839 | 703 / 962 | 70 |
+| 20,000 to 50,000 | 148 | 878 / 1,320 | 46 |
+| more | 72 | over 1,200 / 1,800 | 57 |
+
+An audit meets about one loop for each 2,000 rows, so those counts fit gaps in 1 to 2% of the loops that are met. The last row is 1.3% of the audits, and we do not know how much of its time is for its rows.
+The walks that were still beginning were as many as six nodes make, and we take those to be the largest suppliers. The model leaves similar gaps with `-Dvisit=1000`, which overloads those nodes so that they drop steps. So we tuned on that, with seed 202 and 20 million facts.
+
+### What we changed
+
+- **Frames leave at a steady pace,** one at a time, to the node that has waited longest: 200 a second for mappings, and 25 for walks. A lone mapping is as quick as before, and many share frames. With over 100 nodes waiting the pace rises, so that a mapping's step waits about half a second at most.
+- A mapping can therefore take most of a minute, so its timers are longer, and the number of candidates follows the node's memory.
+- A walk is less likely to set out into a wide tree, and a worker that is over 35% busy begins a fifth as many.
+- A link's copy for the replica no longer waits among the walks, which are dropped first.
+
+This is the pace for mappings, while learning under load with `-Dvisit=300 -Dframe=100`. Each row is one run, and the retries of the last two were slower than they are now.
+
+| frames a second at a node | learning's frames a second, in the first 22 s | in all | p99 from 23 to 54 s | p99 once learnt, ms |
+|---|---|---|---|---|
+| no limit; all drafts leave every 10 ms | 36,000 | 1.24 million | 1,217 | 845 |
+| 500 | 20,000 | 1.04 million | 1,207 | 827 |
+| **200** | 13,000 | 0.82 million | 1,580 | 834 |
+| 100 | 10,000 | 0.71 million | 2,444 | 813 |
+
+So a lower pace costs less and learns later. The saving should be larger at full size, where the queues stay full for ten times as long.
+
+| a walk sets out if its first subgoal has | visits | links |
+|---|---|---|
+| at most 6 calls, as before | 2.46 million | 421,886 |
+| at most 2 | 1.28 million | 421,388 |
+| 1 | 0.89 million | 379,216; it misses the guard's braid |
+
+Two calls would be best for this graph, but would never find a loop whose parts all have three. So each call beyond two halves the chance, which with overloaded hubs makes 2.01 million visits, where the old rule made 2.81 and a limit of two 1.68.
+
+With those hubs, all the changes together took p99 from 903 to 790 ms, and learning from 4.3% to 2.4% of the frames. The links went from 415,147 to 420,978, of about 422,000.
+
+### What still pays
+
+We took out one mechanism at a time, before the pacing. These are the first 2,000 audits after the learning, on seed 202.
+
+| without | p99, ms | frames for learning | |
+|---|---|---|---|
+| nothing | 764 | 1.5% | |
+| mapping again when a walk meets a link | 775 | 1.3% | Removed. With overloaded hubs it gave 870 against 903 |
+| keeping a broken loop's path | 1,089 | 1.4% | Kept |
+| mapping a partial link again when it is checked | 757 | 0.5% | Kept, since nothing else fills the gaps that two retries leave. This run has none |
+| the limit on a walk's first calls | | | Kept. Visits rose fivefold, and we stopped the run |
+
+Removing the first made `LongLoopIT` fail, and so uncovered a bug. A query's request to map one of its own node's peers was dropped, unless the query ran on the worker that learns. So a node with four workers lost three in four of them. Neither the model nor the simulation has more than one worker.
+
+Sending the steps with the queries' frames was rejected on paper: those run between origins and sites, and most pairs of nodes share few.
+
+### On new seeds
+

@@ -186,7 +186,7 @@ public final class Settings {
               0,
               1_000_000,
               "How many walks a second this node begins in idle time, until it has sampled its keys"
-                  + " for long chains. 0: none."));
+                  + " for long chains. A busy node begins a fifth as many. 0: none."));
 
   public static final Setting<List<String>> PATHS_OPT_OUT =
       add(
