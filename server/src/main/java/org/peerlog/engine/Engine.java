@@ -223,7 +223,7 @@ public final class Engine {
       case Message.Report report -> {
         Runnable apply =
             () -> toCoordinator(node, report, origin -> origin.receive(node, report, bytes));
-        if (node == context.node() || !sites.defer(report, bytes, apply)) {
+        if (node == context.node() || !sites.defer(node, report, bytes, apply)) {
           apply.run();
         }
       }

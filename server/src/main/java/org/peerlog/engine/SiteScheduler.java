@@ -62,18 +62,19 @@ final class SiteScheduler {
    *
    * @return false if the caller should apply this one now
    */
-  boolean defer(SiteSlot slot, int bytes, Runnable apply) {
+  boolean defer(SiteSlot slot, int sender, int bytes, Runnable apply) {
     if (!runQueue.isHeavy(slot, host.nowMillis())) {
       return false;
     }
     MemoryAccount memory = requireNonNull(slot.memory);
     long held = DECODED_EXPANSION * bytes;
     memory.reserve(held);
-    slot.reports.add(
+    Runnable release =
         () -> {
           memory.release(held);
           apply.run();
-        });
+        };
+    slot.reports.add(new SiteSlot.Deferred(sender, release));
     runQueue.add(slot, host.nowMillis());
     return true;
   }
@@ -89,8 +90,8 @@ final class SiteScheduler {
       return;
     }
     while (host.nowMillis() - now < REPORTS_MILLIS
-        && slot.reports.poll() instanceof Runnable report) {
-      report.run();
+        && slot.reports.poll() instanceof SiteSlot.Deferred report) {
+      report.apply().run();
     }
     // A site that was sent only a duplicate has no work, and its report could outlive the query.
     if (slot.site instanceof Site site && site.hasWork() && !slot.isHeldBack) {

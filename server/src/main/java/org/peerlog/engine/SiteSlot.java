@@ -77,7 +77,9 @@ final class SiteSlot {
   RunQueue.@Nullable Lane lane;
 
   /** At the origin: each applies a report, and waits for the site's turn. */
-  final Queue<Runnable> reports = new ArrayDeque<>(0);
+  final Queue<Deferred> reports = new ArrayDeque<>(0);
+
+  record Deferred(int sender, Runnable apply) {}
 
   SiteSlot(long query, long attempt, int originNode, Asker asker, long deadline) {
     this.query = query;

@@ -252,14 +252,15 @@ final class Sites {
   }
 
   /** See {@link SiteScheduler#defer}. False if the caller should apply the report now. */
-  boolean defer(Message.Report report, int bytes, Runnable apply) {
+  boolean defer(int sender, Message.Report report, int bytes, Runnable apply) {
     if (!(find(context.node(), report) instanceof SiteSlot slot && slot.site != null)) {
       return false;
     }
     try {
-      return scheduler.defer(slot, bytes, apply);
+      return scheduler.defer(slot, sender, bytes, apply);
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
+      sink.send(sender, new Message.Finish(slot.query, slot.attempt));
       return true;
     }
   }
@@ -372,7 +373,13 @@ final class Sites {
     close(slot);
   }
 
+  /** The coordinator may not know of a node whose report is still waiting, so it is told here. */
   private void close(SiteSlot slot) {
+    var finish = new Message.Finish(slot.query, slot.attempt);
+    slot.reports.stream()
+        .map(SiteSlot.Deferred::sender)
+        .distinct()
+        .forEach(node -> sink.send(node, finish));
     slot.closeSite();
     scheduler.closed(slot);
   }
