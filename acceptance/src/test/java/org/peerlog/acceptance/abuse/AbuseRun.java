@@ -84,6 +84,7 @@ record AbuseRun(
       for (Future<?> attacker : running) {
         attacker.get();
       }
+      Files.write(scratch.resolve("timeline.txt"), findings.timeline());
       for (int i = 0; i < cluster.nodes().size() - 1; i++) {
         inspect(cluster.node(i), description.nodes().get(i), findings);
       }

@@ -101,6 +101,10 @@ final class Attacker {
             : attacks.size(2, Math.clamp(MOST_VOLLEY_BYTES / (request.body().length + 1), 2, 64));
     Cluster.Node node =
         request.needsOwner() || random.nextBoolean() ? peer.primary() : peer.replica();
+    findings.note(
+        "volley of %s: %d times %s to %s".formatted(kind, copies, manner, node.name())
+            + ", "
+            + request);
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int i = 0; i < copies; i++) {
         String token =
@@ -151,7 +155,9 @@ final class Attacker {
     String status = new String(in.readNBytes("HTTP/1.1 200".length()), ISO_8859_1);
     var buffer = new byte[256 << 10];
     String tail = "";
+    long bytes = 0;
     for (int count; (count = in.read(buffer)) >= 0; ) {
+      bytes += count;
       int kept = Math.min(count, TAIL_BYTES);
       tail =
           tail.substring(Math.max(0, tail.length() + kept - TAIL_BYTES))
@@ -175,7 +181,8 @@ final class Attacker {
       findings.fault("%s: %s got %s: %s".formatted(kind, request.line(), code, tail));
     }
     if (request.deadline() != null) {
-      findings.overran(kind, Duration.ofNanos(System.nanoTime() - start).minus(request.deadline()));
+      Duration overrun = Duration.ofNanos(System.nanoTime() - start).minus(request.deadline());
+      findings.overran(kind, overrun, "%s with %d bytes".formatted(code, bytes));
     }
   }
 

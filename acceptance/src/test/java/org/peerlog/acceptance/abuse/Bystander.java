@@ -57,10 +57,12 @@ final class Bystander {
         TimeUnit.NANOSECONDS.sleep(due - System.nanoTime());
         threads.execute(
             () -> {
-              audit(auditors.get(number % auditors.size()), findings);
+              int client = number % auditors.size();
+              audit(auditors.get(client), findings);
               Duration taken = Duration.ofNanos(System.nanoTime() - due);
               times.add(taken);
               findings.audited(taken);
+              findings.note("audit by client %d took %d ms".formatted(client, taken.toMillis()));
               if (number % AUDITS_PER_WRITE == 0) {
                 write(number, findings);
               }

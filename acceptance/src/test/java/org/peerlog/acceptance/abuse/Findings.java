@@ -1,6 +1,7 @@
 package org.peerlog.acceptance.abuse;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +16,27 @@ final class Findings {
   private final Map<String, List<Duration>> auditsDuring = new TreeMap<>();
   private final List<String> underWay = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
+  private final List<String> timeline = new ArrayList<>();
   private int faultCount;
 
   synchronized void began(String kind) {
     underWay.add(kind);
+    note("began " + kind);
   }
 
   synchronized void ended(String kind) {
     underWay.remove(kind);
+    note("ended " + kind);
+  }
+
+  /** For the timeline alone. */
+  synchronized void note(String event) {
+    timeline.add(Instant.now() + " " + event);
+  }
+
+  /** What happened when, to be set beside the nodes' own logs. */
+  synchronized List<String> timeline() {
+    return List.copyOf(timeline);
   }
 
   /** An audit by the well-behaved client has just ended. */
@@ -35,13 +49,17 @@ final class Findings {
   }
 
   /** A reply ended so long after its deadline. */
-  synchronized void overran(String kind, Duration time) {
+  synchronized void overran(String kind, Duration time, String reply) {
+    if (time.compareTo(Duration.ofSeconds(1)) > 0) {
+      note("late by %d ms: %s, %s".formatted(time.toMillis(), kind, reply));
+    }
     if (time.compareTo(overruns.getOrDefault(kind, Duration.ofSeconds(1))) > 0) {
       overruns.put(kind, time);
     }
   }
 
   synchronized void fault(String what) {
+    note("FAULT " + what);
     if (++faultCount <= MOST_FAULTS) {
       faults.add("%s (during %s)".formatted(what, underWay));
     }

@@ -64,6 +64,7 @@ final class HostileNode implements AutoCloseable {
       String kind = left.remove(random.nextInt(left.size()));
       HostileFrames.Volley volley = frames.volley(kind);
       findings.began(kind);
+      findings.note("volley of %s to node %d".formatted(kind, volley.node()));
       readsFrom = random.nextInt(4) == 0 ? Instant.now().plus(VOLLEY) : Instant.MIN;
       findings.count(kind, send(volley, VOLLEY) ? "taken" : "link dropped");
       findings.ended(kind);

@@ -23,6 +23,13 @@ record Request(String line, boolean needsOwner, byte[] body, @Nullable Duration 
     return new Request(line, false, fields.toString().getBytes(StandardCharsets.UTF_8), deadline);
   }
 
+  @Override
+  public String toString() {
+    String start = new String(body, 0, Math.min(body.length, 120), StandardCharsets.UTF_8);
+    return "%s with %d bytes and the deadline %s: %s"
+        .formatted(line, body.length, deadline, start.replace('\n', ' '));
+  }
+
   static ObjectNode fields() {
     return JsonNodeFactory.instance.objectNode();
   }
