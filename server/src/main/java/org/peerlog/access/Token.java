@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Tokens;
 
@@ -19,11 +20,12 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
   private static final int SECRET_BYTES = 32;
   private static final int ID_DIGITS = 12;
 
   public Token {
-    if (!sha256.matches("[0-9a-f]{64}")) {
+    if (!HASH.matcher(sha256).matches()) {
       throw new IllegalArgumentException("sha256 must be 64 hexadecimal digits");
     }
   }

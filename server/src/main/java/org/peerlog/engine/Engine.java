@@ -55,6 +55,7 @@ public final class Engine {
   private final TimerQueue timers = new TimerQueue();
   private final SharedRounds rounds = new SharedRounds();
   private final TimerQueue.Timer roundsTimer = timers.newTimer(this::releaseRounds);
+  private final FrameAllowance frameAllowance = new FrameAllowance();
   private final Codec codec = new Codec();
   private final Long2ObjectMap<OwnQuery> ownQueries = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -103,13 +104,25 @@ public final class Engine {
    * @throws MalformedException if the frame is; nothing has changed then
    */
   public void receive(int node, byte[] frame) {
-    long began = host.nowMillis();
-    Message message = Codec.decode(frame);
-    dispatch(node, message, frame.length);
-    if (message instanceof Message.Opening) {
-      sites.countWork(message.attempt(), host.nowMillis() - began);
+    long began = host.workMillis();
+    boolean isAwaited = false;
+    try {
+      Message message = Codec.decode(frame);
+      isAwaited = ownQueries.containsKey(message.query()) && message instanceof Message.Report;
+      dispatch(node, message, frame.length);
+      if (message instanceof Message.Opening) {
+        sites.countWork(message.attempt(), host.workMillis() - began);
+      }
+    } finally {
+      // The query's asker pays for a report, which may well be most of this worker's work.
+      frameAllowance.charge(node, isAwaited ? 0 : host.workMillis() - began, host.nowMillis());
     }
     drainLoopback();
+  }
+
+  /** Whether that node's frames should wait, since they have had their {@link FrameAllowance}. */
+  public boolean isFlooding(int node) {
+    return frameAllowance.isSpent(node, host.isBackingOff(), host.nowMillis());
   }
 
   /** See {@link Links.Listener#lost}. */
@@ -277,11 +290,11 @@ public final class Engine {
     if (!(ownQueries.get(query) instanceof OwnQuery own)) {
       return;
     }
-    long began = host.nowMillis();
+    long began = host.workMillis();
     long attempt = own.coordinator.attemptId();
     try {
       event.accept(own.coordinator);
-      sites.countWork(attempt, host.nowMillis() - began);
+      sites.countWork(attempt, host.workMillis() - began);
     } catch (MemoryLimitException e) {
       own.coordinator.shed(e);
     } catch (RuntimeException e) {

@@ -14,6 +14,16 @@ public interface EngineHost {
   /** Never goes back. Shared with no other node. */
   long nowMillis();
 
+  /** The clock by which work is charged. It stands still while the garbage collector pauses. */
+  default long workMillis() {
+    return nowMillis();
+  }
+
+  /** Whether heavy askers must wait. The host gives the engine a turn when that ends. */
+  default boolean isBackingOff() {
+    return false;
+  }
+
   /** No member can predict it, since ids and the key for tags are made from it. */
   long randomLong();
 

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -35,8 +36,13 @@ final class FrameIntake<T> {
   private final Queue<Arrival<T>> arrivals = new ConcurrentLinkedQueue<>();
   private final Int2ObjectLinkedOpenHashMap<Sender<T>> byNode = new Int2ObjectLinkedOpenHashMap<>();
   private final LongSupplier nanoClock;
+  private final IntPredicate mustWait;
 
-  FrameIntake(LongSupplier nanoClock) {
+  /**
+   * @param mustWait whether a node's events are passed over for now
+   */
+  FrameIntake(LongSupplier nanoClock, IntPredicate mustWait) {
+    this.mustWait = mustWait;
     this.nanoClock = nanoClock;
   }
 
@@ -44,8 +50,14 @@ final class FrameIntake<T> {
     arrivals.add(new Arrival<>(node, event));
   }
 
+  boolean hasWaiting() {
+    return !byNode.isEmpty();
+  }
+
+  /** Whether a round would take nothing. */
   boolean isEmpty() {
-    return byNode.isEmpty() && arrivals.isEmpty();
+    return arrivals.isEmpty()
+        && (byNode.isEmpty() || byNode.keySet().intStream().allMatch(mustWait));
   }
 
   /**
@@ -60,6 +72,10 @@ final class FrameIntake<T> {
     for (int nodes = byNode.size(); nodes > 0; nodes--) {
       int node = byNode.firstIntKey();
       Sender<T> sender = byNode.removeFirst();
+      if (mustWait.test(node)) {
+        byNode.put(node, sender);
+        continue;
+      }
       long allowed =
           Math.max(ROUND_NANOS, Math.min(lastRoundNanos, LITTLE_NANOS - sender.spentNanos));
       long start = nanoClock.getAsLong();

@@ -12,6 +12,7 @@ import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.memory.CollectorPauses;
 import org.peerlog.node.admission.Admissions;
 import org.peerlog.node.admission.LoadMonitor;
 import org.peerlog.transport.Jobs;
@@ -35,6 +36,9 @@ final class Worker implements EngineHost, Jobs.Job {
   /** The frames that all queries send to one node during a turn share one write. */
   private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** How soon it looks again at work that has been made to wait. */
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   /** A job must name some time for its next turn, even if it has nothing to do. */
   private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
 
@@ -47,11 +51,14 @@ final class Worker implements EngineHost, Jobs.Job {
   private final LoadMonitor monitor;
   private final Admissions admissions;
   private final @Nullable LongSupplier sites;
-  private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(System::nanoTime);
+  private final FrameIntake<Consumer<Engine>> events =
+      new FrameIntake<>(System::nanoTime, this::mustWait);
+  private final CollectorPauses pauses;
   private final Jobs.Waker waker;
   private volatile boolean running = true;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
   private long lastRoundNanos;
+  private boolean isBackingOff;
   private long nextTick = System.nanoTime();
 
   private volatile boolean isTicking;
@@ -74,6 +81,7 @@ final class Worker implements EngineHost, Jobs.Job {
     this.links = links;
     this.admissions = admissions;
     this.sites = sites;
+    this.pauses = context.memory().pauses();
     this.engine = new Engine(context, this);
     this.waker = jobs.add("query-" + number, this);
   }
@@ -136,6 +144,7 @@ final class Worker implements EngineHost, Jobs.Job {
     monitor.beginTurn(nowMillis());
     do {
       long began = now;
+      isBackingOff = pauses.backoffMillis(nowMillis()) > 0;
       events.takeRound(lastRoundNanos, this::guarded);
       now = System.nanoTime();
       long worksUntil = now + (now - began) / Engine.EVENT_TIME_PER_WORK;
@@ -161,9 +170,25 @@ final class Worker implements EngineHost, Jobs.Job {
     }
     isTicking = false; // Set first, so that a query that arrives during the check wakes us.
     isTicking = sites != null && admissions.hasQueries();
-    long sleep = sites != null && admissions.needsTicks() ? IDLE_TICK_NANOS : LONGEST_SLEEP_NANOS;
+    long idle = sites != null && admissions.needsTicks() ? IDLE_TICK_NANOS : LONGEST_SLEEP_NANOS;
     long wakesAt = TimeUnit.MILLISECONDS.toNanos(engine.wakesAt());
-    return Math.min(wakesAt, isTicking ? nextTick : now + sleep);
+    long sleep = isBackingOff() || events.hasWaiting() ? RETRY_NANOS : idle;
+    return Math.min(Math.min(wakesAt, now + sleep), isTicking ? nextTick : Long.MAX_VALUE);
+  }
+
+  private boolean mustWait(int node) {
+    return engine.isFlooding(node);
+  }
+
+  @Override
+  public boolean isBackingOff() {
+    return isBackingOff;
+  }
+
+  @Override
+  public long workMillis() {
+    long now = nowMillis();
+    return now - pauses.totalMillis(now);
   }
 
   private void guarded(Consumer<Engine> event) {
