@@ -41,6 +41,13 @@ class AnswerStreamTest {
           COMPLETE.stats(),
           Map.of());
 
+  private static final Verdict UNREACHABLE =
+      new Verdict(
+          List.of(new Missing("smelt", Missing.Reason.UNREACHABLE, "")),
+          Map.of(),
+          COMPLETE.stats(),
+          Map.of());
+
   private static final Value PADDING = Value.of("x".repeat(100));
 
   private Path folder;
@@ -315,6 +322,38 @@ class AnswerStreamTest {
   }
 
   @Test
+  void aDeadlineCountsTheTimeForWhichTheRequestLayUnread() throws Exception {
+    try (var api = new TestApi(folder, ROOMY);
+        Socket client = api.connect("")) {
+      var isSent = new CompletableFuture<Boolean>();
+      var isBlocked = new CompletableFuture<Boolean>();
+      api.onAdmit =
+          () -> {
+            isBlocked.complete(true);
+            isSent.join();
+          };
+      var _ = api.query(QUERY);
+      isBlocked.join();
+      client.getOutputStream().write(requestFor(api, QUERY).getBytes(UTF_8));
+      Thread.sleep(300);
+      isSent.complete(true);
+      var _ = api.asked();
+      assertThat(api.asked().question().waited()).isGreaterThan(Duration.ofMillis(250));
+    }
+  }
+
+  @Test
+  void theVerdictOfAnIncompleteAnswerDoesNotWaitBehindItsUnsentRows() throws Exception {
+    String answer = readLate(UNREACHABLE);
+    assertThat(answer).doesNotContain("[199999,").contains("unreachable", "not every row was sent");
+  }
+
+  @Test
+  void aCompleteAnswerIsNotCutShortForItsOwnClientsSlowness() throws Exception {
+    assertThat(readLate(COMPLETE)).contains("\"status\":\"complete\"");
+  }
+
+  @Test
   void aFutureVersionOfTheOriginIsGone() throws Exception {
     try (var api = new TestApi(folder, ROOMY)) {
       JsonNode verdict =
@@ -353,6 +392,23 @@ class AnswerStreamTest {
     } catch (Exception refused) {
       return false;
     }
+  }
+
+  /** The client begins to read a long answer only when its verdict is overdue. */
+  private String readLate(Verdict verdict) throws Exception {
+    try (var api = new TestApi(folder, ROOMY);
+        Socket client =
+            api.connect(requestFor(api, "{\"query\": \"?- e(N, T).\", \"deadline_ms\": 3000}"))) {
+      TestApi.Asked asked = api.asked();
+      produce(asked, 200_000);
+      asked.listener().verdict(verdict);
+      Thread.sleep(4000);
+      return new String(client.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static String requestFor(TestApi api, String body) {
+    return api.head("/query", "Content-Length: " + body.length()) + body;
   }
 
   private static void produce(TestApi.Asked asked, int rows) {

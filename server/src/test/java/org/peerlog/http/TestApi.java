@@ -69,6 +69,9 @@ final class TestApi implements AutoCloseable {
   volatile boolean isBusy;
   volatile boolean isOnProvisionalAdmission;
 
+  /** Runs on the event loop. */
+  volatile Runnable onAdmit = () -> {};
+
   private final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
   private final int port;
 
@@ -192,6 +195,7 @@ final class TestApi implements AutoCloseable {
   }
 
   private CompletionStage<Queries.Admission> admit(Question question) {
+    onAdmit.run();
     var cancelled = new AtomicBoolean();
     return CompletableFuture.completedFuture(
         isBusy

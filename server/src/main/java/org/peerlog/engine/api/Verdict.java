@@ -1,5 +1,6 @@
 package org.peerlog.engine.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -23,6 +24,16 @@ public record Verdict(
 
   public boolean isComplete() {
     return missing.isEmpty();
+  }
+
+  /** This verdict, for an answer whose origin had sent only so many of its rows by the deadline. */
+  public Verdict withUnsentRows(String origin, long rowsSent) {
+    List<Missing> more = new ArrayList<>(missing);
+    if (more.stream().noneMatch(each -> each.reason() == Missing.Reason.DEADLINE)) {
+      more.add(
+          new Missing(origin, Missing.Reason.DEADLINE, "not every row was sent by the deadline"));
+    }
+    return new Verdict(more, versions, stats.withRows(rowsSent), work, isOrdered);
   }
 
   /** Whether load ended the query. Such a verdict must reach the client as a refusal. */

@@ -6,6 +6,9 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.net.Inet6Address;
@@ -35,9 +38,13 @@ public final class Connections {
   /** Longer than common clients keep an idle connection, so that they are the ones to close it. */
   private static final Duration KEEP_ALIVE = Duration.ofMinutes(5);
 
+  /** The kernel's clock for sockets may be this coarse, and no deadline may end early. */
+  private static final long KERNEL_TICK_MILLIS = 10;
+
   private final HttpLimits limits;
   private final Counter dropped;
   private final Map<Channel, Client> open = new ConcurrentHashMap<>();
+  private final Map<EventLoop, BulkQueue> bulkQueues = new ConcurrentHashMap<>();
 
   /** How many connections each has. Guarded by this. */
   private final Shares shares = new Shares();
@@ -146,6 +153,22 @@ public final class Connections {
 
     Channel channel() {
       return channel;
+    }
+
+    /** Runs the step in its turn: see {@link BulkQueue}. Call it on the connection's event loop. */
+    void inTurn(Runnable step) {
+      bulkQueues.computeIfAbsent(channel.eventLoop(), BulkQueue::new).add(owner, step);
+    }
+
+    /** How long ago its latest bytes reached this machine, or 0 if the kernel does not say. */
+    long unreadMillis() {
+      try {
+        return channel instanceof EpollSocketChannel socket
+            ? Math.max(0, socket.tcpInfo().lastDataRecv() - KERNEL_TICK_MILLIS)
+            : 0;
+      } catch (ChannelException closed) {
+        return 0;
+      }
     }
 
     void began(Exchange exchange) {

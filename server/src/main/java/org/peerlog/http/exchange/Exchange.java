@@ -1,6 +1,8 @@
 package org.peerlog.http.exchange;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Context;
@@ -10,6 +12,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.ContextInternal;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +26,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.access.UnauthenticatedException;
 import org.peerlog.fairness.Asker;
+import org.peerlog.memory.CollectorPauses;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 
@@ -46,7 +50,7 @@ public final class Exchange {
   private final Connections.Client client;
   private final Resources resources;
   private final Context loop = requireNonNull(Vertx.currentContext());
-  private final long arrivalNanos = System.nanoTime();
+  private final long arrivalNanos;
   private final List<Runnable> cleanups = new ArrayList<>(0);
   private volatile Asker asker;
   private volatile MemoryAccount memory;
@@ -62,6 +66,8 @@ public final class Exchange {
     this.routing = routing;
     this.client = client;
     this.resources = resources;
+    // A deadline counts the time that a new or busy node took to get round to the socket.
+    this.arrivalNanos = System.nanoTime() - MILLISECONDS.toNanos(client.unreadMillis());
     this.asker = client.stranger();
     this.memory = openAccount(asker);
     client.began(this);
@@ -158,6 +164,11 @@ public final class Exchange {
     isBodyInvited = true;
   }
 
+  /** Runs one of many steps on the event loop, in its turn. See {@link BulkQueue}. */
+  public void inTurn(Runnable step) {
+    client.inTurn(() -> ((ContextInternal) loop).dispatch(step));
+  }
+
   /** Runs work that blocks or takes long, and comes back to the event loop with its result. */
   public <T> Future<T> inBackground(Callable<T> work) {
     var result = new CompletableFuture<T>();
@@ -190,6 +201,16 @@ public final class Exchange {
             throw whyInterrupted();
           }
         });
+  }
+
+  /** For bulk work in the background, between its steps. See {@link CollectorPauses}. */
+  public void backOff() {
+    try {
+      long now = NANOSECONDS.toMillis(System.nanoTime());
+      MILLISECONDS.sleep(resources.memory().pauses().backoffMillis(now));
+    } catch (InterruptedException _) {
+      throw whyInterrupted();
+    }
   }
 
   /** Runs work that spends {@link Fuel}, in turns with other such work. See {@link Computation}. */

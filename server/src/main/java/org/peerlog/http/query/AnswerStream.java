@@ -6,7 +6,6 @@ import io.netty.buffer.Unpooled;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -14,7 +13,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
@@ -47,10 +45,10 @@ final class AnswerStream implements Queries.Client {
   private static final long LINGER_MILLIS = 30;
 
   /** How long after the deadline the engine has for its verdict, of the second that is promised. */
-  static final Duration GRACE = Duration.ofMillis(850);
+  static final Duration GRACE = Duration.ofMillis(700);
 
-  /** After so many parts, an answer lets all other connections have a turn before each. */
-  private static final int PARTS_IN_A_ROW = 4;
+  /** After so many parts, an answer waits for its turn on the event loop before each. */
+  private static final int PARTS_AT_ONCE = 4;
 
   private static final long NO_TIMER = -1;
 
@@ -91,8 +89,10 @@ final class AnswerStream implements Queries.Client {
   // Confined to the event loop.
   private final HttpServerResponse response;
   private final Vertx vertx;
-  private long engineTimer = NO_TIMER;
+  private long deadlineTimer = NO_TIMER;
   private long clientTimer = NO_TIMER;
+  private long blockedAtNanos;
+  private long blockedNanos;
   private long rowsSent;
   private long partsSent;
 
@@ -135,11 +135,10 @@ final class AnswerStream implements Queries.Client {
 
   /** Call it on the event loop. */
   void start() {
-    Duration left = deadline.plus(GRACE).minus(call.exchange().sinceArrival());
-    engineTimer = vertx.setTimer(Math.max(1, left.toMillis()), _ -> engineIsLate());
+    watchDeadline(deadline.plus(GRACE).minus(call.exchange().sinceArrival()));
     call.exchange().onInterrupt(this::interrupted);
     if (hearsEngine()) {
-      response.drainHandler(_ -> sendSoon());
+      response.drainHandler(_ -> clientHasRead());
       query.start(this);
     }
   }
@@ -239,16 +238,18 @@ final class AnswerStream implements Queries.Client {
 
   /** Writes as much as the client has room for. */
   private void send() {
-    while (sendPart()) {
-      if (++partsSent >= PARTS_IN_A_ROW) {
-        // Netty would run plain tasks for a whole second before it looked at its sockets again.
-        var _ =
-            ((ContextInternal) call.exchange().loop())
-                .nettyEventLoop()
-                .schedule(() -> onLoop(this::send), 0, TimeUnit.NANOSECONDS);
+    while (partsSent < PARTS_AT_ONCE) {
+      if (!sendPart()) {
         return;
       }
     }
+    call.exchange()
+        .inTurn(
+            () -> {
+              if (sendPart()) {
+                send();
+              }
+            });
   }
 
   /** Returns whether there is more, for which the caller must come back. */
@@ -273,8 +274,6 @@ final class AnswerStream implements Queries.Client {
       waiting = hasMore ? waiting : null;
       last = hasMore ? null : verdict;
     }
-    vertx.cancelTimer(clientTimer);
-    clientTimer = NO_TIMER;
     write(rows, peers, last);
     return hasMore;
   }
@@ -284,6 +283,7 @@ final class AnswerStream implements Queries.Client {
       format.begin(response, last != null);
     }
     rowsSent += rows.size();
+    partsSent += rows.isEmpty() ? 0 : 1;
     Buffer part = wrap(format.part(rows, peers, last));
     if (last != null) {
       end();
@@ -294,8 +294,16 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
+  private void clientHasRead() {
+    blockedNanos += clientTimer == NO_TIMER ? 0 : System.nanoTime() - blockedAtNanos;
+    vertx.cancelTimer(clientTimer);
+    clientTimer = NO_TIMER;
+    sendSoon();
+  }
+
   private void awaitClient() {
     if (clientTimer == NO_TIMER) {
+      blockedAtNanos = System.nanoTime();
       clientTimer =
           vertx.setTimer(
               shared.patience().toMillis(),
@@ -303,7 +311,11 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  private synchronized void engineIsLate() {
+  private void watchDeadline(Duration left) {
+    deadlineTimer = vertx.setTimer(Math.max(1, left.toMillis()), _ -> overdue());
+  }
+
+  private synchronized void overdue() {
     if (state == State.HELD) {
       stopThen(() -> refuse(Refusal.busy(Queries.Busy.FOR_A_SECOND.retryAfter())));
     } else if (state == State.STREAMING) {
@@ -311,6 +323,15 @@ final class AnswerStream implements Queries.Client {
           () ->
               abandon(
                   Missing.Reason.DEADLINE, "the origin was too busy to sum up by the deadline"));
+    } else if (state == State.DRAINING && format.hasVerdict() && verdict instanceof Verdict due) {
+      // A complete answer is not cut short for the time that its own client has taken to read it.
+      Duration excused = due.isComplete() ? Duration.ofNanos(blockedNanos) : Duration.ZERO;
+      Duration left = deadline.plus(GRACE).plus(excused).minus(call.exchange().sinceArrival());
+      if (left.isPositive() || (due.isComplete() && clientTimer != NO_TIMER)) {
+        watchDeadline(left.isPositive() ? left : Duration.ofMillis(LINGER_MILLIS));
+      } else if (unsent.hasFullBlock()) {
+        stopThen(() -> cutShort(due.withUnsentRows(call.peer().name().toString(), rowsSent)));
+      }
     }
   }
 
@@ -381,7 +402,7 @@ final class AnswerStream implements Queries.Client {
       state = State.ENDED;
       isRunning = verdict == null;
     }
-    vertx.cancelTimer(engineTimer);
+    vertx.cancelTimer(deadlineTimer);
     vertx.cancelTimer(clientTimer);
     if (isRunning) {
       query.cancel();

@@ -58,6 +58,30 @@ class TakingTurnsTest {
   }
 
   @Test
+  void anEventLoopsOtherTasksAndAnotherMembersStepPassAThousandLongSteps() {
+    var channel = new EmbeddedChannel();
+    var loop = channel.eventLoop();
+    var queue = new BulkQueue(loop);
+    List<String> order = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      queue.add(
+          new Asker(1, "flood " + i % 3),
+          () -> {
+            for (long start = System.nanoTime(); System.nanoTime() - start < 600_000; ) {
+              Thread.onSpinWait();
+            }
+            order.add("flood");
+            loop.execute(() -> order.add("task"));
+          });
+    }
+    queue.add(new Asker(2, "modest"), () -> order.add("modest"));
+    while (order.size() < 5) {
+      channel.runPendingTasks();
+    }
+    assertThat(order).startsWith("flood", "task", "modest");
+  }
+
+  @Test
   void aFloodOfHandshakesIsPacedAndDelaysOnlyItsOwnAddress() throws Exception {
     var connections =
         new Connections(
