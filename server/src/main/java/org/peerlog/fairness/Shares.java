@@ -66,8 +66,19 @@ public final class Shares {
         .orElse(null);
   }
 
-  long ofLargestToken(int id) {
-    return members.get(id) instanceof Member member ? member.bySize.last().amount : 0;
+  /** What the member's largest token has, and with it the next few that have at least so much. */
+  long ofLargestTokens(int id, int mostTokens, long leastAmount) {
+    long sum = 0;
+    if (members.get(id) instanceof Member member) {
+      Share next = member.bySize.last();
+      for (int i = 0;
+          i < mostTokens && next != null && (i == 0 || next.amount >= leastAmount);
+          i++) {
+        sum += next.amount;
+        next = member.bySize.lower(next);
+      }
+    }
+    return sum;
   }
 
   int tokensOf(int id) {

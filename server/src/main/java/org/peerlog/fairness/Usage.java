@@ -9,6 +9,8 @@ package org.peerlog.fairness;
 public final class Usage {
   static final int MOST_TOKENS = 256;
 
+  private static final int FEW_TOKENS = 3;
+
   private final Shares shares = new Shares();
   private final long halfLifeMillis;
   private long halvedAt;
@@ -32,14 +34,19 @@ public final class Usage {
   }
 
   /**
-   * Whether this token has used that much, or its member's tokens have, leaving out the largest. So
-   * one busy token does not make its neighbours heavy, and new names do not make a member light.
+   * Whether this token has used that much, or its member's tokens have, leaving out the largest. A
+   * token that has used under half as much may also leave out a few that have used more. So a few
+   * busy tokens do not make their neighbours heavy, and new names do not make a member light.
    */
   public boolean isHeavy(Asker asker, long threshold, long now) {
     long ofMember = ofMember(asker.member(), now);
-    return ofMember >= threshold
-        && (of(asker, now) >= threshold
-            || ofMember - shares.ofLargestToken(asker.member()) >= threshold);
+    if (ofMember < threshold) {
+      return false;
+    }
+    long own = of(asker, now);
+    int leftOut = own < threshold / 2 ? FEW_TOKENS : 1;
+    return own >= threshold
+        || ofMember - shares.ofLargestTokens(asker.member(), leftOut, threshold / 2) >= threshold;
   }
 
   private Asker listed(Asker asker) {

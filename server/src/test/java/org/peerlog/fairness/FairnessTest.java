@@ -25,6 +25,15 @@ class FairnessTest {
   }
 
   @Test
+  void norIsAModestNeighbourOfThreeBusyTokensButAFourthMakesItSo() {
+    usage.add(AMY, 100, 0);
+    IntStream.range(0, 3).forEach(name -> usage.add(madeUp(name), 1000, 0));
+    assertThat(usage.isHeavy(AMY, 300, 0)).isFalse();
+    usage.add(madeUp(3), 1000, 0);
+    assertThat(usage.isHeavy(AMY, 300, 0)).isTrue();
+  }
+
+  @Test
   void aNewNameForEachQueryDoesNotKeepAMemberLight() {
     long light = 0;
     for (int query = 0; query < 100; query++) {
