@@ -1,11 +1,14 @@
 package org.peerlog.engine;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Load;
+import org.peerlog.fairness.Asker;
 import org.peerlog.fairness.FairQueue;
 import org.peerlog.fairness.Usage;
 
@@ -26,6 +29,16 @@ import org.peerlog.fairness.Usage;
 final class RunQueue {
   private static final long HALF_LIFE_MILLIS = 1500;
 
+  /**
+   * A token that has several sites here is heavy after a tenth of the time that others need, at
+   * about the same share of the worker. Otherwise its volley would be in everyone's way for a
+   * second.
+   */
+  private static final int VOLLEY_SITES = 4;
+
+  private static final long VOLLEY_HALF_LIFE_MILLIS = 200;
+  private static final long VOLLEY_MILLIS = 60;
+
   /** A heavy asker's frames take about as long again, and that time is charged to no lane. */
   private static final int HEAVY_PRICE = 4;
 
@@ -34,6 +47,13 @@ final class RunQueue {
 
   /** A site is large once it has worked for this long. */
   private static final long LARGE_MILLIS = 20;
+
+  /**
+   * At first its work moves a large site back, so that one that is barely large passes a runaway.
+   */
+  private static final int SETBACK_PER_WORK = 8;
+
+  private static final long MOST_SETBACK_MILLIS = 1000;
 
   /**
    * A large site that has used this share of its time pays a fraction of its price. That lengthens
@@ -46,8 +66,10 @@ final class RunQueue {
   /** See {@link #keepsItsPlace}. */
   private static final long KEPT_MILLIS = 3000;
 
-  /** A lane that has had the worker to itself owes the others no more than this. */
-  private static final long MOST_DEBT_MILLIS = 200;
+  /**
+   * A light lane owes the others no more than this, since those who ran up the debt may be gone.
+   */
+  private static final long MOST_DEBT_MILLIS = 20;
 
   /** Among no more heavy tokens than this, the least served does not wait for long. */
   private static final int FEW_TOKENS = 8;
@@ -73,6 +95,8 @@ final class RunQueue {
   private final List<Lane> lanes = List.of(small, large, heavy);
 
   private final Usage usage = new Usage(HALF_LIFE_MILLIS);
+  private final Usage latestUsage = new Usage(VOLLEY_HALF_LIFE_MILLIS);
+  private final Map<Asker, Integer> openSites = new HashMap<>();
   private final PriorityQueue<SiteSlot> smallSites = new PriorityQueue<>(ORDER);
   private final PriorityQueue<SiteSlot> largeSites = new PriorityQueue<>(ORDER);
   private final FairQueue<SiteSlot> heavySites =
@@ -94,6 +118,8 @@ final class RunQueue {
   Backlog open(SiteSlot slot, long now) {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
     usage.add(slot.asker, small.size > FLOOD_SITES ? 1 : 0, now);
+    openSites.merge(slot.asker, 1, Integer::sum);
+    slot.isOpen = true;
     slot.openedAt = now;
     slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
     slot.backlog.arrive(now);
@@ -124,7 +150,10 @@ final class RunQueue {
   }
 
   boolean isHeavy(SiteSlot slot, long now) {
-    return usage.isHeavy(slot.asker, heavyMillis, now) && !keepsItsPlace(slot, now);
+    boolean isVolley =
+        latestUsage.of(slot.asker, now) >= VOLLEY_MILLIS
+            && openSites.getOrDefault(slot.asker, 0) >= VOLLEY_SITES;
+    return (isVolley || usage.isHeavy(slot.asker, heavyMillis, now)) && !keepsItsPlace(slot, now);
   }
 
   /**
@@ -150,6 +179,10 @@ final class RunQueue {
   /** A slot whose site has closed must not wait for a turn, since nobody pays for its memory. */
   void closed(SiteSlot slot, long now) {
     slot.leaveBacklog(false, now);
+    if (slot.isOpen) {
+      slot.isOpen = false;
+      openSites.computeIfPresent(slot.asker, (_, count) -> count > 1 ? count - 1 : null);
+    }
     // A sweep takes time for every slot, so it waits until many have closed.
     if (slot.isQueued && 2 * ++closedSlots > small.size + large.size + heavy.size) {
       closedSlots = 0;
@@ -173,6 +206,9 @@ final class RunQueue {
       heavySites.add(slot.asker, slot);
     } else {
       slot.lane = slot.workedMillis > LARGE_MILLIS ? large : small;
+      if (slot.lane == large) {
+        slot.dueAt += Math.min(SETBACK_PER_WORK * slot.workedMillis, MOST_SETBACK_MILLIS);
+      }
       (slot.lane == large ? largeSites : smallSites).add(slot);
     }
     slot.lane.size++;
@@ -189,6 +225,10 @@ final class RunQueue {
         heavyBacklog.arrive(now);
       }
     }
+    while (largeSites.peek() instanceof SiteSlot first && isHeavy(first, now)) {
+      large.size--;
+      enqueue(largeSites.remove(), now);
+    }
     Lane chosen = null;
     for (Lane lane : lanes) {
       chosen = lane.size > 0 && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
@@ -197,8 +237,8 @@ final class RunQueue {
       return null;
     }
     for (Lane lane : lanes) { // A lane saves nothing up while it is empty.
-      long most =
-          small.size == 0 ? chosen.charged + BEHIND_DISCOUNT * MOST_DEBT_MILLIS : Long.MAX_VALUE;
+      boolean mustRepay = lane != small && small.size > 0 && (lane == heavy || lane.size > 0);
+      long most = mustRepay ? Long.MAX_VALUE : chosen.charged + BEHIND_DISCOUNT * MOST_DEBT_MILLIS;
       lane.charged = Math.clamp(lane.charged, chosen.charged, most);
     }
     chosen.size--;
@@ -225,6 +265,7 @@ final class RunQueue {
     slot.add(new Load(0, millis));
     slot.workedMillis += millis;
     usage.add(slot.asker, millis, now);
+    latestUsage.add(slot.asker, millis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
     if (slot.lane != null && (slot.lane == heavy || millis < heavyMillis)) {
       boolean isBehind =
@@ -232,6 +273,10 @@ final class RunQueue {
               && now - slot.openedAt > BEHIND_SHARE * (slot.deadline - slot.openedAt);
       slot.lane.charged += (isBehind ? 1 : BEHIND_DISCOUNT * slot.lane.price) * millis;
     }
+  }
+
+  boolean hasLightWork() {
+    return small.size + large.size > 0;
   }
 
   boolean isEmpty() {

@@ -80,7 +80,7 @@ final class SiteScheduler {
   }
 
   boolean hasWork() {
-    return !runQueue.isEmpty();
+    return host.isBackingOff() ? runQueue.hasLightWork() : !runQueue.isEmpty();
   }
 
   /** Gives the next site its turn: the reports that have waited for it, and then one slice. */
@@ -95,9 +95,9 @@ final class SiteScheduler {
     }
     // A site that was sent only a duplicate has no work, and its report could outlive the query.
     if (slot.site instanceof Site site && site.hasWork() && !slot.isHeldBack) {
-      long began = host.nowMillis();
+      long began = host.workMillis();
       slice.accept(slot, site);
-      runQueue.countWork(slot, host.nowMillis() - began, began);
+      runQueue.countWork(slot, host.workMillis() - began, now);
       if (slot.site != null && site.hasWork()) {
         continueUnlessCongested(slot);
       }

@@ -54,6 +54,9 @@ final class SiteSlot {
   /** False while it has had only pins. */
   boolean hasHadWork;
 
+  /** Whether the {@link RunQueue} counts it among its asker's sites. */
+  boolean isOpen;
+
   boolean isQueued;
 
   /** Whether the origin has been told that this node is too busy for the query. */
