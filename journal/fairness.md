@@ -13,13 +13,13 @@ An `Asker` is a member and, within it, a token. Things are shared between member
 | kind | counted in | the rule | used for |
 |---|---|---|---|
 | what is held | `Shares` | when it runs out, the largest token of the largest member gives some back | memory, connections |
-| what is spent | `Usage`, which halves at intervals | the next turn goes to the least-served token of the least-served member (`FairQueue`) | workers, admission (where no usage is counted, so tokens take turns), planning, uploads, handshakes |
+| what is spent | `Usage`, which halves at intervals | the next turn goes to the least-served token of the least-served member (`FairQueue`) | workers, admission (where no usage is counted, so tokens take turns), planning, uploads, handshakes, long answers |
 
 We did not build start-time fair queueing, which is the usual choice. It needs no decay, but it remembers nothing of a token that has no work waiting, and the workers
 must know whether a token is heavy when its next query arrives.
 
 **Made-up names.** Other nodes have only a member's word for a token's name. So a token is heavy if it has used the threshold itself, or if its member's tokens have,
-leaving out the largest. One busy token then does not make its neighbours heavy, and new names buy a member one more threshold of time at the most. The price is that beside *two* busy
+leaving out the largest. One busy token then does not make its neighbours heavy, and new names buy a member one more threshold of time at the most. A token that has used under half the threshold may leave out three busy ones ([why](isolation.md)). The price is that beside *four* busy
 tokens of its own member, a modest one is heavy too. It then goes first among the heavy, since it is the least served. `Usage` keeps 256 names for a member, and counts the rest as one.
 
 An origin also limits how many queries each token runs at once. That [window](admission.md#the-control-now) divides nothing between tokens, and is only a bound on work whose cost is not yet known.

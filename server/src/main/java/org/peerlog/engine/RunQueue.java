@@ -25,19 +25,12 @@ import org.peerlog.fairness.Usage;
  *   <li>The sites of {@linkplain Usage#isHeavy heavy askers} have a quarter as much, however many
  *       they are, and share it as a {@link FairQueue} says.
  * </ul>
+ *
+ * <p>Until a token proves heavy, the work that its {@link TokenSites} have had moves each of them
+ * back in its lane, by at most a second.
  */
 final class RunQueue {
   private static final long HALF_LIFE_MILLIS = 1500;
-
-  /**
-   * A token that has several sites here is heavy after a tenth of the time that others need, at
-   * about the same share of the worker. Otherwise its volley would be in everyone's way for a
-   * second.
-   */
-  private static final int VOLLEY_SITES = 4;
-
-  private static final long VOLLEY_HALF_LIFE_MILLIS = 200;
-  private static final long VOLLEY_MILLIS = 60;
 
   /** A heavy asker's frames take about as long again, and that time is charged to no lane. */
   private static final int HEAVY_PRICE = 4;
@@ -45,12 +38,7 @@ final class RunQueue {
   /** Behind so many small sites, each new one costs its asker a millisecond at once. */
   private static final int FLOOD_SITES = 512;
 
-  /** A site is large once it has worked for this long. */
-  private static final long LARGE_MILLIS = 20;
-
-  /**
-   * At first its work moves a large site back, so that one that is barely large passes a runaway.
-   */
+  /** A light site counts as younger by this many times the work that its token's sites have had. */
   private static final int SETBACK_PER_WORK = 8;
 
   private static final long MOST_SETBACK_MILLIS = 1000;
@@ -95,8 +83,7 @@ final class RunQueue {
   private final List<Lane> lanes = List.of(small, large, heavy);
 
   private final Usage usage = new Usage(HALF_LIFE_MILLIS);
-  private final Usage latestUsage = new Usage(VOLLEY_HALF_LIFE_MILLIS);
-  private final Map<Asker, Integer> openSites = new HashMap<>();
+  private final Map<Asker, TokenSites> byToken = new HashMap<>();
   private final PriorityQueue<SiteSlot> smallSites = new PriorityQueue<>(ORDER);
   private final PriorityQueue<SiteSlot> largeSites = new PriorityQueue<>(ORDER);
   private final FairQueue<SiteSlot> heavySites =
@@ -118,8 +105,11 @@ final class RunQueue {
   Backlog open(SiteSlot slot, long now) {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
     usage.add(slot.asker, small.size > FLOOD_SITES ? 1 : 0, now);
-    openSites.merge(slot.asker, 1, Integer::sum);
-    slot.isOpen = true;
+    slot.token = byToken.computeIfAbsent(slot.asker, _ -> new TokenSites());
+    slot.token.add(slot);
+    if (slot.token.fills(small.size) && backlog.lastedMillis(now) > 0) {
+      chargeInAdvance(slot.asker, now);
+    }
     slot.openedAt = now;
     slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
     slot.backlog.arrive(now);
@@ -150,10 +140,12 @@ final class RunQueue {
   }
 
   boolean isHeavy(SiteSlot slot, long now) {
-    boolean isVolley =
-        latestUsage.of(slot.asker, now) >= VOLLEY_MILLIS
-            && openSites.getOrDefault(slot.asker, 0) >= VOLLEY_SITES;
-    return (isVolley || usage.isHeavy(slot.asker, heavyMillis, now)) && !keepsItsPlace(slot, now);
+    return usage.isHeavy(slot.asker, heavyMillis, now) && !keepsItsPlace(slot, now);
+  }
+
+  /** Enough to keep the token heavy for at least one half-life. */
+  private void chargeInAdvance(Asker asker, long now) {
+    usage.add(asker, 2 * heavyMillis - usage.of(asker, now), now);
   }
 
   /**
@@ -179,9 +171,12 @@ final class RunQueue {
   /** A slot whose site has closed must not wait for a turn, since nobody pays for its memory. */
   void closed(SiteSlot slot, long now) {
     slot.leaveBacklog(false, now);
-    if (slot.isOpen) {
-      slot.isOpen = false;
-      openSites.computeIfPresent(slot.asker, (_, count) -> count > 1 ? count - 1 : null);
+    if (slot.token instanceof TokenSites token) {
+      slot.token = null;
+      token.remove(slot);
+      if (token.isEmpty()) {
+        byToken.remove(slot.asker);
+      }
     }
     // A sweep takes time for every slot, so it waits until many have closed.
     if (slot.isQueued && 2 * ++closedSlots > small.size + large.size + heavy.size) {
@@ -199,39 +194,53 @@ final class RunQueue {
   private void enqueue(SiteSlot slot, long now) {
     slot.arrival = arrivals++;
     slot.dueAt = slot.openedAt;
+    slot.wasHeavyAt = slot.lane == heavy ? now : slot.wasHeavyAt;
     if (isHeavy(slot, now)) {
       // Work moves a site back, so that a token's large query lets its small ones pass.
-      slot.dueAt += Math.clamp(now + LARGE_MILLIS - slot.openedAt, 0, 2 * slot.workedMillis);
+      slot.dueAt +=
+          Math.clamp(now + SiteSlot.LARGE_MILLIS - slot.openedAt, 0, 2 * slot.workedMillis);
       slot.lane = heavy;
       heavySites.add(slot.asker, slot);
     } else {
-      slot.lane = slot.workedMillis > LARGE_MILLIS ? large : small;
-      if (slot.lane == large) {
-        slot.dueAt += Math.min(SETBACK_PER_WORK * slot.workedMillis, MOST_SETBACK_MILLIS);
-      }
+      slot.lane = slot.isLarge() ? large : small;
+      slot.dueAt = dueAt(slot);
       (slot.lane == large ? largeSites : smallSites).add(slot);
     }
     slot.lane.size++;
   }
 
-  @Nullable SiteSlot next(long now) {
+  /** A light site's place. One that has been heavy has lost the place that it first had. */
+  private long dueAt(SiteSlot slot) {
+    long worked = slot.token != null ? slot.token.workedMillis() : slot.workedMillis;
+    worked -= slot.lane == small ? slot.workedMillis : 0;
+    return Math.max(slot.openedAt, slot.wasHeavyAt)
+        + Math.min(SETBACK_PER_WORK * worked, MOST_SETBACK_MILLIS);
+  }
+
+  private boolean isMisplaced(SiteSlot slot, long now) {
+    return isHeavy(slot, now) || dueAt(slot) > slot.dueAt + SiteSlot.LARGE_MILLIS;
+  }
+
+  /** While the host is backing off, heavy askers get no turn. */
+  @Nullable SiteSlot next(boolean isBackingOff, long now) {
     // Many sites may have come before their asker's first ones showed it to be heavy.
-    while (smallSites.peek() instanceof SiteSlot first && isHeavy(first, now)) {
+    while (smallSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
       small.size--;
       enqueue(smallSites.remove(), now);
-      if (first.backlog == backlog) {
+      if (first.lane == heavy && first.backlog == backlog) {
         first.leaveBacklog(false, now);
         first.backlog = heavyBacklog;
         heavyBacklog.arrive(now);
       }
     }
-    while (largeSites.peek() instanceof SiteSlot first && isHeavy(first, now)) {
+    while (largeSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
       large.size--;
       enqueue(largeSites.remove(), now);
     }
     Lane chosen = null;
     for (Lane lane : lanes) {
-      chosen = lane.size > 0 && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
+      boolean isReady = lane.size > 0 && !(lane == heavy && isBackingOff);
+      chosen = isReady && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
     }
     if (chosen == null) {
       return null;
@@ -247,6 +256,7 @@ final class RunQueue {
     if (next != null) {
       countWait(next, now);
       next.leaveBacklog(true, now);
+      next.recount(() -> next.hasHadTurn = true);
       next.isQueued = false;
       turns++;
     }
@@ -263,9 +273,12 @@ final class RunQueue {
 
   void countWork(SiteSlot slot, long millis, long now) {
     slot.add(new Load(0, millis));
-    slot.workedMillis += millis;
+    boolean wasLarge = slot.isLarge();
+    slot.recount(() -> slot.workedMillis += millis);
+    if (!wasLarge && slot.isLarge() && slot.token != null && slot.token.hasManyLarge()) {
+      chargeInAdvance(slot.asker, now);
+    }
     usage.add(slot.asker, millis, now);
-    latestUsage.add(slot.asker, millis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
     if (slot.lane != null && (slot.lane == heavy || millis < heavyMillis)) {
       boolean isBehind =

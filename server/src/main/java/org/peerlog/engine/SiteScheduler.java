@@ -22,6 +22,9 @@ final class SiteScheduler {
   /** Links do not say when they have drained, so a site that is held back looks this often. */
   private static final long CONGESTION_RETRY_MILLIS = 10;
 
+  /** A site that has sent no more is not held back, since others have congested the link. */
+  private static final long FEW_BYTES = 128 << 10;
+
   /** What a waiting report is charged for each byte of its frame, since it is kept decoded. */
   private static final long DECODED_EXPANSION = 4;
 
@@ -86,7 +89,7 @@ final class SiteScheduler {
   /** Gives the next site its turn: the reports that have waited for it, and then one slice. */
   void work(BiConsumer<SiteSlot, Site> slice) {
     long now = host.nowMillis();
-    if (!(runQueue.next(now) instanceof SiteSlot slot)) {
+    if (!(runQueue.next(host.isBackingOff(), now) instanceof SiteSlot slot)) {
       return;
     }
     while (host.nowMillis() - now < REPORTS_MILLIS
@@ -155,7 +158,9 @@ final class SiteScheduler {
     if (slot.site == null) {
       return;
     }
-    slot.isHeldBack = slot.site.usedLinks().intStream().anyMatch(host.links()::isCongested);
+    slot.isHeldBack =
+        slot.site.bytesSent() > FEW_BYTES
+            && slot.site.usedLinks().intStream().anyMatch(host.links()::isCongested);
     if (slot.isHeldBack) {
       timers
           .newTimer(() -> continueUnlessCongested(slot))

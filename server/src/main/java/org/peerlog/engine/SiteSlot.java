@@ -15,6 +15,9 @@ import org.peerlog.memory.MemoryAccount;
  * fault that says why.
  */
 final class SiteSlot {
+  /** A site is large once it has worked for this long. */
+  static final long LARGE_MILLIS = 20;
+
   final long query;
   final long attempt;
   final int originNode;
@@ -27,6 +30,7 @@ final class SiteSlot {
   long askedAt;
 
   long openedAt;
+  long wasHeavyAt = Long.MIN_VALUE;
   long workedMillis;
 
   /** Where it is counted until its first turn. */
@@ -54,8 +58,10 @@ final class SiteSlot {
   /** False while it has had only pins. */
   boolean hasHadWork;
 
-  /** Whether the {@link RunQueue} counts it among its asker's sites. */
-  boolean isOpen;
+  /** Where it is counted among its token's sites, from its first work until it closes. */
+  @Nullable TokenSites token;
+
+  boolean hasHadTurn;
 
   boolean isQueued;
 
@@ -90,6 +96,21 @@ final class SiteSlot {
     this.originNode = originNode;
     this.asker = asker;
     this.deadline = deadline;
+  }
+
+  boolean isLarge() {
+    return workedMillis > LARGE_MILLIS;
+  }
+
+  /** Makes a change that its token's sums must follow. */
+  void recount(Runnable change) {
+    if (token instanceof TokenSites sums) {
+      sums.remove(this);
+      change.run();
+      sums.add(this);
+    } else {
+      change.run();
+    }
   }
 
   void add(Load step) {

@@ -144,6 +144,70 @@ class RunQueueTest {
     assertThat(next().query).isZero();
   }
 
+  @Test
+  void aNewcomerPassesAVolleyThatHasBegunToProveCostly() {
+    for (int query = 1; query <= 20; query++) {
+      open(query, new Asker(1, "volley"));
+    }
+    work(2, 15);
+    open(0, AUDITOR);
+    assertThat(List.of(next().query, next().query)).as("one from each lane").contains(0L);
+  }
+
+  @Test
+  void aTokenWithThreeLargeSitesIsHeavyAtOnce() {
+    SiteSlot first = open(1, AUDITOR);
+    queue.countWork(first, 25, now);
+    queue.countWork(open(2, AUDITOR), 25, now);
+    assertThat(queue.isHeavy(first, now)).isFalse();
+    queue.countWork(open(3, AUDITOR), 25, now);
+    assertThat(queue.isHeavy(first, now)).isTrue();
+  }
+
+  @Test
+  void aSiteThatIsBarelyLargePassesOneThatHasBeenHeavy() {
+    SiteSlot runaway = open(1, new Asker(1, "runaway"));
+    work(1, 500);
+    now += 2000;
+    work(1, 1);
+    assertThat(queue.isHeavy(runaway, now)).isFalse();
+    SiteSlot modest = open(0, AUDITOR);
+    work(1, 25);
+    assertThat(modest.lane).isSameAs(runaway.lane);
+    assertThat(next().query).isZero();
+  }
+
+  @Test
+  void aTokenThatGoesOnAddingToItsOwnQueueIsNotEveryonesBacklog() {
+    for (int query = 0; query < 400; query++) {
+      open(query, new Asker(1, "flood"));
+    }
+    serve(100);
+    assertThat(queue.backlogMillis(now)).isPositive();
+    open(400, new Asker(1, "flood"));
+    serve(1);
+    assertThat(queue.backlogMillis(now)).isZero();
+  }
+
+  @Test
+  void aHeavyAskerGetsNoTurnWhileTheHostBacksOff() {
+    open(1, AUDITOR);
+    work(1, 500);
+    assertThat(queue.hasLightWork()).isFalse();
+    assertThat(queue.next(/* isBackingOff= */ true, now)).isNull();
+    assertThat(next().query).isOne();
+  }
+
+  /** Each of those sites has more to do afterwards. */
+  private void work(int turns, long millisEach) {
+    for (int i = 0; i < turns; i++) {
+      SiteSlot slot = next();
+      queue.countWork(slot, millisEach, now);
+      now += millisEach;
+      queue.add(slot, now);
+    }
+  }
+
   /** At 10 ms each. */
   private void serve(int sites) {
     for (int i = 0; i < sites; i++) {
@@ -160,6 +224,6 @@ class RunQueueTest {
   }
 
   private SiteSlot next() {
-    return requireNonNull(queue.next(now));
+    return requireNonNull(queue.next(/* isBackingOff= */ false, now));
   }
 }

@@ -43,6 +43,7 @@ public final class Reporter {
 
   private int reports;
   private long messagesSent;
+  private long bytesSent;
   private boolean isInWideRound;
 
   /**
@@ -92,6 +93,10 @@ public final class Reporter {
     return usedLinks;
   }
 
+  public long bytesSent() {
+    return bytesSent;
+  }
+
   public void consume(int sender, long messageId) {
     consumed.add(Message.nameOf(sender, messageId));
   }
@@ -127,6 +132,7 @@ public final class Reporter {
       long id = siteId + messagesSent++;
       produced.add(new Message.Produced(id, draft.node, draft.level, draft.peer));
       byte[] batch = draft.batch.finish();
+      bytesSent += batch.length;
       if (draft.node == originNode) {
         forOrigin = batch;
       } else if (batch.length <= Math.min(relayBytesLeft, limits.sealedBatchBytes())

@@ -198,6 +198,11 @@ public final class Site {
     return reporter.usedLinks();
   }
 
+  /** In batches, also to the origin. */
+  public long bytesSent() {
+    return reporter.bytesSent();
+  }
+
   /** For work that was done on its behalf during a slice. */
   public void spendFuel(int fuel) {
     if (!workspace.spendInExpansion(fuel)) {

@@ -1,0 +1,50 @@
+package org.peerlog.engine;
+
+/**
+ * What one token's open sites at one worker come to. By its use of time alone, a token that sends a
+ * volley of costly queries would be in everyone's way for about a second. These sums show it
+ * sooner.
+ */
+final class TokenSites {
+  /** So many large sites, or so many that have had no turn, are a volley. */
+  private static final int VOLLEY_LARGE_SITES = 3;
+
+  private static final int VOLLEY_NEW_SITES = 32;
+
+  private long workedMillis;
+  private int open;
+  private int large;
+  private int awaitingFirstTurn;
+
+  void add(SiteSlot slot) {
+    count(slot, 1);
+  }
+
+  void remove(SiteSlot slot) {
+    count(slot, -1);
+  }
+
+  private void count(SiteSlot slot, int sign) {
+    open += sign;
+    workedMillis += sign * slot.workedMillis;
+    large += slot.isLarge() ? sign : 0;
+    awaitingFirstTurn += slot.hasHadTurn ? 0 : sign;
+  }
+
+  boolean isEmpty() {
+    return open == 0;
+  }
+
+  long workedMillis() {
+    return workedMillis;
+  }
+
+  boolean hasManyLarge() {
+    return large >= VOLLEY_LARGE_SITES;
+  }
+
+  /** Whether its new sites are many, and at least half of a queue of this length. */
+  boolean fills(int queued) {
+    return awaitingFirstTurn >= Math.max(VOLLEY_NEW_SITES, queued / 2);
+  }
+}
