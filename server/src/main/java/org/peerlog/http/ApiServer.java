@@ -14,6 +14,7 @@ import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.ServerSSLOptions;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
@@ -35,11 +36,14 @@ import org.peerlog.http.exchange.HandshakeQueue;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Resources;
 import org.peerlog.trust.Credentials;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The listening socket and its event loops. HTTP/1.1 only: a connection has one request at a time.
  */
 public final class ApiServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final long SWEEP_MILLIS = 250;
   private static final int ACCEPT_BACKLOG = 4096;
 
@@ -87,6 +91,7 @@ public final class ApiServer implements AutoCloseable {
    * @throws IOException if the port can't be had
    */
   public void listen(String host, int port, @Nullable Credentials credentials) throws IOException {
+    warmUp();
     var options =
         new HttpServerOptions().setHost(host).setPort(port).setHttp2ClearTextEnabled(false);
     options
@@ -143,6 +148,18 @@ public final class ApiServer implements AutoCloseable {
 
   List<ApiRoute> routes() {
     return routes.table();
+  }
+
+  private void warmUp() {
+    HttpServer server = vertx.createHttpServer().requestHandler(routes.router(vertx));
+    try {
+      join(server.listen(0, InetAddress.getLoopbackAddress().getHostAddress()));
+      WarmUp.run(server.actualPort());
+    } catch (IOException | CompletionException e) {
+      LOG.warn("The first requests may be slow, since a trial request failed: {}", e.toString());
+    } finally {
+      join(server.close());
+    }
   }
 
   private void accepted(Channel channel, Runnable start) {
