@@ -55,7 +55,6 @@ public final class Engine {
   private final TimerQueue timers = new TimerQueue();
   private final SharedRounds rounds = new SharedRounds();
   private final TimerQueue.Timer roundsTimer = timers.newTimer(this::releaseRounds);
-  private final FrameAllowance frameAllowance = new FrameAllowance();
   private final Codec codec = new Codec();
   private final Long2ObjectMap<OwnQuery> ownQueries = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -105,24 +104,12 @@ public final class Engine {
    */
   public void receive(int node, byte[] frame) {
     long began = host.workMillis();
-    boolean isAwaited = false;
-    try {
-      Message message = Codec.decode(frame);
-      isAwaited = ownQueries.containsKey(message.query()) && message instanceof Message.Report;
-      dispatch(node, message, frame.length);
-      if (message instanceof Message.Opening) {
-        sites.countWork(message.attempt(), host.workMillis() - began);
-      }
-    } finally {
-      // The query's asker pays for a report, which may well be most of this worker's work.
-      frameAllowance.charge(node, isAwaited ? 0 : host.workMillis() - began, host.nowMillis());
+    Message message = Codec.decode(frame);
+    dispatch(node, message, frame.length);
+    if (message instanceof Message.Opening) {
+      sites.countWork(message.attempt(), host.workMillis() - began);
     }
     drainLoopback();
-  }
-
-  /** Whether that node's frames should wait, since they have had their {@link FrameAllowance}. */
-  public boolean isFlooding(int node) {
-    return frameAllowance.isSpent(node, host.isBackingOff(), host.nowMillis());
   }
 
   /** See {@link Links.Listener#lost}. */

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -36,13 +35,8 @@ final class FrameIntake<T> {
   private final Queue<Arrival<T>> arrivals = new ConcurrentLinkedQueue<>();
   private final Int2ObjectLinkedOpenHashMap<Sender<T>> byNode = new Int2ObjectLinkedOpenHashMap<>();
   private final LongSupplier nanoClock;
-  private final IntPredicate mustWait;
 
-  /**
-   * @param mustWait whether a node's events are passed over for now
-   */
-  FrameIntake(LongSupplier nanoClock, IntPredicate mustWait) {
-    this.mustWait = mustWait;
+  FrameIntake(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 
@@ -50,14 +44,8 @@ final class FrameIntake<T> {
     arrivals.add(new Arrival<>(node, event));
   }
 
-  boolean hasWaiting() {
-    return !byNode.isEmpty();
-  }
-
-  /** Whether a round would take nothing. */
   boolean isEmpty() {
-    return arrivals.isEmpty()
-        && (byNode.isEmpty() || byNode.keySet().intStream().allMatch(mustWait));
+    return byNode.isEmpty() && arrivals.isEmpty();
   }
 
   /**
@@ -72,10 +60,6 @@ final class FrameIntake<T> {
     for (int nodes = byNode.size(); nodes > 0; nodes--) {
       int node = byNode.firstIntKey();
       Sender<T> sender = byNode.removeFirst();
-      if (mustWait.test(node)) {
-        byNode.put(node, sender);
-        continue;
-      }
       long allowed =
           Math.max(ROUND_NANOS, Math.min(lastRoundNanos, LITTLE_NANOS - sender.spentNanos));
       long start = nanoClock.getAsLong();

@@ -51,13 +51,13 @@ final class Worker implements EngineHost, Jobs.Job {
   private final LoadMonitor monitor;
   private final Admissions admissions;
   private final @Nullable LongSupplier sites;
-  private final FrameIntake<Consumer<Engine>> events =
-      new FrameIntake<>(System::nanoTime, this::mustWait);
+  private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(System::nanoTime);
   private final CollectorPauses pauses;
   private final Jobs.Waker waker;
   private volatile boolean running = true;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
   private long lastRoundNanos;
+  private long workMillis = Long.MIN_VALUE;
   private boolean isBackingOff;
   private long nextTick = System.nanoTime();
 
@@ -172,12 +172,8 @@ final class Worker implements EngineHost, Jobs.Job {
     isTicking = sites != null && admissions.hasQueries();
     long idle = sites != null && admissions.needsTicks() ? IDLE_TICK_NANOS : LONGEST_SLEEP_NANOS;
     long wakesAt = TimeUnit.MILLISECONDS.toNanos(engine.wakesAt());
-    long sleep = isBackingOff() || events.hasWaiting() ? RETRY_NANOS : idle;
+    long sleep = isBackingOff ? RETRY_NANOS : idle;
     return Math.min(Math.min(wakesAt, now + sleep), isTicking ? nextTick : Long.MAX_VALUE);
-  }
-
-  private boolean mustWait(int node) {
-    return engine.isFlooding(node);
   }
 
   @Override
@@ -188,7 +184,9 @@ final class Worker implements EngineHost, Jobs.Job {
   @Override
   public long workMillis() {
     long now = nowMillis();
-    return now - pauses.totalMillis(now);
+    // A pause may be counted a little after the time that it took.
+    workMillis = Math.max(workMillis, now - pauses.totalMillis(now));
+    return workMillis;
   }
 
   private void guarded(Consumer<Engine> event) {

@@ -11,8 +11,7 @@ class FrameIntakeTest {
   @Test
   void aFloodFromOneNodeKeepsItsOrderAndDoesNotHoldUpAnother() {
     List<Integer> taken = new ArrayList<>();
-    var intake =
-        new FrameIntake<Integer>(() -> taken.size() * FrameIntake.ROUND_NANOS / 10, _ -> false);
+    var intake = new FrameIntake<Integer>(() -> taken.size() * FrameIntake.ROUND_NANOS / 10);
     IntStream.range(0, 1000).forEach(n -> intake.add(1, n));
     intake.add(2, -1);
 
@@ -26,25 +25,9 @@ class FrameIntakeTest {
   }
 
   @Test
-  void aNodeThatMustWaitIsPassedOverAndLosesNothing() {
-    List<Integer> taken = new ArrayList<>();
-    var intake = new FrameIntake<Integer>(() -> 0, node -> node == 1 && !taken.contains(0));
-    intake.add(1, 1);
-    intake.add(2, 2);
-    intake.takeRound(0, taken::add);
-    assertThat(intake.isEmpty()).isTrue();
-    assertThat(intake.hasWaiting()).isTrue();
-
-    taken.add(0);
-    assertThat(intake.isEmpty()).isFalse();
-    intake.takeRound(0, taken::add);
-    assertThat(taken).containsExactly(2, 0, 1);
-  }
-
-  @Test
   void afterALongRoundAFewFramesAllGetTheirTurnButAFloodGainsNothing() {
     List<Integer> taken = new ArrayList<>();
-    var intake = new FrameIntake<Integer>(() -> taken.size() * FrameIntake.ROUND_NANOS, _ -> false);
+    var intake = new FrameIntake<Integer>(() -> taken.size() * FrameIntake.ROUND_NANOS);
     IntStream.range(0, 1000).forEach(n -> intake.add(1, n));
     intake.takeRound(Long.MAX_VALUE, taken::add);
     assertThat(taken).hasSize(100);
