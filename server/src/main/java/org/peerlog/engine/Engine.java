@@ -64,8 +64,12 @@ public final class Engine {
   /** What to do for each memory account that was revoked. Any thread may add to it. */
   private final Queue<Runnable> revocations = new ConcurrentLinkedQueue<>();
 
-  /** A query that was asked at this node, or passed here by the copy at which it was. */
-  private record OwnQuery(QueryCoordinator coordinator, TimerQueue.Timer timer) {}
+  /**
+   * A query that was asked at this node, or passed here by the copy at which it was.
+   *
+   * @param results where the partner's rows wait for their turn, if it is passed on
+   */
+  private record OwnQuery(QueryCoordinator coordinator, TimerQueue.Timer timer, SiteSlot results) {}
 
   public Engine(SiteContext context, EngineHost host) {
     this.context = context;
@@ -89,7 +93,11 @@ public final class Engine {
 
   QueryCoordinator start(long query, Question question, AnswerListener listener) {
     var coordinator = new QueryCoordinator(coordinatorContext, query, question, listener);
-    ownQueries.put(query, new OwnQuery(coordinator, timers.newTimer(() -> wake(query))));
+    long deadline = host.nowMillis() + question.timeLeft().toMillis();
+    var results = new SiteSlot(query, Message.DELEGATED, context.node(), question.asker(), deadline);
+    results.openedAt = host.nowMillis();
+    results.memory = coordinator.memory;
+    ownQueries.put(query, new OwnQuery(coordinator, timers.newTimer(() -> wake(query)), results));
     advance(query, QueryCoordinator::start);
     return coordinator;
   }
@@ -212,8 +220,11 @@ public final class Engine {
           delegated.receive(node, request);
         }
       }
-      case Message.Results results ->
-          toCoordinator(node, results, origin -> origin.receive(results));
+      case Message.Results results -> {
+        Runnable apply = () -> toCoordinator(node, results, origin -> origin.receive(results));
+        toCoordinator(
+            node, results, _ -> scheduler.defer(ownQueries.get(results.query()).results, node, bytes, apply));
+      }
       case Message.Finish finish when finish.attempt() == Message.DELEGATED ->
           delegated.cancel(node, finish.query());
       case Message.Finish finish -> sites.finish(node, finish);
@@ -262,10 +273,11 @@ public final class Engine {
     }
   }
 
-  /** While reports wait, a round of the relay would be part empty, and a stall is no fault. */
+  /** While reports wait, a round would be part empty and a stall is no fault. A verdict is due. */
   private void wake(long query) {
     if (ownQueries.get(query) instanceof OwnQuery own
-        && sites.hasDeferredReports(own.coordinator.attemptId())) {
+        && host.nowMillis() < own.results.deadline
+        && (!own.results.reports.isEmpty() || sites.hasDeferredReports(own.coordinator.attemptId()))) {
       own.timer.runNoLaterThan(host.nowMillis() + DEFERRED_WAKE_MILLIS);
     } else {
       advance(query, QueryCoordinator::wake);
@@ -281,7 +293,11 @@ public final class Engine {
     long attempt = own.coordinator.attemptId();
     try {
       event.accept(own.coordinator);
-      sites.countWork(attempt, host.workMillis() - began);
+      if (attempt == 0) {
+        scheduler.countWork(own.results, host.workMillis() - began);
+      } else {
+        sites.countWork(attempt, host.workMillis() - began);
+      }
     } catch (MemoryLimitException e) {
       own.coordinator.shed(e);
     } catch (RuntimeException e) {
@@ -291,6 +307,8 @@ public final class Engine {
       if (own.coordinator.isDone()) {
         own.timer.cancel();
         ownQueries.remove(query);
+        own.results.reports.clear();
+        scheduler.closed(own.results);
       } else {
         own.timer.runNoLaterThan(Math.max(host.nowMillis(), own.coordinator.wakesAt()));
       }

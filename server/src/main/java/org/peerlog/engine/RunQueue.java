@@ -105,15 +105,21 @@ final class RunQueue {
   Backlog open(SiteSlot slot, long now) {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
     usage.add(slot.asker, small.size > FLOOD_SITES ? 1 : 0, now);
-    slot.token = byToken.computeIfAbsent(slot.asker, _ -> new TokenSites());
-    slot.token.add(slot);
-    if (slot.token.fills(small.size) && backlog.lastedMillis(now) > 0) {
+    if (tokenOf(slot).fills(small.size) && backlog.lastedMillis(now) > 0) {
       chargeInAdvance(slot.asker, now);
     }
     slot.openedAt = now;
     slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
     slot.backlog.arrive(now);
     return slot.backlog;
+  }
+
+  private TokenSites tokenOf(SiteSlot slot) {
+    if (slot.token == null) {
+      slot.token = byToken.computeIfAbsent(slot.asker, _ -> new TokenSites());
+      slot.token.add(slot);
+    }
+    return slot.token;
   }
 
   /** The lasting wait for a new site, unless its asker is heavy. */
@@ -165,6 +171,7 @@ final class RunQueue {
     slot.countedUntil = now;
     slot.turnsAtArrival = turns;
     slot.isQueued = true;
+    var _ = tokenOf(slot);
     enqueue(slot, now);
   }
 
@@ -181,7 +188,7 @@ final class RunQueue {
     // A sweep takes time for every slot, so it waits until many have closed.
     if (slot.isQueued && 2 * ++closedSlots > small.size + large.size + heavy.size) {
       closedSlots = 0;
-      Predicate<SiteSlot> isClosed = each -> each.site == null;
+      Predicate<SiteSlot> isClosed = each -> each.site == null && each.reports.isEmpty();
       smallSites.removeIf(isClosed);
       largeSites.removeIf(isClosed);
       heavySites.removeIf(isClosed);

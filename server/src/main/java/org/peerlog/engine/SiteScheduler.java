@@ -60,15 +60,15 @@ final class SiteScheduler {
     slot.criticalPath = slot.criticalPath.longest(path.next());
   }
 
+  boolean isHeavy(SiteSlot slot) {
+    return runQueue.isHeavy(slot, host.nowMillis());
+  }
+
   /**
-   * Reports are most of an origin's work, so a heavy asker's wait for their turn like any other.
-   *
-   * @return false if the caller should apply this one now
+   * Reports and forwarded rows are most of an origin's work. They can wait for the slot's turn, and
+   * then do not hold up the other frames of the node that sent them.
    */
-  boolean defer(SiteSlot slot, int sender, int bytes, Runnable apply) {
-    if (!runQueue.isHeavy(slot, host.nowMillis())) {
-      return false;
-    }
+  void defer(SiteSlot slot, int sender, int bytes, Runnable apply) {
     MemoryAccount memory = requireNonNull(slot.memory);
     long held = DECODED_EXPANSION * bytes;
     memory.reserve(held);
@@ -79,7 +79,6 @@ final class SiteScheduler {
         };
     slot.reports.add(new SiteSlot.Deferred(sender, release));
     runQueue.add(slot, host.nowMillis());
-    return true;
   }
 
   boolean hasWork() {

@@ -253,23 +253,23 @@ final class Sites {
 
   /** See {@link SiteScheduler#defer}. False if the caller should apply the report now. */
   boolean defer(int sender, Message.Report report, int bytes, Runnable apply) {
-    if (!(find(context.node(), report) instanceof SiteSlot slot && slot.site != null)) {
+    if (!(find(context.node(), report) instanceof SiteSlot slot
+        && slot.site != null
+        && scheduler.isHeavy(slot))) {
       return false;
     }
     try {
-      return scheduler.defer(slot, sender, bytes, apply);
+      scheduler.defer(slot, sender, bytes, apply);
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
       sink.send(sender, new Message.Finish(slot.query, slot.attempt));
-      return true;
     }
+    return true;
   }
 
-  /** False once the deadline has come, since the verdict must not wait for them. */
   boolean hasDeferredReports(long attempt) {
     return slots.get(attempt) instanceof SiteSlot slot
-        && !slot.reports.isEmpty()
-        && host.nowMillis() < slot.deadline;
+        && !slot.reports.isEmpty();
   }
 
   /** See {@link SiteScheduler#countWork}. */

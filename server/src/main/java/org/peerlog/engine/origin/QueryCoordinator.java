@@ -47,13 +47,14 @@ public final class QueryCoordinator {
   /** The client is told whom the query waits for once nothing has moved for this long. */
   private static final long SLOW_MILLIS = 700;
 
+  public final MemoryAccount memory;
+
   private final CoordinatorContext context;
   private final long query;
   private final Question question;
   private final AnswerListener listener;
   private final long startedAt;
   private final long deadline;
-  private final MemoryAccount memory;
   private final ResultCollector results;
   private final RoutePlanner routePlanner;
   private final Blame blame;
