@@ -94,7 +94,8 @@ public final class Engine {
   QueryCoordinator start(long query, Question question, AnswerListener listener) {
     var coordinator = new QueryCoordinator(coordinatorContext, query, question, listener);
     long deadline = host.nowMillis() + question.timeLeft().toMillis();
-    var results = new SiteSlot(query, Message.DELEGATED, context.node(), question.asker(), deadline);
+    var results =
+        new SiteSlot(query, Message.DELEGATED, context.node(), question.asker(), deadline);
     results.openedAt = host.nowMillis();
     results.memory = coordinator.memory;
     ownQueries.put(query, new OwnQuery(coordinator, timers.newTimer(() -> wake(query)), results));
@@ -148,6 +149,11 @@ public final class Engine {
 
   public boolean hasWork() {
     return scheduler.hasWork() || !revocations.isEmpty() || wakesAt() <= host.nowMillis();
+  }
+
+  /** Whether a query waits for a turn, other than a heavy asker's. */
+  public boolean hasLightWork() {
+    return scheduler.hasLightWork();
   }
 
   /** When it will have work even if no event comes, or {@link Long#MAX_VALUE}. */
@@ -223,7 +229,9 @@ public final class Engine {
       case Message.Results results -> {
         Runnable apply = () -> toCoordinator(node, results, origin -> origin.receive(results));
         toCoordinator(
-            node, results, _ -> scheduler.defer(ownQueries.get(results.query()).results, node, bytes, apply));
+            node,
+            results,
+            _ -> scheduler.defer(ownQueries.get(results.query()).results, node, bytes, apply));
       }
       case Message.Finish finish when finish.attempt() == Message.DELEGATED ->
           delegated.cancel(node, finish.query());
@@ -277,7 +285,8 @@ public final class Engine {
   private void wake(long query) {
     if (ownQueries.get(query) instanceof OwnQuery own
         && host.nowMillis() < own.results.deadline
-        && (!own.results.reports.isEmpty() || sites.hasDeferredReports(own.coordinator.attemptId()))) {
+        && (!own.results.reports.isEmpty()
+            || sites.hasDeferredReports(own.coordinator.attemptId()))) {
       own.timer.runNoLaterThan(host.nowMillis() + DEFERRED_WAKE_MILLIS);
     } else {
       advance(query, QueryCoordinator::wake);

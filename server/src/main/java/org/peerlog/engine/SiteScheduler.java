@@ -82,7 +82,11 @@ final class SiteScheduler {
   }
 
   boolean hasWork() {
-    return host.isBackingOff() ? runQueue.hasLightWork() : !runQueue.isEmpty();
+    return host.isBackingOff() ? hasLightWork() : !runQueue.isEmpty();
+  }
+
+  boolean hasLightWork() {
+    return runQueue.hasLightWork();
   }
 
   /** Gives the next site its turn: the reports that have waited for it, and then one slice. */

@@ -268,8 +268,7 @@ final class Sites {
   }
 
   boolean hasDeferredReports(long attempt) {
-    return slots.get(attempt) instanceof SiteSlot slot
-        && !slot.reports.isEmpty();
+    return slots.get(attempt) instanceof SiteSlot slot && !slot.reports.isEmpty();
   }
 
   /** See {@link SiteScheduler#countWork}. */

@@ -51,13 +51,13 @@ final class Worker implements EngineHost, Jobs.Job {
   private final LoadMonitor monitor;
   private final Admissions admissions;
   private final @Nullable LongSupplier sites;
-  private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(System::nanoTime);
+  private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(this::workNanos);
   private final CollectorPauses pauses;
   private final Jobs.Waker waker;
   private volatile boolean running = true;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
   private long lastRoundNanos;
-  private long workMillis = Long.MIN_VALUE;
+  private long workNanos = Long.MIN_VALUE;
   private boolean isBackingOff;
   private long nextTick = System.nanoTime();
 
@@ -121,7 +121,7 @@ final class Worker implements EngineHost, Jobs.Job {
   void stop() {
     running = false;
     synchronized (this) {
-      events.takeRound(0, _ -> {});
+      events.takeRound(0, true, _ -> {});
     }
   }
 
@@ -145,7 +145,7 @@ final class Worker implements EngineHost, Jobs.Job {
     do {
       long began = now;
       isBackingOff = pauses.backoffMillis(nowMillis()) > 0;
-      events.takeRound(lastRoundNanos, this::guarded);
+      events.takeRound(lastRoundNanos, !isBackingOff && !engine.hasLightWork(), this::guarded);
       now = System.nanoTime();
       long worksUntil = now + (now - began) / Engine.EVENT_TIME_PER_WORK;
       do {
@@ -159,7 +159,7 @@ final class Worker implements EngineHost, Jobs.Job {
           admissions.tick(sites.getAsLong());
         }
       }
-      isIdle = !engine.hasWork() && events.isEmpty();
+      isIdle = !engine.hasWork() && events.isEmpty(!isBackingOff);
       lastRoundNanos = isIdle ? 0 : now - began;
     } while (!isIdle && now - start < TURN_NANOS);
     links.flush();
@@ -183,10 +183,15 @@ final class Worker implements EngineHost, Jobs.Job {
 
   @Override
   public long workMillis() {
-    long now = nowMillis();
-    // A pause may be counted a little after the time that it took.
-    workMillis = Math.max(workMillis, now - pauses.totalMillis(now));
-    return workMillis;
+    return TimeUnit.NANOSECONDS.toMillis(workNanos());
+  }
+
+  /** Never goes back, though a pause may fall between the two readings. */
+  private long workNanos() {
+    long now = System.nanoTime();
+    long paused = pauses.totalMillis(TimeUnit.NANOSECONDS.toMillis(now));
+    workNanos = Math.max(workNanos, now - TimeUnit.MILLISECONDS.toNanos(paused));
+    return workNanos;
   }
 
   private void guarded(Consumer<Engine> event) {
