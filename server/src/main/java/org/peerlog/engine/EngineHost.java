@@ -19,11 +19,6 @@ public interface EngineHost {
     return nowMillis();
   }
 
-  /** Whether heavy askers must wait. The host gives the engine a turn when that ends. */
-  default boolean isBackingOff() {
-    return false;
-  }
-
   /** No member can predict it, since ids and the key for tags are made from it. */
   long randomLong();
 

@@ -228,8 +228,7 @@ final class RunQueue {
     return isHeavy(slot, now) || dueAt(slot) > slot.dueAt + SiteSlot.LARGE_MILLIS;
   }
 
-  /** While the host is backing off, heavy askers get no turn. */
-  @Nullable SiteSlot next(boolean isBackingOff, long now) {
+  @Nullable SiteSlot next(long now) {
     // Many sites may have come before their asker's first ones showed it to be heavy.
     while (smallSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
       small.size--;
@@ -246,8 +245,7 @@ final class RunQueue {
     }
     Lane chosen = null;
     for (Lane lane : lanes) {
-      boolean isReady = lane.size > 0 && !(lane == heavy && isBackingOff);
-      chosen = isReady && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
+      chosen = lane.size > 0 && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
     }
     if (chosen == null) {
       return null;

@@ -82,7 +82,7 @@ final class SiteScheduler {
   }
 
   boolean hasWork() {
-    return host.isBackingOff() ? hasLightWork() : !runQueue.isEmpty();
+    return !runQueue.isEmpty();
   }
 
   boolean hasLightWork() {
@@ -92,7 +92,7 @@ final class SiteScheduler {
   /** Gives the next site its turn: the reports that have waited for it, and then one slice. */
   void work(BiConsumer<SiteSlot, Site> slice) {
     long now = host.nowMillis();
-    if (!(runQueue.next(host.isBackingOff(), now) instanceof SiteSlot slot)) {
+    if (!(runQueue.next(now) instanceof SiteSlot slot)) {
       return;
     }
     while (host.nowMillis() - now < REPORTS_MILLIS

@@ -36,7 +36,6 @@ public final class MemoryBudget {
 
   final SpillSpace spillSpace;
 
-  private final CollectorPauses pauses;
   private final long capacityBytes;
   private final long limitBytes;
   private final long smallestStepBytes;
@@ -62,11 +61,6 @@ public final class MemoryBudget {
   }
 
   public MemoryBudget(long capacityBytes, SpillSpace spillSpace) {
-    this(capacityBytes, spillSpace, new CollectorPauses(() -> 0));
-  }
-
-  public MemoryBudget(long capacityBytes, SpillSpace spillSpace, CollectorPauses pauses) {
-    this.pauses = pauses;
     this.spillSpace = spillSpace;
     this.capacityBytes = capacityBytes;
     this.limitBytes = capacityBytes / 4 * 3;
@@ -76,10 +70,6 @@ public final class MemoryBudget {
   /** Never fails, and leaves no trace until something is reserved. */
   public MemoryAccount open(Asker asker) {
     return new MemoryAccount(this, asker);
-  }
-
-  public CollectorPauses pauses() {
-    return pauses;
   }
 
   /** The most that one account can hold. */

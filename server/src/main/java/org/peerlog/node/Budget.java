@@ -1,10 +1,8 @@
 package org.peerlog.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Setting;
@@ -12,7 +10,6 @@ import org.peerlog.config.Settings;
 import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.http.exchange.HttpLimits;
-import org.peerlog.memory.CollectorPauses;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.query.Workers;
 import org.peerlog.store.StoreSettings;
@@ -42,17 +39,7 @@ final class Budget {
     this.folder = folder;
     long requestBytes = bytes(Settings.REQUEST_MEMORY, heapBytes / 2);
     this.spillFiles = new SpillFiles(data, bytes(Settings.REQUEST_SPILL, 4 * requestBytes));
-    this.requests = new MemoryBudget(requestBytes, spillFiles, collectorPauses());
-  }
-
-  /** The cycles of ZGC and Shenandoah run beside the program, and are not pauses. */
-  private static CollectorPauses collectorPauses() {
-    List<GarbageCollectorMXBean> pausing =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(each -> !each.getName().endsWith("Cycles"))
-            .toList();
-    return new CollectorPauses(
-        () -> pausing.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum());
+    this.requests = new MemoryBudget(requestBytes, spillFiles);
   }
 
   MemoryBudget requests() {

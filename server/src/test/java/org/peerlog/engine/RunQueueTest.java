@@ -189,15 +189,6 @@ class RunQueueTest {
     assertThat(queue.backlogMillis(now)).isZero();
   }
 
-  @Test
-  void aHeavyAskerGetsNoTurnWhileTheHostBacksOff() {
-    open(1, AUDITOR);
-    work(1, 500);
-    assertThat(queue.hasLightWork()).isFalse();
-    assertThat(queue.next(/* isBackingOff= */ true, now)).isNull();
-    assertThat(next().query).isOne();
-  }
-
   /** Each of those sites has more to do afterwards. */
   private void work(int turns, long millisEach) {
     for (int i = 0; i < turns; i++) {
@@ -224,6 +215,6 @@ class RunQueueTest {
   }
 
   private SiteSlot next() {
-    return requireNonNull(queue.next(/* isBackingOff= */ false, now));
+    return requireNonNull(queue.next(now));
   }
 }

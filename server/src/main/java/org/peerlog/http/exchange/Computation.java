@@ -71,13 +71,7 @@ final class Computation implements Fuel.Payer {
       throw late();
     }
     permit.close();
-    long began = System.nanoTime();
     Thread.yield();
-    exchange.backOff();
-    patienceNanos -= System.nanoTime() - began;
-    if (patienceNanos < 0) {
-      throw late();
-    }
     awaitTurn();
   }
 

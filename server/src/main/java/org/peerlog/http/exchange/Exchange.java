@@ -2,7 +2,6 @@ package org.peerlog.http.exchange;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Context;
@@ -26,7 +25,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.access.UnauthenticatedException;
 import org.peerlog.fairness.Asker;
-import org.peerlog.memory.CollectorPauses;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 
@@ -201,16 +199,6 @@ public final class Exchange {
             throw whyInterrupted();
           }
         });
-  }
-
-  /** For bulk work in the background, between its steps. See {@link CollectorPauses}. */
-  public void backOff() {
-    try {
-      long now = NANOSECONDS.toMillis(System.nanoTime());
-      MILLISECONDS.sleep(resources.memory().pauses().backoffMillis(now));
-    } catch (InterruptedException _) {
-      throw whyInterrupted();
-    }
   }
 
   /** Runs work that spends {@link Fuel}, in turns with other such work. See {@link Computation}. */

@@ -89,7 +89,6 @@ final class CsvLoad {
         savingBytes = needed;
         underWay.add(new Chunk(rows.size(), chunkBytes, call.copy().write(write)));
         settle(memory.isMemoryShort() ? 0 : CHUNKS_UNDER_WAY - 1);
-        call.exchange().backOff();
         rows = nextChunk();
       } while (!rows.isEmpty());
     } finally {

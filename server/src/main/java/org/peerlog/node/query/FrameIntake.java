@@ -32,11 +32,6 @@ final class FrameIntake<T> {
     final Queue<T> events = new ArrayDeque<>(2);
     long creditNanos = MOST_CREDIT_NANOS;
     long countedUntil;
-
-    long credit(long now) {
-      long earned = Math.max(0, now - countedUntil) / NANOS_PER_CREDIT;
-      return Math.min(MOST_CREDIT_NANOS, creditNanos + earned);
-    }
   }
 
   private record Arrival<T>(int node, T event) {}
@@ -54,12 +49,8 @@ final class FrameIntake<T> {
     arrivals.add(new Arrival<>(node, event));
   }
 
-  /** Whether a round would take nothing. */
-  boolean isEmpty(boolean hasSpareTime) {
-    return arrivals.isEmpty()
-        && (waiting.isEmpty()
-            || (!hasSpareTime
-                && waiting.stream().allMatch(each -> each.credit(nanoClock.getAsLong()) <= 0)));
+  boolean isEmpty() {
+    return arrivals.isEmpty() && waiting.isEmpty();
   }
 
   /**
@@ -78,7 +69,8 @@ final class FrameIntake<T> {
     for (int nodes = waiting.size(); nodes > 0; nodes--) {
       Sender<T> sender = waiting.remove();
       long start = nanoClock.getAsLong();
-      long credit = sender.credit(start);
+      long earned = (start - sender.countedUntil) / NANOS_PER_CREDIT;
+      long credit = Math.min(MOST_CREDIT_NANOS, sender.creditNanos + earned);
       if (credit > 0 || hasSpareTime) {
         long allowed = Math.max(ROUND_NANOS, Math.min(lastRoundNanos, credit));
         do {

@@ -12,7 +12,6 @@ import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Message;
-import org.peerlog.memory.CollectorPauses;
 import org.peerlog.node.admission.Admissions;
 import org.peerlog.node.admission.LoadMonitor;
 import org.peerlog.transport.Jobs;
@@ -36,9 +35,6 @@ final class Worker implements EngineHost, Jobs.Job {
   /** The frames that all queries send to one node during a turn share one write. */
   private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** How soon it looks again at work that has been made to wait. */
-  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
   /** A job must name some time for its next turn, even if it has nothing to do. */
   private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
 
@@ -51,14 +47,12 @@ final class Worker implements EngineHost, Jobs.Job {
   private final LoadMonitor monitor;
   private final Admissions admissions;
   private final @Nullable LongSupplier sites;
-  private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(this::workNanos);
-  private final CollectorPauses pauses;
+  private final WorkClock workClock = new WorkClock();
+  private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(workClock::nanos);
   private final Jobs.Waker waker;
   private volatile boolean running = true;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
   private long lastRoundNanos;
-  private long workNanos = Long.MIN_VALUE;
-  private boolean isBackingOff;
   private long nextTick = System.nanoTime();
 
   private volatile boolean isTicking;
@@ -81,7 +75,6 @@ final class Worker implements EngineHost, Jobs.Job {
     this.links = links;
     this.admissions = admissions;
     this.sites = sites;
-    this.pauses = context.memory().pauses();
     this.engine = new Engine(context, this);
     this.waker = jobs.add("query-" + number, this);
   }
@@ -121,7 +114,7 @@ final class Worker implements EngineHost, Jobs.Job {
   void stop() {
     running = false;
     synchronized (this) {
-      events.takeRound(0, true, _ -> {});
+      events.takeRound(0, /* hasSpareTime= */ true, _ -> {});
     }
   }
 
@@ -144,8 +137,7 @@ final class Worker implements EngineHost, Jobs.Job {
     monitor.beginTurn(nowMillis());
     do {
       long began = now;
-      isBackingOff = pauses.backoffMillis(nowMillis()) > 0;
-      events.takeRound(lastRoundNanos, !isBackingOff && !engine.hasLightWork(), this::guarded);
+      events.takeRound(lastRoundNanos, !engine.hasLightWork(), this::guarded);
       now = System.nanoTime();
       long worksUntil = now + (now - began) / Engine.EVENT_TIME_PER_WORK;
       do {
@@ -159,7 +151,7 @@ final class Worker implements EngineHost, Jobs.Job {
           admissions.tick(sites.getAsLong());
         }
       }
-      isIdle = !engine.hasWork() && events.isEmpty(!isBackingOff);
+      isIdle = !engine.hasWork() && events.isEmpty();
       lastRoundNanos = isIdle ? 0 : now - began;
     } while (!isIdle && now - start < TURN_NANOS);
     links.flush();
@@ -170,28 +162,14 @@ final class Worker implements EngineHost, Jobs.Job {
     }
     isTicking = false; // Set first, so that a query that arrives during the check wakes us.
     isTicking = sites != null && admissions.hasQueries();
-    long idle = sites != null && admissions.needsTicks() ? IDLE_TICK_NANOS : LONGEST_SLEEP_NANOS;
+    long sleep = sites != null && admissions.needsTicks() ? IDLE_TICK_NANOS : LONGEST_SLEEP_NANOS;
     long wakesAt = TimeUnit.MILLISECONDS.toNanos(engine.wakesAt());
-    long sleep = isBackingOff ? RETRY_NANOS : idle;
-    return Math.min(Math.min(wakesAt, now + sleep), isTicking ? nextTick : Long.MAX_VALUE);
-  }
-
-  @Override
-  public boolean isBackingOff() {
-    return isBackingOff;
+    return Math.min(wakesAt, isTicking ? nextTick : now + sleep);
   }
 
   @Override
   public long workMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(workNanos());
-  }
-
-  /** Never goes back, though a pause may fall between the two readings. */
-  private long workNanos() {
-    long now = System.nanoTime();
-    long paused = pauses.totalMillis(TimeUnit.NANOSECONDS.toMillis(now));
-    workNanos = Math.max(workNanos, now - TimeUnit.MILLISECONDS.toNanos(paused));
-    return workNanos;
+    return TimeUnit.NANOSECONDS.toMillis(workClock.nanos());
   }
 
   private void guarded(Consumer<Engine> event) {

@@ -18,7 +18,7 @@ class FrameIntakeTest {
     intake.takeRound(0, true, taken::add);
     assertThat(taken).hasSize(11).endsWith(-1);
 
-    while (!intake.isEmpty(true)) {
+    while (!intake.isEmpty()) {
       intake.takeRound(0, true, taken::add);
     }
     assertThat(taken).filteredOn(n -> n >= 0).hasSize(1000).isSorted();
@@ -48,6 +48,5 @@ class FrameIntakeTest {
       intake.takeRound(0, /* hasSpareTime= */ false, taken::add);
     }
     assertThat(taken).as("its first credit, and a fifth").hasSizeBetween(1090, 1110);
-    assertThat(intake.isEmpty(/* hasSpareTime= */ true)).isFalse();
   }
 }

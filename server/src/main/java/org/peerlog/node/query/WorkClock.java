@@ -1,0 +1,40 @@
+package org.peerlog.node.query;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/**
+ * A clock that stands still while the garbage collector pauses, so that nobody is charged for a
+ * pause. It never goes back. Confined to one worker.
+ */
+final class WorkClock {
+  private static final long MILLISECOND = 1_000_000;
+
+  /** The cycles of ZGC and Shenandoah run beside the program, and are not pauses. */
+  private static final List<GarbageCollectorMXBean> PAUSING =
+      ManagementFactory.getGarbageCollectorMXBeans().stream()
+          .filter(each -> !each.getName().endsWith("Cycles"))
+          .toList();
+
+  private long readAt = System.nanoTime();
+  private long pausedMillis = pausedMillis();
+  private long nanos;
+
+  long nanos() {
+    long now = System.nanoTime();
+    long passed = now - readAt;
+    readAt = now;
+    if (passed > MILLISECOND) { // A shorter gap holds no pause that matters.
+      long before = pausedMillis;
+      pausedMillis = pausedMillis();
+      passed = Math.max(0, passed - (pausedMillis - before) * MILLISECOND);
+    }
+    nanos += passed;
+    return nanos;
+  }
+
+  private static long pausedMillis() {
+    return PAUSING.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+  }
+}
