@@ -81,12 +81,15 @@ final class AdmissionQueue {
       pace.arrive(now);
     }
     int ahead = waiting.sizeOf(ticket.asker);
-    if ((waiting.size() >= MAX_WAITING && ahead > 0)
-        || forecast.millis(now) > ticket.toleratedMillis
+    if (forecast.millis(now) > ticket.toleratedMillis) {
+      pace.prolongOverload(now);
+      ticket.decision.refuse();
+    } else if ((waiting.size() >= MAX_WAITING && ahead > 0)
         || window.pace.refuses(ticket, ahead, now)
         || pace.refuses(ticket, running.size(), now)) {
       ticket.decision.refuse();
     } else {
+      ticket.hasPlace = pace.isOverloaded(now);
       waiting.add(ticket.asker, ticket);
     }
   }
@@ -150,7 +153,7 @@ final class AdmissionQueue {
       if (isLoaded && ticket.isAtEndOfTrial(now)) {
         pace.judge(ticket, running.size(), waiting.size(), now);
       }
-      if (ticket.isOnTrial(now) && pace.refuses(ticket, ahead, now)) {
+      if (!ticket.hasPlace && ticket.isOnTrial(now) && pace.refuses(ticket, ahead, now)) {
         withdraw(ticket);
       } else {
         review(ticket, now);

@@ -70,8 +70,12 @@ final class Pace {
     if (!isOverloaded(now) || ahead <= places(ticket, recentDepartures(now) + 1)) {
       return false;
     }
-    overloadedUntil = now + OVERLOAD_MILLIS;
+    prolongOverload(now);
     return true;
+  }
+
+  void prolongOverload(long now) {
+    overloadedUntil = isOverloaded(now) ? now + OVERLOAD_MILLIS : overloadedUntil;
   }
 
   boolean isOverloaded(long now) {

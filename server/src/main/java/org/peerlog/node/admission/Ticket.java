@@ -26,6 +26,9 @@ final class Ticket {
   long startedAt;
   boolean isConfirmed;
 
+  /** Whether it came in an overload and was found room, so that the pace need not judge it again. */
+  boolean hasPlace;
+
   /** Whether a node has said that it is too busy for this query. */
   boolean wasWarned;
 
