@@ -27,7 +27,7 @@ import org.peerlog.fairness.Usage;
  * </ul>
  *
  * <p>Until a token proves heavy, the work that its {@link TokenSites} have had moves each of them
- * back in its lane, by at most a second.
+ * back in its lane, by at most half a second.
  */
 final class RunQueue {
   private static final long HALF_LIFE_MILLIS = 1500;
@@ -41,7 +41,7 @@ final class RunQueue {
   /** A light site counts as younger by this many times the work that its token's sites have had. */
   private static final int SETBACK_PER_WORK = 8;
 
-  private static final long MOST_SETBACK_MILLIS = 1000;
+  private static final long MOST_SETBACK_MILLIS = 500;
 
   /**
    * A large site that has used this share of its time pays a fraction of its price. That lengthens
@@ -106,7 +106,8 @@ final class RunQueue {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
     usage.add(slot.asker, small.size > FLOOD_SITES ? 1 : 0, now);
     if (tokenOf(slot).fills(small.size) && backlog.lastedMillis(now) > 0) {
-      chargeInAdvance(slot.asker, now);
+      // Enough to keep the token heavy for at least one half-life.
+      usage.add(slot.asker, 2 * heavyMillis - usage.of(slot.asker, now), now);
     }
     slot.openedAt = now;
     slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
@@ -147,11 +148,6 @@ final class RunQueue {
 
   boolean isHeavy(SiteSlot slot, long now) {
     return usage.isHeavy(slot.asker, heavyMillis, now) && !keepsItsPlace(slot, now);
-  }
-
-  /** Enough to keep the token heavy for at least one half-life. */
-  private void chargeInAdvance(Asker asker, long now) {
-    usage.add(asker, 2 * heavyMillis - usage.of(asker, now), now);
   }
 
   /**
@@ -218,7 +214,7 @@ final class RunQueue {
 
   /** A light site's place. One that has been heavy has lost the place that it first had. */
   private long dueAt(SiteSlot slot) {
-    long worked = slot.token != null ? slot.token.workedMillis() : slot.workedMillis;
+    long worked = slot.token != null ? slot.token.workedMillis() : 0;
     worked -= slot.lane == small ? slot.workedMillis : 0;
     return Math.max(slot.openedAt, slot.wasHeavyAt)
         + Math.min(SETBACK_PER_WORK * worked, MOST_SETBACK_MILLIS);
@@ -278,11 +274,7 @@ final class RunQueue {
 
   void countWork(SiteSlot slot, long millis, long now) {
     slot.add(new Load(0, millis));
-    boolean wasLarge = slot.isLarge();
     slot.recount(() -> slot.workedMillis += millis);
-    if (!wasLarge && slot.isLarge() && slot.token != null && slot.token.hasManyLarge()) {
-      chargeInAdvance(slot.asker, now);
-    }
     usage.add(slot.asker, millis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
     if (slot.lane != null && (slot.lane == heavy || millis < heavyMillis)) {

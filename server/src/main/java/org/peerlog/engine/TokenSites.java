@@ -6,14 +6,14 @@ package org.peerlog.engine;
  * sooner.
  */
 final class TokenSites {
-  /** So many large sites, or so many that have had no turn, are a volley. */
-  private static final int VOLLEY_LARGE_SITES = 3;
+  /** One large query is ordinary use, so no site counts for more than this. */
+  private static final long MOST_SITE_MILLIS = 2 * SiteSlot.LARGE_MILLIS;
 
+  /** So many sites that have had no turn are a volley. */
   private static final int VOLLEY_NEW_SITES = 32;
 
   private long workedMillis;
   private int open;
-  private int large;
   private int awaitingFirstTurn;
 
   void add(SiteSlot slot) {
@@ -26,8 +26,7 @@ final class TokenSites {
 
   private void count(SiteSlot slot, int sign) {
     open += sign;
-    workedMillis += sign * slot.workedMillis;
-    large += slot.isLarge() ? sign : 0;
+    workedMillis += sign * Math.min(slot.workedMillis, MOST_SITE_MILLIS);
     awaitingFirstTurn += slot.hasHadTurn ? 0 : sign;
   }
 
@@ -37,10 +36,6 @@ final class TokenSites {
 
   long workedMillis() {
     return workedMillis;
-  }
-
-  boolean hasManyLarge() {
-    return large >= VOLLEY_LARGE_SITES;
   }
 
   /** Whether its new sites are many, and at least half of a queue of this length. */

@@ -155,16 +155,6 @@ class RunQueueTest {
   }
 
   @Test
-  void aTokenWithThreeLargeSitesIsHeavyAtOnce() {
-    SiteSlot first = open(1, AUDITOR);
-    queue.countWork(first, 25, now);
-    queue.countWork(open(2, AUDITOR), 25, now);
-    assertThat(queue.isHeavy(first, now)).isFalse();
-    queue.countWork(open(3, AUDITOR), 25, now);
-    assertThat(queue.isHeavy(first, now)).isTrue();
-  }
-
-  @Test
   void aSiteThatIsBarelyLargePassesOneThatHasBeenHeavy() {
     SiteSlot runaway = open(1, new Asker(1, "runaway"));
     work(1, 500);

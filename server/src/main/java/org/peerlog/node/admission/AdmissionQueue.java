@@ -89,7 +89,7 @@ final class AdmissionQueue {
         || pace.refuses(ticket, running.size(), now)) {
       ticket.decision.refuse();
     } else {
-      ticket.hasPlace = pace.isOverloaded(now);
+      ticket.hasPlace = pace.isOverloaded(now) && window.hasRoom();
       waiting.add(ticket.asker, ticket);
     }
   }
@@ -147,13 +147,17 @@ final class AdmissionQueue {
     loadedUntil = forecast.millis(now) > 0 ? now + LOADED_MILLIS : loadedUntil;
     windows.values().forEach(window -> window.pass(millis, now));
     // Queries that are far away, or wait for a peer that has failed, are slow without any load.
-    boolean isLoaded = now < loadedUntil || isMuchQueued(now);
+    boolean isMuchQueued = isMuchQueued(now);
+    boolean isLoaded = now < loadedUntil || isMuchQueued;
     int ahead = 0;
     for (Ticket ticket : List.copyOf(running.keySet())) {
       if (isLoaded && ticket.isAtEndOfTrial(now)) {
         pace.judge(ticket, running.size(), waiting.size(), now);
       }
-      if (!ticket.hasPlace && ticket.isOnTrial(now) && pace.refuses(ticket, ahead, now)) {
+      // Where links are full, a withdrawal wastes their time. A full worker needs the second look.
+      if ((isMuchQueued || !ticket.hasPlace)
+          && ticket.isOnTrial(now)
+          && pace.refuses(ticket, ahead, now)) {
         withdraw(ticket);
       } else {
         review(ticket, now);

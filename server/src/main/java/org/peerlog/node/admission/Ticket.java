@@ -26,7 +26,7 @@ final class Ticket {
   long startedAt;
   boolean isConfirmed;
 
-  /** Whether it came in an overload and was found room, so that the pace need not judge it again. */
+  /** Whether it came in an overload that was known, and was found room all the same. */
   boolean hasPlace;
 
   /** Whether a node has said that it is too busy for this query. */
