@@ -106,6 +106,24 @@ class DelegationTest {
   }
 
   @Test
+  void forwardedRowsWaitForTheirQuerysTurnAndAreFreedIfItIsCancelled() {
+    Peers.Answer answer = peers.start(QUERY, false, false);
+    var status = Message.Results.Status.RUNNING;
+    var none =
+        new Message.Results(answer.query, status, 0, Message.Totals.NONE, List.of(), List.of());
+    peers.origin().receive(1, new Codec().encode(withRows(none, List.of(Row.of(Value.of(1))))));
+    assertThat(answer.rows()).isEmpty();
+    peers.origin().work();
+    assertThat(answer.rows()).hasSize(1);
+
+    peers.origin().receive(1, new Codec().encode(withRows(none, List.of(Row.of(Value.of(2))))));
+    peers.origin().cancel(answer.query);
+    peers.pass(5);
+    assertThat(answer.rows()).hasSize(1);
+    assertAllIsFreed();
+  }
+
+  @Test
   void rowsThatGoMissingOnTheWayAreNoticed() {
     watch(
         message ->
