@@ -22,16 +22,16 @@ final class WarmUp {
        "deadline_ms": 1000}\
       """;
 
+  /** A query would be refused for want of a token, and the metrics would show that. */
   private static final String REQUEST =
-      "POST /v1/peers/a/query HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
-          .formatted(BODY.length(), BODY);
+      "GET /healthz HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
 
   private static final int PATIENCE_MILLIS = 10_000;
 
   private WarmUp() {}
 
   /**
-   * @param port on the loopback address, where the request is refused for want of a token
+   * @param port on the loopback address
    */
   static void run(int port) throws IOException {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
