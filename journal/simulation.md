@@ -168,8 +168,11 @@ The old check on blame could not do the first job, since it accepts any dead pee
 | reading | Any member could write itself into a link's path, and was then told of every audit that reached that part | taking a path only from the link's own callees, which is now an invariant |
 | reading | A failed read in a check was reported as a fault | dropping that check |
 
-The simulation catches all 16 planted bugs. It catches 15 within 200 seeds. The last, in which a check's version does not become the query's, needs a write and a failover
-between a check and its start, and took 520. So the 120 seeds of `mvn verify` would not notice it.
+The simulation catches all 17 planted bugs. It catches 16 within 200 seeds. The last, in which a check's version does not become the query's, needs a write and a failover
+between a check and its start, and has taken 520 to 1,200. So the 120 seeds of `mvn verify` would not notice it.
+
+The newest is in the mapping of a loop that a write has broken. It survived 1,000 seeds, although a third of them now break and mend loops between rounds of queries. It was caught once those rounds were 30 s apart, which is long enough for a link to be mapped again.
+A first form of it survived 600 seeds before that, and was not run again. With the same change, seed 2601521 found that a cancelled query did not tell the nodes whose reports were still waiting for their turn.
 
 Three things were wrong with the simulation at first.
 

@@ -236,3 +236,23 @@ Sending the steps with the queries' frames was rejected on paper: those run betw
 
 ### On new seeds
 
+These are the model's, on seeds that we had never run. Each is one run of 2,000 audits at 100 a second, the first after the learning, and then 2,000 on the lossy network. The goals are 1,000 and 1,500 ms.
+
+```sh
+tools/test-java -Xmx3g -Dseed=808 -Dfacts=20000000 -DmanyLoops=true -Dstream=2 org.peerlog.engine.RelayBenchmark \
+  100 10,40,0,0,200,50 rest 100,40,0,0,200,2000 100,40,10,0.5,200,2000
+```
+
+| graph | seed | p50 / p99 at 40 ms | lossy | frames for learning | p99 at 40 ms before the pacing |
+|---|---|---|---|---|---|
+| the main job | 808 | 370 / 705 | 710 / **1,534** | 0.3% | |
+| | 909 | 360 / 689 | 675 / **1,501** | 0.2% | |
+| thousands of loops | 808 | 376 / **1,013** | 735 / **1,779** | 2.3% | 795 |
+| | 909 | 366 / 809 | 694 / **1,652** | 1.9% | 782 |
+| | 1010 | 377 / 863 | not run | 2.9% | 921 |
+| the same, with 100 million facts and slower nodes, learnt under load | 707 | 388 / 827 | 744 / **1,691** | 2.8% | |
+
+**One run misses the goal at 40 ms, and every run misses it with loss.** The model's loss is harsher than the machines' was: there the main job had a median of 542 ms and a p99 of 1,062.
+
+The pacing is a trade. Where no node is overloaded it learns about 0.1% fewer links, and we did not find why. On seed 808, undoing one change at a time gave 851 ms with more walks into wide trees, 902 with a shorter wait between mappings,
+and 943 with walks that map again. We kept it, because the real machines were overloaded. None of this section's changes had run on them when this was written.
