@@ -50,10 +50,9 @@ final class DelegatedQueries {
     if (entries.containsKey(query) || ended.contains(query)) {
       return;
     }
-    int load = context.load();
-    if (!Message.Delegate.mayPass(request.load(), load)
+    if (!Message.Delegate.mayPass(context.balancer().loadOf(sender, 0), context.load())
         || !(read(sender, request) instanceof Question question)) {
-      context.send(sender, Message.Results.returned(query, load, Message.Totals.NONE));
+      context.send(sender, Message.Results.returned(query, Message.Totals.NONE));
       return;
     }
     TimerQueue.Timer timer = timers.newTimer(() -> forward(query));

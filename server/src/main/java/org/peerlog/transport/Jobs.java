@@ -27,5 +27,8 @@ public interface Jobs {
   /** Gives a job a turn that begins after the call. Any thread may call. */
   interface Waker {
     void wake();
+
+    /** For how long, in all, the thread that serves this job's sockets has had nothing to do. */
+    long sleptNanos();
   }
 }

@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.value.Dates;
 import org.peerlog.value.Row;
@@ -71,16 +72,18 @@ class DelegationTest {
   @Test
   void noOtherNodeCanHaveAQueryRunInThePeersName() {
     var source = new Question.Source(QUERY, Map.of());
-    var request = new Message.Delegate(7, 100, 0, "thief", source, List.of(), Dates.TODAY, 9000, 0);
+    var request = new Message.Delegate(7, 0, "thief", source, List.of(), Dates.TODAY, 9000, 0);
+    byte[] frame = new Codec().encode(request);
+    LoadNote.writeBalance(frame, 100, 0);
     for (int sender : List.of(2, 3)) {
-      peers.node(1).receive(sender, new Codec().encode(request));
+      peers.node(1).receive(sender, frame);
     }
-    peers.node(2).receive(0, new Codec().encode(request));
+    peers.node(2).receive(0, frame);
 
     assertThat(peers.node(1).footprint()).isEqualTo(NOTHING);
     assertThat(peers.node(2).footprint()).isEqualTo(NOTHING);
 
-    peers.node(1).receive(0, new Codec().encode(request));
+    peers.node(1).receive(0, frame);
     assertThat(peers.node(1).footprint().coordinators()).isEqualTo(1);
   }
 
@@ -92,7 +95,6 @@ class DelegationTest {
         new Message.Results(
             answer.query,
             Message.Results.Status.COMPLETE,
-            0,
             Message.Totals.NONE,
             List.of(),
             List.of());
@@ -109,8 +111,7 @@ class DelegationTest {
   void forwardedRowsWaitForTheirQuerysTurnAndAreFreedIfItIsCancelled() {
     Peers.Answer answer = peers.start(QUERY, false, false);
     var status = Message.Results.Status.RUNNING;
-    var none =
-        new Message.Results(answer.query, status, 0, Message.Totals.NONE, List.of(), List.of());
+    var none = new Message.Results(answer.query, status, Message.Totals.NONE, List.of(), List.of());
     peers.origin().receive(1, new Codec().encode(withRows(none, List.of(Row.of(Value.of(1))))));
     assertThat(answer.rows()).isEmpty();
     peers.origin().work();
@@ -213,7 +214,7 @@ class DelegationTest {
 
   private static Message withRows(Message message, List<Row> rows) {
     var old = (Message.Results) message;
-    return new Message.Results(old.query(), old.status(), 0, old.totals(), List.of(), rows);
+    return new Message.Results(old.query(), old.status(), old.totals(), List.of(), rows);
   }
 
   private long offers() {

@@ -33,6 +33,7 @@ import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.fairness.Asker;
 import org.peerlog.language.Program;
@@ -397,6 +398,8 @@ final class Peers {
         return; // It has no address for that node.
       }
       byte[] frame = new Codec().encode(tamper.apply(Codec.decode(honest)));
+      LoadNote.writeBalance(
+          frame, LoadNote.loadPercentOf(honest), LoadNote.sparedPercentOf(honest));
       heard.get(to / 2).append(new String(frame, ISO_8859_1));
       Runnable delivery = () -> engines.get(to).receive(node, frame);
       if (isHeld.test(node, to)) {

@@ -2,6 +2,8 @@ package org.peerlog.engine;
 
 import static org.peerlog.engine.EngineBenchmark.WORLD;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
@@ -31,6 +33,7 @@ import org.peerlog.engine.path.Link;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
 import org.peerlog.keelworks.Writes;
@@ -57,13 +60,18 @@ import org.peerlog.value.Row;
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
  * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dstream} chooses
- * the first run's audits, and {@code -Dsubjects} how they are drawn.
+ * the first run's audits, and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the
+ * machines unequal, and {@code -DnoBalance=true} has them ask for nothing.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
+  private static final long PACKET_MICROS = Long.getLong("packet", 0);
+  private static final long WAKE_MICROS = Long.getLong("wake", 0);
   private static final double BYTE_MICROS = 0.03;
   private static final long VISIT_MICROS = Long.getLong("visit", 50);
-  private static final double RECENT_MICROS = 200_000;
+  private static final double SPREAD = Double.parseDouble(System.getProperty("spread", "0"));
+  private static final boolean BALANCES = !Boolean.getBoolean("noBalance");
+  private static final double BUSY_MEMORY_MICROS = 200_000;
   private static final int BUSIEST_ORIGINS = 6;
   private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
   private static final long PATHS_BYTES = Long.getLong("pathsMegabytes", 170) << 20;
@@ -91,6 +99,7 @@ public final class RelayBenchmark implements Snapshots {
   private long micros;
   private long made;
   private long frames;
+  private long packets;
   private long lastFrameAt;
 
   private record Event(long micros, long number, Runnable action) {}
@@ -104,7 +113,10 @@ public final class RelayBenchmark implements Snapshots {
     var audits = new Audits(WORLD, SUBJECTS, 0);
     for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
       machines.get(audits.origin(rank) % nodes).cores = 4;
+      machines.get((audits.origin(rank) + 1) % nodes).cores = 4;
     }
+    var speeds = new SplittableRandom(Long.getLong("seed", 1));
+    machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));
   }
 
   public static void main(String[] arguments) {
@@ -160,6 +172,7 @@ public final class RelayBenchmark implements Snapshots {
     int count = (int) run[5];
     waits.clear();
     frames = 0;
+    packets = 0;
     machines.forEach(each -> each.busyMicros = 0);
     long learningBefore = pathEvents().getOrDefault(Hints.Event.FRAMES, 0L);
     var audits = new Audits(WORLD, SUBJECTS, stream++);
@@ -172,17 +185,31 @@ public final class RelayBenchmark implements Snapshots {
     }
     runWhile(() -> waits.size() < count);
     waits.sort(null);
-    return "p50 %d, p90 %d, p99 %d, most %d ms; %d frames an audit, %.1f%% for learning; busiest node %.0f%%"
+    long lasted = due - began;
+    return "p50 %d, p90 %d, p99 %d, most %d ms; %d frames an audit, in %d packets, %.1f%% for learning; busiest nodes %s%%, mean %.0f%%"
         .formatted(
             waits.get(count / 2),
             waits.get(count * 90 / 100),
             waits.get(count * 99 / 100),
             waits.getLast(),
             frames / count,
+            packets / 2 / count,
             100.0 * (pathEvents().getOrDefault(Hints.Event.FRAMES, 0L) - learningBefore) / frames,
+            machines.stream()
+                .sorted(Comparator.comparingLong(each -> -each.busyMicros))
+                .limit(8)
+                .map(
+                    each ->
+                        "n%d%s %d"
+                            .formatted(
+                                each.node,
+                                each.cores > 1 ? "*" : "",
+                                100 * each.busyMicros / lasted))
+                .toList(),
             100.0
-                * machines.stream().mapToLong(each -> each.busyMicros).max().orElseThrow()
-                / (due - began));
+                * machines.stream().mapToLong(each -> each.busyMicros).sum()
+                / machines.size()
+                / lasted);
   }
 
   private void runWhile(BooleanSupplier condition) {
@@ -201,7 +228,9 @@ public final class RelayBenchmark implements Snapshots {
   }
 
   private void ask(Ask ask) {
-    Question question = EngineBenchmark.read(directory, ask);
+    Question question =
+        EngineBenchmark.read(directory, ask)
+            .withSource(Question.Source.of(ask.text(WORLD), Map.of()));
     long askedAt = micros;
     long query = random.nextLong();
     Machine origin = machines.get(question.origin().primary());
@@ -240,13 +269,18 @@ public final class RelayBenchmark implements Snapshots {
     /** By the sum of a query and an addressee. */
     private final Long2LongMap lastOfQuery = new Long2LongOpenHashMap();
 
+    // In this turn.
+    private final IntSet writtenTo = new IntOpenHashSet();
+    private final IntSet readFrom = new IntOpenHashSet();
+
     private Engine engine;
     private Hints hints;
     private int cores = 1;
+    private double slowness = 1;
+    private long countedAt;
+    private double recentMicros;
     private long freeAt;
     private long busyMicros;
-    private double recentMicros;
-    private long spentAt;
     private long alarmAt = Long.MAX_VALUE;
     private boolean isTurnPlanned;
 
@@ -269,7 +303,7 @@ public final class RelayBenchmark implements Snapshots {
               _ -> {},
               EngineLimits.usual(0),
               new MemoryBudget(2L << 30),
-              new ExpansionCache(1 << 20, node),
+              new ExpansionCache(8 << 20, node),
               hints);
       engine = new Engine(context, this);
     }
@@ -283,7 +317,7 @@ public final class RelayBenchmark implements Snapshots {
     public void send(int to, byte[] frame) {
       frames++;
       lastFrameAt = micros;
-      spend(FRAME_MICROS / cores);
+      spendOnFrame(writtenTo.add(to));
       double millis = (roundTrip + random.nextDouble() * jitter) / 2;
       millis += random.nextDouble() < loss ? resend : 0;
       long flight = (long) (millis * 1000);
@@ -297,7 +331,7 @@ public final class RelayBenchmark implements Snapshots {
     private void receive(int from, byte[] frame) {
       Runnable take =
           () -> {
-            spend(FRAME_MICROS / cores);
+            spendOnFrame(readFrom.add(from));
             engine.receive(from, frame);
           };
       at(spendOnBytes(frame, readAt, micros), () -> submit(take));
@@ -305,10 +339,10 @@ public final class RelayBenchmark implements Snapshots {
 
     /** Bytes stand for evaluation, which takes turns. So they hold up only their own query. */
     private long spendOnBytes(byte[] frame, Long2LongMap doneAt, long from) {
-      long cost = (long) (BYTE_MICROS * frame.length) / cores;
+      long cost = (long) (slowness * BYTE_MICROS * frame.length) / cores;
       long done = Math.max(from, doneAt.get(Codec.queryOf(frame))) + cost;
       doneAt.put(Codec.queryOf(frame), done);
-      busyMicros += cost;
+      count(cost);
       return done;
     }
 
@@ -319,18 +353,32 @@ public final class RelayBenchmark implements Snapshots {
 
     @Override
     public int busyPercent() {
-      return (int) (100 * recentMicros() / RECENT_MICROS);
+      count(0);
+      return (int) Math.min(100, 100 * recentMicros / BUSY_MEMORY_MICROS);
     }
 
-    private double recentMicros() {
-      return recentMicros * Math.exp((spentAt - micros) / RECENT_MICROS);
+    @Override
+    public void sending(byte[] frame) {
+      if (!BALANCES) {
+        LoadNote.writeBalance(frame, busyPercent(), 0);
+      }
     }
 
-    private void spend(long cost) {
-      recentMicros = recentMicros() + cost;
-      spentAt = micros;
-      freeAt = Math.max(freeAt, micros) + cost;
+    private void count(long cost) {
       busyMicros += cost;
+      recentMicros = cost + recentMicros * Math.exp((countedAt - micros) / BUSY_MEMORY_MICROS);
+      countedAt = micros;
+    }
+
+    private void spendOnFrame(boolean isFirstOnItsLink) {
+      packets += isFirstOnItsLink ? 1 : 0;
+      spend((FRAME_MICROS + (isFirstOnItsLink ? PACKET_MICROS : 0)) / cores);
+    }
+
+    private void spend(long usualCost) {
+      long cost = Math.round(slowness * usualCost);
+      freeAt = Math.max(freeAt, micros) + cost;
+      count(cost);
     }
 
     private void planTurn() {
@@ -341,6 +389,9 @@ public final class RelayBenchmark implements Snapshots {
     }
 
     private void turn() {
+      writtenTo.clear();
+      readFrom.clear();
+      spend(micros > freeAt ? WAKE_MICROS / cores : 0);
       while (arrivals.poll() instanceof Runnable arrival) {
         arrival.run();
       }

@@ -18,6 +18,8 @@ public interface CoordinatorContext extends MessageSink {
 
   NodeHealth health();
 
+  Balancer balancer();
+
   SharedRounds rounds();
 
   /** Should the account be revoked, {@link QueryCoordinator#shed} is called. */

@@ -24,9 +24,6 @@ final class Delegation {
   /** Below this load, sharing gains less than the extra round trip costs. */
   private static final int BUSY_LOAD = 40;
 
-  /** What the partner says of its load is believed for this long. Later it is simply tried. */
-  private static final long LOAD_LAPSE_MILLIS = 400;
-
   /** There must be time to take the query back, and then to find out who is missing. */
   private static final long LEAST_MILLIS_LEFT = 5000;
 
@@ -35,8 +32,6 @@ final class Delegation {
 
   /** After so long a silence, even a partner that answers pings has lost the query or is stuck. */
   private static final long PATIENCE_MILLIS = 1000;
-
-  private static final long SHUN_MILLIS = 10_000;
 
   final int partner;
 
@@ -61,7 +56,8 @@ final class Delegation {
     int load = context.load();
     int partner = question.origin().partnerOf(context.node());
     return load >= BUSY_LOAD
-        && Message.Delegate.mayPass(load, context.health().loadOf(partner, context.nowMillis()))
+        && Message.Delegate.mayPass(load, context.balancer().loadOf(partner, 0))
+        && !context.health().isStuck(partner, context.nowMillis())
         && partner != context.node()
         && !context.health().isSilent(partner)
         && !context.links().isCongested(partner)
@@ -88,7 +84,6 @@ final class Delegation {
             });
     return new Message.Delegate(
         query,
-        context.load(),
         question.origin().id(),
         question.token(),
         requireNonNull(question.source()),
@@ -102,7 +97,6 @@ final class Delegation {
   boolean accept(Message.Results results, ResultCollector collector) {
     heardAt = context.nowMillis();
     reviewAt = heardAt + PROBE_MILLIS;
-    context.health().heardLoad(partner, results.load(), heardAt + LOAD_LAPSE_MILLIS);
     if (results.status() == Message.Results.Status.COMPLETE) {
       rowsInAll = results.totals().rows();
     }
@@ -130,7 +124,7 @@ final class Delegation {
     if (now - heardAt < Math.max(patience, (now - startedAt) / Hedging.AGE_DIVISOR)) {
       return false;
     }
-    context.health().heardLoad(partner, Integer.MAX_VALUE, now + SHUN_MILLIS);
+    context.health().stuck(partner, now);
     return true;
   }
 

@@ -2,8 +2,6 @@ package org.peerlog.engine.origin;
 
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -21,12 +19,12 @@ public final class NodeHealth {
   /** So a peer with two silent copies is known in about a second, however patient links are. */
   private static final long LASTING_MILLIS = 750;
 
+  private static final long STUCK_MILLIS = 10_000;
+
   private final IntSet lost = new IntLinkedOpenHashSet();
   private final Int2LongMap suspectedAt = new Int2LongLinkedOpenHashMap();
   private final Int2LongMap shunnedUntil = new Int2LongLinkedOpenHashMap();
-  private final Int2ObjectMap<HeardLoad> loads = new Int2ObjectOpenHashMap<>(0);
-
-  private record HeardLoad(int load, long until) {}
+  private final Int2LongMap stuckUntil = new Int2LongLinkedOpenHashMap(0);
 
   public void lost(int node) {
     lost.add(node);
@@ -80,13 +78,13 @@ public final class NodeHealth {
     return new IntOpenHashSet(suspectedAt.keySet());
   }
 
-  void heardLoad(int partner, int load, long until) {
-    loads.put(partner, new HeardLoad(load, until));
+  /** That partner left a query unanswered that was passed to it. */
+  void stuck(int partner, long now) {
+    stuckUntil.put(partner, now + STUCK_MILLIS);
   }
 
-  /** 0 if nothing has been heard of late. */
-  int loadOf(int partner, long now) {
-    return loads.get(partner) instanceof HeardLoad heard && now < heard.until ? heard.load : 0;
+  boolean isStuck(int partner, long now) {
+    return now < stuckUntil.getOrDefault(partner, now);
   }
 
   void shun(int node, long now) {

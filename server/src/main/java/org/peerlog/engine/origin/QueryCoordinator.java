@@ -2,6 +2,7 @@ package org.peerlog.engine.origin;
 
 import static org.peerlog.value.Invariants.check;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +116,7 @@ public final class QueryCoordinator {
 
   private void startAttempt() {
     long now = context.nowMillis();
-    Route route = routePlanner.route(now);
+    Route route = routePlanner.route(now, context.balancer().drawBusyNodes());
     var pinning =
         Pinning.of(
             question.asOf(), results.versions(), !sawInconsistency, route, context.directory());
@@ -418,7 +419,7 @@ public final class QueryCoordinator {
     if (suspected < 0 || !hedging.isDue(suspected, now - attempt.startedAt)) {
       return false;
     }
-    Route next = routePlanner.route(now);
+    Route next = routePlanner.route(now, IntSet.of());
     return !next.suspected().equals(attempt.route.suspected())
         || !next.down().equals(attempt.route.down());
   }

@@ -58,7 +58,7 @@ public final class ResultForwarder implements AnswerListener {
   public boolean send(Supplier<Message.Totals> totals) {
     long now = context.nowMillis();
     if (status == Status.RETURNED || now > deadline || memory.isRevoked()) {
-      context.send(firstCopy, Message.Results.returned(query, context.load(), totals.get()));
+      context.send(firstCopy, Message.Results.returned(query, totals.get()));
       return true;
     }
     if (context.links().isCongested(firstCopy)) {
@@ -67,8 +67,7 @@ public final class ResultForwarder implements AnswerListener {
     }
     List<Row> rows = unsent.take();
     Status told = unsent.isEmpty() ? status : Status.RUNNING;
-    context.send(
-        firstCopy, new Message.Results(query, told, context.load(), totals.get(), waits, rows));
+    context.send(firstCopy, new Message.Results(query, told, totals.get(), waits, rows));
     wakeAt.accept(unsent.isEmpty() ? now + INTERVAL_MILLIS : now);
     return told == Status.COMPLETE;
   }

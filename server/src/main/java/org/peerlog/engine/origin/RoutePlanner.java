@@ -82,8 +82,10 @@ final class RoutePlanner {
   /**
    * Avoids a failed link by using the other copies of one end's peers, then of the other end's,
    * then of both. If it is met even so, one end is given up.
+   *
+   * @param busy nodes to avoid as well, unless a fault already decides which copies are better
    */
-  Route route(long now) {
+  Route route(long now, IntSet busy) {
     IntSet down = health.down(now);
     down.addAll(lackOrigin.keySet());
     IntSet shunned = cuts.isEmpty() ? health.shunned(now) : new IntOpenHashSet();
@@ -96,6 +98,9 @@ final class RoutePlanner {
             shunned.add(cut.reporter);
           }
         });
+    if (shunned.isEmpty()) {
+      shunned.addAll(busy);
+    }
     down.remove(originNode);
     shunned.remove(originNode);
     return new Route(

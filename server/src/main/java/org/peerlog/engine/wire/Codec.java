@@ -194,7 +194,7 @@ public final class Codec {
   }
 
   private void encodeDelegate(Message.Delegate delegate) {
-    out.putByte(DELEGATE).putVarint(delegate.load()).putVarint(delegate.peer());
+    out.putByte(DELEGATE).putVarint(delegate.peer());
     out.putString(delegate.token()).putString(delegate.source().text());
     out.putVarint(delegate.source().parameters().size());
     delegate.source().parameters().forEach((name, value) -> out.putString(name).putValue(value));
@@ -206,7 +206,6 @@ public final class Codec {
   private static Message.Delegate decodeDelegate(long query, ByteReader in) {
     return new Message.Delegate(
         query,
-        in.getInt(),
         in.getInt(),
         in.getName(),
         new Question.Source(in.getString(Question.Source.MOST_BYTES), parameters(in)),
@@ -229,7 +228,7 @@ public final class Codec {
 
   private void encodeResults(Message.Results results) {
     Message.Totals totals = results.totals();
-    out.putByte(RESULTS).putVarint(STATUSES.indexOf(results.status())).putVarint(results.load());
+    out.putByte(RESULTS).putVarint(STATUSES.indexOf(results.status()));
     out.putVarint(totals.rows()).putVarint(totals.attempts());
     out.putVarint(totals.messages()).putVarint(totals.bytes());
     put(totals.criticalPath());
@@ -244,7 +243,6 @@ public final class Codec {
     return new Message.Results(
         query,
         STATUSES.get(in.getInt(STATUSES.size() - 1)),
-        in.getInt(),
         new Message.Totals(
             in.getVarint(),
             in.getInt(Integer.MAX_VALUE / 2),

@@ -2,14 +2,15 @@ package org.peerlog.engine.wire;
 
 /**
  * The news of load that every frame carries after its attempt's id, in four bytes, and then the low
- * 16 bits of its sender's clock. The engine leaves them empty, and its host fills them in.
+ * 16 bits of its sender's clock. The engine leaves them empty, and its host fills them in. The last
+ * two bytes are the engine's, for balancing copies.
  *
  * @param ownMillis the sender's own lasting backlog
  * @param heardOf the fullest node that the sender's queries often need
  * @param heardMillis what that node has just told the sender of its backlog, or 0
  */
 public record LoadNote(int ownMillis, int heardOf, int heardMillis) {
-  static final int BYTES = 6;
+  static final int BYTES = 8;
   private static final int OFFSET = 2 * Long.BYTES;
 
   /** A byte then holds enough to turn away nearly every query. */
@@ -42,6 +43,20 @@ public record LoadNote(int ownMillis, int heardOf, int heardMillis) {
   public static void writeClock(byte[] frame, long nowMillis) {
     frame[OFFSET + 4] = (byte) (nowMillis >> Byte.SIZE);
     frame[OFFSET + 5] = (byte) nowMillis;
+  }
+
+  public static void writeBalance(byte[] frame, int loadPercent, int sparedPercent) {
+    frame[OFFSET + 6] = (byte) loadPercent;
+    frame[OFFSET + 7] = (byte) sparedPercent;
+  }
+
+  public static int loadPercentOf(byte[] frame) {
+    return Math.min(100, byteAt(frame, 6));
+  }
+
+  /** The share of new queries that the sender asks to be spared. */
+  public static int sparedPercentOf(byte[] frame) {
+    return byteAt(frame, 7);
   }
 
   private static int byteAt(byte[] frame, int index) {

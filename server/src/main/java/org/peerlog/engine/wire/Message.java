@@ -220,12 +220,10 @@ public sealed interface Message {
   /**
    * From the copy that was asked, to its partner: coordinate this query for me.
    *
-   * @param load the sender's, as a percentage of its time
    * @param token only its name
    */
   record Delegate(
       long query,
-      int load,
       int peer,
       String token,
       Question.Source source,
@@ -252,8 +250,7 @@ public sealed interface Message {
   }
 
   /** In reply to a {@link Delegate}: some more rows, and all that is known besides. */
-  record Results(
-      long query, Status status, int load, Totals totals, List<Wait> waits, List<Row> rows)
+  record Results(long query, Status status, Totals totals, List<Wait> waits, List<Row> rows)
       implements Message {
     public enum Status {
       RUNNING,
@@ -262,8 +259,8 @@ public sealed interface Message {
       RETURNED
     }
 
-    public static Results returned(long query, int load, Totals totals) {
-      return new Results(query, Status.RETURNED, load, totals, List.of(), List.of());
+    public static Results returned(long query, Totals totals) {
+      return new Results(query, Status.RETURNED, totals, List.of(), List.of());
     }
 
     @Override

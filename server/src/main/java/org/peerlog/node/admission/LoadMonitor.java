@@ -10,7 +10,7 @@ import org.peerlog.engine.wire.LoadNote;
  */
 public final class LoadMonitor {
   /** How busy the worker is, is a mean over about this long. */
-  private static final double BUSY_MEMORY_MILLIS = 200;
+  public static final double BUSY_MEMORY_MILLIS = 200;
 
   private final Forecast forecast;
   private final Int2ObjectMap<LinkDelay> links = new Int2ObjectOpenHashMap<>();

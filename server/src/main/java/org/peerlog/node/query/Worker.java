@@ -53,6 +53,9 @@ final class Worker implements EngineHost, Jobs.Job {
   private volatile boolean running = true;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
   private long lastRoundNanos;
+  private long awakeMeasuredAt = System.nanoTime();
+  private long sleptNanos;
+  private double awakeShare;
   private long nextTick = System.nanoTime();
 
   private volatile boolean isTicking;
@@ -135,6 +138,7 @@ final class Worker implements EngineHost, Jobs.Job {
     long now = start;
     boolean isIdle;
     monitor.beginTurn(nowMillis());
+    measureAwakeShare(now);
     do {
       long began = now;
       events.takeRound(lastRoundNanos, !engine.hasLightWork(), this::guarded);
@@ -195,9 +199,19 @@ final class Worker implements EngineHost, Jobs.Job {
     requireNonNull(learner).submit(other -> other.learn(walk));
   }
 
+  /** Sockets and TLS take about as long as turns do, but a worker may also have its own thread. */
   @Override
   public int busyPercent() {
-    return monitor.busyPercent(nowMillis());
+    return Math.max(monitor.busyPercent(nowMillis()), (int) (100 * awakeShare));
+  }
+
+  private void measureAwakeShare(long now) {
+    double nanos = (double) Math.max(1, now - awakeMeasuredAt);
+    long slept = waker.sleptNanos() - sleptNanos;
+    awakeMeasuredAt = now;
+    sleptNanos += slept;
+    double weight = -Math.expm1(-nanos / 1e6 / LoadMonitor.BUSY_MEMORY_MILLIS);
+    awakeShare += weight * (Math.max(0, 1 - slept / nanos) - awakeShare);
   }
 
   @Override

@@ -46,6 +46,9 @@ final class EventLoop {
   private final DelayedAcks delayedAcks = new DelayedAcks();
   private final AtomicBoolean isAsleep = new AtomicBoolean();
   private final Consumer<SelectionKey> dispatch = this::dispatch;
+  private boolean isSelecting;
+  private long selectingSince;
+  private volatile long sleptNanos;
 
   EventLoop() {
     try {
@@ -95,6 +98,8 @@ final class EventLoop {
     }
     try {
       if (nanos > 0) {
+        isSelecting = true;
+        selectingSince = System.nanoTime();
         selector.select(dispatch, Math.ceilDiv(nanos, MILLISECONDS.toNanos(1)));
       } else {
         isAsleep.set(false);
@@ -103,7 +108,7 @@ final class EventLoop {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
-      isAsleep.set(false);
+      awake();
     }
     long now = System.nanoTime();
     while (timers.peek() instanceof Timer first && first.dueAt - now < 0) {
@@ -142,8 +147,22 @@ final class EventLoop {
     }
   }
 
-  private void dispatch(SelectionKey key) {
+  /** From any thread. */
+  long sleptNanos() {
+    return sleptNanos;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time runs the loop.
+  private void awake() {
     isAsleep.set(false);
+    if (isSelecting) {
+      isSelecting = false;
+      sleptNanos += System.nanoTime() - selectingSince;
+    }
+  }
+
+  private void dispatch(SelectionKey key) {
+    awake();
     if (key.isValid()) {
       ((Handler) key.attachment()).ready(key.readyOps());
     }

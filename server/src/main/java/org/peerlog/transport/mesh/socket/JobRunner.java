@@ -44,6 +44,11 @@ final class JobRunner implements Jobs.Waker {
     }
   }
 
+  @Override
+  public long sleptNanos() {
+    return loop.sleptNanos();
+  }
+
   boolean isReady(long now) {
     return idleNanos(now) <= 0;
   }
