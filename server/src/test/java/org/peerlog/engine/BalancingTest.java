@@ -40,6 +40,16 @@ class BalancingTest {
   }
 
   @Test
+  void anOriginThatIsBusierStillKeepsToItsUsualNodes() {
+    peers.setBusy(USUAL, 90);
+    assertThat(percentAtOtherCopy()).isPositive();
+
+    peers.setBusy(0, 95);
+    peers.setBusy(1, 95);
+    assertThat(percentAtOtherCopy()).isZero();
+  }
+
+  @Test
   void theBusyNodeIsUsedIfTheOtherCopyIsLostOrSuspected() {
     peers.setBusy(USUAL, 100);
     assertThat(percentAtOtherCopy()).isPositive();

@@ -113,7 +113,7 @@ public final class RelayBenchmark implements Snapshots {
     var audits = new Audits(WORLD, SUBJECTS, 0);
     for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
       machines.get(audits.origin(rank) % nodes).cores = 4;
-      machines.get((audits.origin(rank) + 1) % nodes).cores = 4;
+      machines.get(rank).cores = 4; // The most popular suppliers.
     }
     var speeds = new SplittableRandom(Long.getLong("seed", 1));
     machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));

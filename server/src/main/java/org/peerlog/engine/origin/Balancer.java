@@ -71,14 +71,20 @@ public final class Balancer {
         : ifUnknown;
   }
 
-  /** The nodes that a new attempt should avoid where it has a choice. */
+  /**
+   * The nodes that a new attempt should avoid where it has a choice. Two partners then stand in for
+   * one node, which costs the origin more frames, so it does that only for nodes busier than
+   * itself.
+   */
   IntSet drawBusyNodes() {
     long now = context.nowMillis();
+    int ownLoad = context.load();
     IntSet busy = new IntOpenHashSet();
     heardByNode.forEach(
         (node, heard) -> {
           // A node of the other parity is used only in place of one that is avoided.
           if (heard.sparedPercent > 0
+              && heard.loadPercent > ownLoad
               && now - heard.at < LAPSE_MILLIS
               && ((node ^ context.node()) & 1) == 0
               && Math.floorMod(context.freshId(), 100)
