@@ -58,7 +58,8 @@ final class DelegatedQueries {
     if (entries.containsKey(query) || ended.contains(query)) {
       return;
     }
-    if (!Message.Delegate.mayPass(context.balancer().loadOf(sender, 0), context.load())
+    if (!Message.Delegate.mayPass(
+            context.health().loadOf(sender, context.nowMillis()), context.load())
         || entries.size() >= FIRST_WINDOW + endedLately()
         || !(read(sender, request) instanceof Question question)) {
       context.send(sender, Message.Results.returned(query, Message.Totals.NONE));

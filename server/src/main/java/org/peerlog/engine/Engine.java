@@ -11,13 +11,13 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Question;
-import org.peerlog.engine.origin.Balancer;
 import org.peerlog.engine.origin.CoordinatorContext;
 import org.peerlog.engine.origin.NodeHealth;
 import org.peerlog.engine.origin.QueryCoordinator;
 import org.peerlog.engine.origin.SharedRounds;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
@@ -52,7 +52,6 @@ public final class Engine {
   private final IdleWalks walks;
   private final DelegatedQueries delegated;
   private final PiggybackBuffer piggybackBuffer;
-  private final Balancer balancer;
   private final NodeHealth health = new NodeHealth();
   private final TimerQueue timers = new TimerQueue();
   private final SharedRounds rounds = new SharedRounds();
@@ -76,8 +75,7 @@ public final class Engine {
   public Engine(SiteContext context, EngineHost host) {
     this.context = context;
     this.host = host;
-    this.balancer = new Balancer(coordinatorContext);
-    this.piggybackBuffer = new PiggybackBuffer(host, timers, balancer);
+    this.piggybackBuffer = new PiggybackBuffer(host, timers);
     this.scheduler =
         new SiteScheduler(host, coordinatorContext, timers, context.limits().heavyMillis());
     this.sites =
@@ -117,7 +115,7 @@ public final class Engine {
   public void receive(int node, byte[] frame) {
     long began = host.workMillis();
     Message message = Codec.decode(frame);
-    balancer.hear(node, message.query(), frame);
+    health.heardLoad(node, LoadNote.busyPercentOf(frame), began);
     dispatch(node, message, frame.length);
     if (message instanceof Message.Opening) {
       sites.countWork(message.attempt(), host.workMillis() - began);
@@ -414,11 +412,6 @@ public final class Engine {
     @Override
     public NodeHealth health() {
       return health;
-    }
-
-    @Override
-    public Balancer balancer() {
-      return balancer;
     }
 
     @Override

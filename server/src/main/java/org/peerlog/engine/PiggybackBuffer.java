@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.peerlog.engine.origin.Balancer;
+import org.peerlog.engine.wire.LoadNote;
 
 /**
  * Holds the frames that nothing waits for, so that they can share a packet with the next frame for
@@ -15,13 +15,11 @@ final class PiggybackBuffer {
 
   private final EngineHost host;
   private final TimerQueue timers;
-  private final Balancer balancer;
   private final Int2ObjectMap<Held> heldByNode = new Int2ObjectOpenHashMap<>();
 
   private record Held(List<byte[]> frames, TimerQueue.Timer timer) {}
 
-  PiggybackBuffer(EngineHost host, TimerQueue timers, Balancer balancer) {
-    this.balancer = balancer;
+  PiggybackBuffer(EngineHost host, TimerQueue timers) {
     this.host = host;
     this.timers = timers;
   }
@@ -48,7 +46,7 @@ final class PiggybackBuffer {
   }
 
   private void sendNow(int node, byte[] frame) {
-    balancer.sending(frame);
+    LoadNote.writeBusyPercent(frame, host.busyPercent());
     host.sending(frame);
     host.links().send(node, frame);
   }

@@ -87,7 +87,7 @@ class DelegationTest {
     var source = new Question.Source(QUERY, Map.of());
     var request = new Message.Delegate(7, 0, "thief", source, List.of(), Dates.TODAY, 9000, 0);
     byte[] frame = new Codec().encode(request);
-    LoadNote.writeBalance(frame, 100, 0);
+    LoadNote.writeBusyPercent(frame, 100);
     for (int sender : List.of(2, 3)) {
       peers.node(1).receive(sender, frame);
     }

@@ -398,8 +398,7 @@ final class Peers {
         return; // It has no address for that node.
       }
       byte[] frame = new Codec().encode(tamper.apply(Codec.decode(honest)));
-      LoadNote.writeBalance(
-          frame, LoadNote.loadPercentOf(honest), LoadNote.sparedPercentOf(honest));
+      LoadNote.writeBusyPercent(frame, LoadNote.busyPercentOf(honest));
       heard.get(to / 2).append(new String(frame, ISO_8859_1));
       Runnable delivery = () -> engines.get(to).receive(node, frame);
       if (isHeld.test(node, to)) {

@@ -33,7 +33,6 @@ import org.peerlog.engine.path.Link;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Codec;
-import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.keelworks.Ask;
 import org.peerlog.keelworks.Audits;
 import org.peerlog.keelworks.Writes;
@@ -61,7 +60,8 @@ import org.peerlog.value.Row;
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
  * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dstream} chooses
  * the first run's audits, and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the
- * machines unequal, and {@code -DnoBalance=true} has them ask for nothing.
+ * machines unequal. {@code -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for
+ * each frame, for the first on its link in a turn, and for ending a sleep.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -70,7 +70,6 @@ public final class RelayBenchmark implements Snapshots {
   private static final double BYTE_MICROS = 0.03;
   private static final long VISIT_MICROS = Long.getLong("visit", 50);
   private static final double SPREAD = Double.parseDouble(System.getProperty("spread", "0"));
-  private static final boolean BALANCES = !Boolean.getBoolean("noBalance");
   private static final double BUSY_MEMORY_MICROS = 200_000;
   private static final int BUSIEST_ORIGINS = 6;
   private static final long WRITES_PER_SECOND = Long.getLong("writes", 250);
@@ -355,13 +354,6 @@ public final class RelayBenchmark implements Snapshots {
     public int busyPercent() {
       count(0);
       return (int) Math.min(100, 100 * recentMicros / BUSY_MEMORY_MICROS);
-    }
-
-    @Override
-    public void sending(byte[] frame) {
-      if (!BALANCES) {
-        LoadNote.writeBalance(frame, busyPercent(), 0);
-      }
     }
 
     private void count(long cost) {

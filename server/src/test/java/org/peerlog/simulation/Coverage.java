@@ -55,21 +55,6 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     return run;
   }
 
-  static Coverage ofBusyNodes(List<Audit> audits, Wiretap wiretap) {
-    var run = new Coverage(new TreeMap<>(), 0);
-    for (Audit audit : audits) {
-      if (wiretap.diverted.contains(audit.id) && audit.verdict instanceof Verdict verdict) {
-        run.count(
-            "avoided a node: %s%s"
-                .formatted(
-                    verdict.isComplete() ? "complete" : "incomplete",
-                    verdict.stats().attempts() > 1 ? ", after starting over" : ""),
-            1);
-      }
-    }
-    return run;
-  }
-
   static Coverage ofDelegations(List<Audit> audits, Wiretap wiretap) {
     var run = new Coverage(new TreeMap<>(), 0);
     for (Audit audit : audits) {

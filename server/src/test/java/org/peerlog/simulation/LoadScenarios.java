@@ -5,7 +5,6 @@ import static org.peerlog.simulation.Scheduler.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Random;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -193,29 +192,6 @@ record LoadScenarios(long seed, int nodes, int capacity, Conditions conditions) 
   Outcome steady(double load, int seconds) {
     LoadedCluster cluster = warm(start());
     return outcome(cluster, cluster.run(load * capacity, seconds));
-  }
-
-  /** Machines differ by about a quarter in speed. The capacity is that of equal ones. */
-  Outcome unequalMachines(double load, boolean balances) {
-    LoadedCluster cluster = start();
-    cluster.balances = balances;
-    var speeds = new Random(seed);
-    cluster.nodes.forEach(node -> node.slowness = StrictMath.exp(0.25 * speeds.nextGaussian()));
-    warm(cluster).run(load * capacity, 3);
-    return outcome(cluster, cluster.run(load * capacity, 12));
-  }
-
-  /** The audits of other origins, from when the busiest origin's clients turn to its replica. */
-  Outcome takeover(double load, boolean balances) {
-    LoadedCluster cluster = start();
-    cluster.balances = balances;
-    warm(cluster).probes = new LoadedProbes(cluster);
-    Peer busiest = cluster.directory.peers().get(cluster.mix.busiestOrigins(1).getFirst());
-    cluster.nodes.get(busiest.primary()).pausedUntil = cluster.scheduler.now() + 100 * SECOND;
-    cluster.abandonedNode = busiest.primary();
-    List<LoadedAudit> all = cluster.run(load * capacity, 15);
-    cluster.pass(LoadedCluster.DEADLINE.toSeconds() + 1.0);
-    return new Outcome(all.stream().filter(audit -> !audit.isAt(busiest.replica())).toList());
   }
 
   /** As {@link #steady}, when all of an origin's auditors share a token, as in the benchmark. */

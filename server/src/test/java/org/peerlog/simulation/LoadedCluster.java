@@ -80,12 +80,6 @@ final class LoadedCluster {
   /** Whether a busy origin may pass queries to its partner. */
   boolean delegates = true;
 
-  /** Whether a busy node may ask to be spared. */
-  boolean balances = true;
-
-  /** Clients turn from this node to the replica. */
-  int abandonedNode = -1;
-
   /** Null if no node is ever suspected. */
   @Nullable LoadedProbes probes;
 
@@ -173,7 +167,6 @@ final class LoadedCluster {
           var cluster = new LoadedCluster(seed, nodes);
           cluster.slowness = 0.1;
           cluster.delegates = false;
-          cluster.balances = false;
           for (Subject subject : cluster.dice.shuffled(cluster.mix.subjects())) {
             cluster.ask(cluster.mix.anyOrigin(), "auditor", subject);
             cluster.pass(0.005);
@@ -209,8 +202,8 @@ final class LoadedCluster {
     var question =
         new Question(peer, token, false, query, Map.of(), Dates.TODAY, DEADLINE)
             .withSource(delegates ? Question.Source.of(subject.query(), Map.of()) : null);
-    int node = peer.primary() == abandonedNode ? peer.replica() : peer.primary();
-    audits.add(new LoadedAudit(nodes.get(node), question, subject.rows(), scheduler.now()));
+    audits.add(
+        new LoadedAudit(nodes.get(peer.primary()), question, subject.rows(), scheduler.now()));
     return audits.getLast();
   }
 

@@ -200,9 +200,6 @@ final class LoadedNode implements EngineHost, PerfectLinks {
 
   @Override
   public void sending(byte[] frame) {
-    if (!cluster.balances) {
-      LoadNote.writeBalance(frame, busyPercent(), 0);
-    }
     monitor.sending(frame, engine.backlogMillis(), nowMillis());
     if (lie != null) {
       lie.writeTo(frame);

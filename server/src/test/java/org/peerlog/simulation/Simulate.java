@@ -53,9 +53,6 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--delegation", description = "Have nodes pass queries to their partners.")
   boolean delegation;
 
-  @Option(names = "--busy", description = "Have nodes ask to be spared a share of the queries.")
-  boolean busy;
-
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -102,9 +99,6 @@ final class Simulate implements Callable<Integer> {
   }
 
   private Coverage run(long seed) {
-    if (busy) {
-      return Simulation.runWithBusyNodes(seed, trace);
-    }
     if (delegation) {
       return Simulation.runWithDelegation(seed, trace);
     }
@@ -133,7 +127,6 @@ final class Simulate implements Callable<Integer> {
         seed,
         failure,
         (paths ? " --paths" : "")
-            + (busy ? " --busy" : "")
             + (delegation ? " --delegation" : "")
             + (modes ? " --modes" : "")
             + (liar ? " --liar" : "")

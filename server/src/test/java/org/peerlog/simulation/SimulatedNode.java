@@ -16,7 +16,6 @@ import org.peerlog.engine.evaluation.ExpansionCache;
 import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.path.PathSettings;
 import org.peerlog.engine.site.SiteContext;
-import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
@@ -44,9 +43,6 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   IntSupplier busyPercent = () -> 0;
 
   boolean isBeingAsked;
-
-  /** If not 0, the share of queries that it asks to be spared, whatever its load. */
-  int sparedPercent;
 
   private final Scheduler scheduler;
   private final Network network;
@@ -296,13 +292,6 @@ final class SimulatedNode implements EngineHost, Links, Seals {
   @Override
   public long nowMillis() {
     return clockOffset + scheduler.now() / MILLISECOND;
-  }
-
-  @Override
-  public void sending(byte[] frame) {
-    if (sparedPercent > 0) {
-      LoadNote.writeBalance(frame, 100, sparedPercent);
-    }
   }
 
   @Override

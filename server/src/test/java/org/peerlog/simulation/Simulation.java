@@ -121,26 +121,6 @@ final class Simulation {
     return run.run().plus(Coverage.ofDelegations(run.audits, run.wiretap));
   }
 
-  /** Half the nodes ask to be spared. Odd seeds learn paths first, and every third has a liar. */
-  static Coverage runWithBusyNodes(long seed, boolean tracing) {
-    boolean learnsPaths = seed % 2 != 0;
-    Function<Dice, Workload> workloads = learnsPaths ? Workload::drawForPaths : Workload::draw;
-    var run = new Simulation(seed, workloads, /* proving= */ false, learnsPaths, tracing);
-    var shares = new Dice(seed + (1L << 42));
-    run.network.nodes.forEach(node -> node.sparedPercent = shares.pick(0, 0, 50, 255));
-    if (seed % 3 == 0) {
-      run.addLiar(seed, learnsPaths ? List.of(Liar.Lie.values()) : Liar.Lie.WITHOUT_PATHS);
-    }
-    if (learnsPaths) {
-      run.learnPaths();
-      run.pathFaults.begin();
-    } else {
-      run.peers().forEach(_ -> run.ask()); // So that origins have heard the shares.
-      run.awaitVerdicts();
-    }
-    return run.run().plus(Coverage.ofBusyNodes(run.audits, run.wiretap));
-  }
-
   /** One node breaks the protocol. */
   static Coverage runWithLiar(long seed, boolean tracing) {
     var run = new Simulation(seed, Workload::draw, /* proving= */ false, tracing);

@@ -71,19 +71,6 @@ class SimulationTest {
         .containsKey("delegated: complete, taken back, with rows from the partner");
   }
 
-  @Test
-  void everyPromiseHoldsWhenBusyNodesAreAvoided() {
-    Coverage coverage =
-        LongStream.range(0, 100)
-            .parallel()
-            .mapToObj(seed -> Simulation.runWithBusyNodes(seed, false))
-            .reduce(Coverage.NONE, Coverage::plus);
-
-    assertThat(coverage.counts().get("avoided a node: complete")).isGreaterThan(100);
-    assertThat(coverage.counts().get("avoided a node: complete, after starting over"))
-        .isGreaterThan(5);
-  }
-
   /** A third of the seeds have a liar, and a sixth have more modes. */
   @Test
   void noHintChangesAnAnswerOrBlamesAPeerThatIsNotNeeded() {

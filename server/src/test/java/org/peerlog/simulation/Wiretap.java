@@ -114,9 +114,6 @@ final class Wiretap {
 
   final Set<Long> takenBack = new HashSet<>();
 
-  /** The queries whose first attempt avoided a node. */
-  final Set<Long> diverted = new HashSet<>();
-
   private final Offers offers = new Offers();
   private long frames;
   private long sealed;
@@ -146,9 +143,6 @@ final class Wiretap {
       Terms terms = Terms.decode(opening.terms());
       if (from == terms.route().originNode()) {
         ids.put(new Numbered(message.query(), from, terms.nonce() & 0xFF), message.attempt());
-        if ((terms.nonce() & 0xFF) == 0 && !terms.route().shunned().isEmpty()) {
-          diverted.add(message.query());
-        }
       }
     }
     switch (message) {

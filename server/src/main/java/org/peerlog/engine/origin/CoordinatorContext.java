@@ -18,8 +18,6 @@ public interface CoordinatorContext extends MessageSink {
 
   NodeHealth health();
 
-  Balancer balancer();
-
   SharedRounds rounds();
 
   /** Should the account be revoked, {@link QueryCoordinator#shed} is called. */

@@ -56,7 +56,7 @@ final class Delegation {
     int load = context.load();
     int partner = question.origin().partnerOf(context.node());
     return load >= BUSY_LOAD
-        && Message.Delegate.mayPass(load, context.balancer().loadOf(partner, 0))
+        && Message.Delegate.mayPass(load, context.health().loadOf(partner, context.nowMillis()))
         && !context.health().isStuck(partner, context.nowMillis())
         && partner != context.node()
         && !context.health().isSilent(partner)

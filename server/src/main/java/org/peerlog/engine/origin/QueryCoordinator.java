@@ -2,7 +2,6 @@ package org.peerlog.engine.origin;
 
 import static org.peerlog.value.Invariants.check;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +115,7 @@ public final class QueryCoordinator {
 
   private void startAttempt() {
     long now = context.nowMillis();
-    Route route = routePlanner.route(now, context.balancer().drawBusyNodes());
+    Route route = routePlanner.route(now);
     var pinning =
         Pinning.of(
             question.asOf(), results.versions(), !sawInconsistency, route, context.directory());
@@ -419,7 +418,7 @@ public final class QueryCoordinator {
     if (suspected < 0 || !hedging.isDue(suspected, now - attempt.startedAt)) {
       return false;
     }
-    Route next = routePlanner.route(now, IntSet.of());
+    Route next = routePlanner.route(now);
     return !next.suspected().equals(attempt.route.suspected())
         || !next.down().equals(attempt.route.down());
   }

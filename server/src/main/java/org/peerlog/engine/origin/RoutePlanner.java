@@ -82,10 +82,8 @@ final class RoutePlanner {
   /**
    * Avoids a failed link by using the other copies of one end's peers, then of the other end's,
    * then of both. If it is met even so, one end is given up.
-   *
-   * @param busy nodes to avoid as well, unless a fault already decides which copies are better
    */
-  Route route(long now, IntSet busy) {
+  Route route(long now) {
     IntSet down = health.down(now);
     down.addAll(lackOrigin.keySet());
     IntSet shunned = cuts.isEmpty() ? health.shunned(now) : new IntOpenHashSet();
@@ -98,9 +96,6 @@ final class RoutePlanner {
             shunned.add(cut.reporter);
           }
         });
-    if (shunned.isEmpty()) {
-      shunned.addAll(busy);
-    }
     down.remove(originNode);
     shunned.remove(originNode);
     return new Route(

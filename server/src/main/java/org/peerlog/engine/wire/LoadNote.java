@@ -3,14 +3,14 @@ package org.peerlog.engine.wire;
 /**
  * The news of load that every frame carries after its attempt's id, in four bytes, and then the low
  * 16 bits of its sender's clock. The engine leaves them empty, and its host fills them in. The last
- * two bytes are the engine's, for balancing copies.
+ * byte is the engine's, and says how busy its worker is.
  *
  * @param ownMillis the sender's own lasting backlog
  * @param heardOf the fullest node that the sender's queries often need
  * @param heardMillis what that node has just told the sender of its backlog, or 0
  */
 public record LoadNote(int ownMillis, int heardOf, int heardMillis) {
-  static final int BYTES = 8;
+  static final int BYTES = 7;
   private static final int OFFSET = 2 * Long.BYTES;
 
   /** A byte then holds enough to turn away nearly every query. */
@@ -45,18 +45,12 @@ public record LoadNote(int ownMillis, int heardOf, int heardMillis) {
     frame[OFFSET + 5] = (byte) nowMillis;
   }
 
-  public static void writeBalance(byte[] frame, int loadPercent, int sparedPercent) {
-    frame[OFFSET + 6] = (byte) loadPercent;
-    frame[OFFSET + 7] = (byte) sparedPercent;
+  public static void writeBusyPercent(byte[] frame, int percent) {
+    frame[OFFSET + 6] = (byte) percent;
   }
 
-  public static int loadPercentOf(byte[] frame) {
+  public static int busyPercentOf(byte[] frame) {
     return Math.min(100, byteAt(frame, 6));
-  }
-
-  /** The share of new queries that the sender asks to be spared. */
-  public static int sparedPercentOf(byte[] frame) {
-    return byteAt(frame, 7);
   }
 
   private static int byteAt(byte[] frame, int index) {

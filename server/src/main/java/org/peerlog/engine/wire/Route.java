@@ -14,7 +14,7 @@ import org.peerlog.value.ByteWriter;
  *
  * @param down nodes that are not to be used
  * @param suspected nodes that are silent just now, to be used only where there is no other choice
- * @param shunned nodes that gave trouble of late or are busy, and are next to last
+ * @param shunned nodes that gave trouble of late, and are next to last
  * @param unavailable single copies that are not to be used, by {@link #copy}
  */
 public record Route(
