@@ -65,7 +65,9 @@ final class Attempt {
     this.query = query;
 
     this.results = results;
-    this.batchRelay = new BatchRelay(query, context.rounds());
+    this.batchRelay =
+        new BatchRelay(
+            query, context.rounds(), node -> context.health().loadOf(node, context.nowMillis()));
     this.terms = terms.encode();
     this.id = Terms.attemptId(query, this.terms);
     this.nextId = context.freshId();

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.SubgoalId;
@@ -44,6 +45,11 @@ final class BatchRelay {
   /** The network is fast if half of the nodes of a large round have replied within this time. */
   private static final long FAST_REPLY_MILLIS = 30;
 
+  /** A node that spends this percentage of its time working is sent fewer and larger bundles. */
+  private static final int BUSY_LOAD = 60;
+
+  private static final int BUSY_NODE_MISSES = 2;
+
   /** On a fast network, a large round's stragglers are only busy, and get at least this long. */
   private static final long LEAST_PATIENCE_MILLIS = 40;
 
@@ -55,6 +61,7 @@ final class BatchRelay {
   /** Links do not say when they have drained, so a bundle that is held back looks this often. */
   private static final long CONGESTION_RETRY_MILLIS = 10;
 
+  private final IntUnaryOperator loads;
   private final SharedRounds rounds;
   private final SharedRounds.Member sharing;
 
@@ -86,14 +93,15 @@ final class BatchRelay {
     final List<SubgoalId> checks = new ArrayList<>(0);
     CriticalPath criticalPath = CriticalPath.START;
     long bytes;
-    private boolean hasStayedBehind;
+    private int missedRounds;
 
     private Outgoing(int node) {
       this.node = node;
     }
   }
 
-  BatchRelay(long query, SharedRounds rounds) {
+  BatchRelay(long query, SharedRounds rounds, IntUnaryOperator loads) {
+    this.loads = loads;
     this.rounds = rounds;
     this.sharing = rounds.newMember(query, this::roundEndsAt);
   }
@@ -221,7 +229,7 @@ final class BatchRelay {
       sealedBatches -= bundle.sealedBatches.size();
       bytes -= bundle.bytes;
     }
-    gathering.values().forEach(bundle -> bundle.hasStayedBehind = true);
+    gathering.values().forEach(bundle -> bundle.missedRounds++);
     awaited.clear();
     leaving.forEach(bundle -> awaited.add(bundle.node));
     lastRoundNodes = awaited.size();
@@ -234,13 +242,12 @@ final class BatchRelay {
 
   /**
    * Where rounds are quick, a bundle that is smaller than the mean misses one, since more will
-   * probably come for its node. The largest bundle always leaves, and so does every check.
+   * probably come for its node. One for a busy node misses more. Every check leaves.
    */
   private boolean staysBehind(Outgoing bundle) {
-    return isFast
-        && gathering.size() >= LARGE_ROUND_NODES
-        && !bundle.hasStayedBehind
-        && bundle.checks.isEmpty()
-        && bundle.bytes * gathering.size() < bytes;
+    boolean isSmall =
+        gathering.size() >= LARGE_ROUND_NODES && bundle.bytes * gathering.size() < bytes;
+    int mayMiss = loads.applyAsInt(bundle.node) >= BUSY_LOAD ? BUSY_NODE_MISSES : isSmall ? 1 : 0;
+    return isFast && bundle.checks.isEmpty() && bundle.missedRounds < mayMiss;
   }
 }

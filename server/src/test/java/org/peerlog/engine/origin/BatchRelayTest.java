@@ -3,6 +3,7 @@ package org.peerlog.engine.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,8 +15,9 @@ class BatchRelayTest {
   private static final long AT_ONCE = Long.MIN_VALUE;
   private static final int NODES = 10;
 
+  private final int[] loads = new int[200];
   private final SharedRounds rounds = new SharedRounds();
-  private final BatchRelay relay = new BatchRelay(1, rounds);
+  private final BatchRelay relay = new BatchRelay(1, rounds, node -> loads[node]);
   private long nextId;
 
   @Test
@@ -85,7 +87,7 @@ class BatchRelayTest {
 
   @Test
   void aRoundLeavesWithAnotherQuerysWhenThatIsBack() {
-    var other = new BatchRelay(2, rounds);
+    var other = new BatchRelay(2, rounds, _ -> 0);
     sendRoundTo(NODES);
     sendRoundTo(other, NODES, 10);
     allReply(relay, 2, 30);
@@ -103,7 +105,7 @@ class BatchRelayTest {
   @Test
   void aRoundWaitsForAnotherNoLongerThanItsOwnLastTook() {
     sendRoundTo(NODES);
-    sendRoundTo(new BatchRelay(2, rounds), NODES, 0);
+    sendRoundTo(new BatchRelay(2, rounds, _ -> 0), NODES, 0);
     allReply(relay, 4, 20);
     assertThat(send(relay, 20)).isEmpty();
     assertThat(send(relay, 31)).isEmpty();
@@ -113,14 +115,14 @@ class BatchRelayTest {
   @Test
   void distanceAloneMakesNoRoundWait() {
     sendRoundTo(NODES);
-    sendRoundTo(new BatchRelay(2, rounds), NODES, 20);
+    sendRoundTo(new BatchRelay(2, rounds, _ -> 0), NODES, 20);
     allReply(relay, 40, 60);
     assertThat(send(relay, 60)).hasSize(NODES);
   }
 
   @Test
   void aQueryThatHasEndedIsNeitherAwaitedNorWoken() {
-    var other = new BatchRelay(2, rounds);
+    var other = new BatchRelay(2, rounds, _ -> 0);
     sendRoundTo(NODES);
     sendRoundTo(other, NODES, 0);
     allReply(relay, 2, 30);
@@ -148,7 +150,33 @@ class BatchRelayTest {
   }
 
   @Test
+  void aBusyNodeGetsThreeRoundsBatchesInOneBundle() {
+    sendRoundTo(NODES);
+    allReply(relay, 2, 3);
+    assertThat(send(relay, 3)).hasSize(NODES);
+    IntStream.range(1, NODES).forEach(node -> report(node, 4));
+    loads[7] = 90;
+    for (int now = 5; now < 7; now++) {
+      report(0, now, 0, 7);
+      assertThat(send(relay, now)).extracting(bundle -> bundle.node).containsExactly(0);
+    }
+    report(0, 7, 0, 7);
+    List<BatchRelay.Outgoing> third = send(relay, 7);
+    assertThat(third).extracting(bundle -> bundle.node).containsExactly(7, 0);
+    assertThat(third.getFirst().sealedBatches).hasSize(3);
+  }
+
+  @Test
+  void noTimeIsLostWhenEveryBundleIsForABusyNode() {
+    sendRoundTo(NODES);
+    Arrays.fill(loads, 100);
+    allReply(relay, 2, 3);
+    assertThat(IntStream.range(0, 3).map(_ -> send(relay, 3).size()).sum()).isEqualTo(NODES);
+  }
+
+  @Test
   void onASlowNetworkEveryBundleLeaves() {
+    loads[0] = 100;
     sendRoundTo(NODES);
     allReply(relay, 40, 41);
     report(99, 41, 0, 0, 0, 1, 1, 1);
