@@ -25,7 +25,7 @@ It costs trust. The replica's host could not touch an audit that was asked at th
 ## When
 
 We had meant to use the load notes that all frames carry. They do not fit. A note is 0 until a queue of sites has stood for 300 ms, which is too late for a p99, and an origin's load is mostly reports, which are not in that queue.
-Besides, a query keeps to nodes of its origin's parity, so partners send each other no frames. So each worker measures the share of the last 200 ms that it spent in turns, and the two new messages carry it.
+Besides, a query keeps to nodes of its origin's parity, so partners send each other no frames. So each worker measures the share of the last 200 ms in which it was [busy](balancing-copies.md#how-busy-a-node-is), and every frame carries that too.
 
 A copy passes a query on when it is at least 40% busy, and the partner was last 25 points less so, or has not been heard from for 400 ms. The partner checks again, and returns the query if it is not 25 points less busy, or is over 70%.
 
@@ -40,6 +40,21 @@ That last limit came from two failures of `LoadTest`. These runs have 40 nodes o
 | of those, missed | 12, 13 | not run | 0, 2 |
 
 A flooding member was held back by its own origin, and reached only half the nodes. Sharing gives it a second origin and the other half, so even with the limit it displaces 5% more of the others.
+
+## A window at the partner
+
+Once origins judged by their own pace, that flood made other members' audits miss again. The partner took a great many of the largest audits before their cost showed in its load, and then both copies were full.
+So it now coordinates at most three queries, and one more for each that has ended in about the last second. These are the others' misses, and "late" means that one of the flood's own verdicts came over a second after its deadline.
+
+| seed | 111 | 112 | 113 | 114 | 115 | 116 | 117 | 118 |
+|---|---|---|---|---|---|---|---|---|
+| no window | 1 | 0 | 0 | 1 | 67 | 0 | late | 21 |
+| **the window** | 11 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| no window, on an engine of an hour before | 30 | 0 | late | 21 | 80 | 12 | 26 | 8 |
+| no sharing at all, on that engine | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+So the window helps, and does not cure. Any change to the engine moves the misses to other seeds, and in each variant with a window, one to five of these eight broke the bound.
+Closing the window for 10 s when it holds only slow queries changed nothing.
 
 ## What went wrong
 
