@@ -115,7 +115,7 @@ public final class Engine {
   public void receive(int node, byte[] frame) {
     long began = host.workMillis();
     Message message = Codec.decode(frame);
-    health.heardLoad(node, LoadNote.busyPercentOf(frame), began);
+    health.heardLoad(node, LoadNote.busyPercentOf(frame), host.nowMillis());
     dispatch(node, message, frame.length);
     if (message instanceof Message.Opening) {
       sites.countWork(message.attempt(), host.workMillis() - began);
