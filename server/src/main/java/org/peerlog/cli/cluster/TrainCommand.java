@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
     name = "train",
     description = {
       "Make nodes start, and reach full speed, sooner.",
-      "It runs a small consortium for up to a minute, and saves what Java learnt in a file beside"
+      "It runs a small consortium for about a minute, and saves what Java learnt in a file beside"
           + " the jar. A node that finds no such file makes one, for its next start."
     })
 public final class TrainCommand implements Callable<Integer> {
