@@ -14,6 +14,9 @@ false alarm restarts every query that used the node, which adds load, which caus
 
 Only the last was built. A killed process needs none of this: its kernel closes the connection.
 
+At first the engine asked only when a whole query had stood still for 250 ms. But a wide audit's other branches go on long after one node has stopped. Now it asks about any node that has owed a report for 100 to 200 ms.
+In the simulation, that cut the slowest tenth of suspicions from about 1.1 s to 0.5 s, and under loss it makes about one audit in a hundred start over. [The figures](failover.md#probing-before-the-query-stalls) are with failover.
+
 ## Not taking a busy node for dead
 
 | what could look like death | what we do |

@@ -88,8 +88,8 @@ not the minute. `peerlog train` makes it from a `Rehearsal`. One from a real nod
 The run without a cache had `-XX:AOTMode=auto`, which also cost it Java's own archive of modules. We had guessed that a shared cache would
 save memory; it did not. 400 processes were not tried.
 
-- **It is not made by the first build,** which its 28 s would double. `cluster up` trains from ten nodes a core. There the first start is
-  still slower for it, and warming up and later starts have to repay the rest.
+- **It is not made by the first build,** which its 28 s would double. `cluster up` used to train from ten nodes a core, but the first start was
+  still slower for it. Now [a node trains in the background](restart.md#training-without-being-asked).
 - **Its name has a checksum** of our jars and of Java's release, so that a stale one is never offered. It is renamed into place under a lock.
 - Java also checks the jars' times, so a plain `cp` silently loses the cache. It also needs compressed pointers, and so a heap under 32 GiB.
 

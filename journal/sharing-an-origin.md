@@ -56,7 +56,30 @@ So it now coordinates at most three queries, and one more for each that has ende
 So the window helps, and does not cure. Any change to the engine moves the misses to other seeds, and in each variant with a window, one to five of these eight broke the bound.
 Closing the window for 10 s when it holds only slow queries changed nothing.
 
+## On real processes
+
+`tools/bench small-origin` sends one origin 20 audits a second, and one of 267,000 rows every 5 s. The origin and its partner had a core each, and 62 other nodes shared one JVM on three cores, with 128 peers and 20 million facts.
+The machine was shared. Runs last 30 s, and the cells give streams 1, 2 and 3. No audit was refused or wrong in them. [The raw lines](../docs/results/one-machine/small-origin.jsonl) include the warm-ups, and runs on 12 nodes.
+
+| | `query.delegate = false` | sharing |
+|---|---|---|
+| whole cores (336c7d3): the others' p99, ms | 359, 306 | **1,419**, 317 |
+| the same at 40 a second, stream 3 | 198 | 214 |
+| three spinning processes on each of the two cores (f9dc2ca): the others' p99 | **1,447**, 780, 682 | **1,898**, 595, 583 |
+| their p90 | 721, 483, 375 | 1,196, 244, 168 |
+| the large audits' median | 1,101, 1,156, 835 | 1,448, 740, 593 |
+| CPU of the origin and of its partner, s | 7.8 and 0.4, 6.8 and 0.4, 6.3 and 0.4 | 8.5 and 2.7, 5.9 and 1.8, 5.1 and 1.3 |
+
+A whole core here is under a third busy, so it meets the goal of 1 s alone, and sharing gains nothing. On the slowed cores, sharing halves p90 in two streams of three, and takes a fifth off p99.
+**Stream 1 misses the goal, and is worse with sharing.** One of its ordinary audits takes 7 to 8 s there. The sharing runs also came first, and stream 1 first of those, when the other nodes were less warm: in the first row's bold run
+they used twice the CPU that they did later. We did not run the other order, so we can't say that this explains it.
+
+Sharing moves less than we had hoped: the partner was offered under a fifth of the audits on the slowed cores. At that commit a worker counted only its own turns as load, and the first copy still removes repeats from every row and writes it out.
+
 ## What went wrong
 
 - An engine dropped any batch that came straight to it for a query that it coordinates. Now each copy may be a site for the other's attempt at the same query, so the test is by attempt.
 - `tools/simulate --delegation` failed seeds 286, 533, 667, 1029 and 1111. A request that came twice was run twice, and the second run outlived the verdict. The partner now remembers the queries that have ended.
+- A later review found that a parameter which the query did not use could have a name too long for the partner to decode. The partner then seemed silent and was shunned for 10 s, so any auditor could turn sharing off. Such a query now stays at home.
+
+That review found no way to a wrong or partial answer. It found one race that a query at home has too. If the rules change just as a query arrives, its text may be checked by one version's rules and run by the next or the last.
