@@ -92,7 +92,6 @@ public final class HashIndex implements AutoCloseable {
         throw new IOException("the file has the wrong length");
       }
       this.mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, bytes, arena);
-      KernelHints.adviseRandom(mapped);
     } catch (IOException e) {
       node.releaseMapping(bytes);
       channel.close();

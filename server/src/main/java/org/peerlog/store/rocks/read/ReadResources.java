@@ -24,7 +24,7 @@ public final class ReadResources implements AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("store-indexer").daemon().factory());
   private final ExecutorService largeBuilds =
-      Executors.newSingleThreadExecutor(KernelHints.lowPriorityThreads("store-indexer-large"));
+      Executors.newSingleThreadExecutor(LowPriority.threads("store-indexer-large"));
 
   public ReadResources(StoreSettings settings, IntSupplier openCopies) {
     this.settings = settings;

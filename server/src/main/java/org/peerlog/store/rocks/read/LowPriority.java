@@ -1,0 +1,49 @@
+package org.peerlog.store.rocks.read;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.util.concurrent.ThreadFactory;
+import org.slf4j.LoggerFactory;
+
+/** Threads that give way to queries on Linux, where Java's own priorities do nothing. */
+final class LowPriority {
+  /** Beside one busy thread it gets a quarter of the core, so a saturated node still gets done. */
+  private static final int NICENESS = 5;
+
+  private static final int PRIO_PROCESS = 0;
+
+  /** On Linux, the calling thread and not its whole process. */
+  private static final int SELF = 0;
+
+  private LowPriority() {}
+
+  static ThreadFactory threads(String name) {
+    return task ->
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .unstarted(
+                () -> {
+                  if (System.getProperty("os.name").equals("Linux")) {
+                    beNice();
+                  }
+                  task.run();
+                });
+  }
+
+  @SuppressWarnings("restricted") // The launcher enables native access, for RocksDB too.
+  private static void beNice() {
+    try {
+      Linker linker = Linker.nativeLinker();
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("setpriority"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+          .invoke(PRIO_PROCESS, SELF, NICENESS);
+    } catch (Throwable e) {
+      LoggerFactory.getLogger(LowPriority.class).debug("a thread keeps its priority", e);
+    }
+  }
+}
