@@ -103,6 +103,38 @@ That is one disk read for a part, so a worker gets through an audit of a thousan
 **What failed.** At first the small relations came due before the large one, and got a file of their own, so a part cost two reads (5,400 a second).
 `IndexPolicy` now groups indexes that miss about equally often, whatever their sizes.
 
+### Whole nodes with a tenth of the memory
+
+That test had one thread and no real limit. So we ran the main job on three machines, each with 10.2 GiB of data and 1,000 MiB of memory. [The storage guide](../docs/storage.md#data-ten-times-the-memory)
+has the set-up and the figures. We found four costs.
+
+**1. Read-ahead.** A fault in a mapped file reads the disk's whole read-ahead around it, and these disks were set to 8 MiB. We tried `madvise(MADV_RANDOM)` on the mapping
+("Tell the kernel that hash index files are read at random"). Each row is one run for each build, of the same audits, just after a restart and beside 1,000 writes a second. The first row had a heap of 400 MiB.
+
+| memory; read-ahead | complete without the hint | with it | MiB a second that a node read, without; with |
+|---|---|---|---|
+| 1,000 MiB; 8 MiB | 6 of 620 in 30 s | 276 of 1,040 in 50 s | 870 to 1,160; 70 to 120 |
+| 1,000 MiB; 128 KiB | 790 of 2,247 | 803 | 100 to 160; 80 to 90 |
+| 12 GiB, with an empty page cache; 8 MiB | 2,080 of 2,990, and all after 40 s | 1,188, and 74% after 40 s | 90 to 120; 70 to 110 |
+
+**Wrong guess:** that the hint would cost nothing. Where the files fit in memory, read-ahead is what brings them back after a reboot. Nor does the hint make 8 MiB safe: with 70 MiB of page cache left,
+the compiler's threads still read about 1 MiB for each fault, presumably in the JVM's own code, and a later run completed only 158 of 381. At Linux's default it gains nothing. So we removed it, and the guide says to keep that default.
+To give the hint only when the files exceed the machine's memory would suit both cases, and was not tried.
+
+**2. Reads do not overlap.** An audit of about 3,000 rows made about 3,000 reads, and three workers have three in flight. At 20 audits a second without writes, the nodes refused 17% while half of their cores were idle or waiting.
+With 12 workers they refused none, and p50 fell from 1,178 ms to 292. The old engine named keys ahead, and this is where doing so again should pay. The link thread also waits for the disk,
+when it [runs a worker's turn](worker-threads.md): at 5 audits a second it made a quarter of one node's reads. In the runs at 128 KiB no node was suspected; in one at 8 MiB there were seven suspicions.
+
+**3. Work that no audit asked for.** With 1,000 writes a second and no audits, each node made 2,000 reads a second, mostly on the link thread. We take those for [walks](verified-paths.md), which at 200 a second
+need hours for so many keys. After each start, the check of the tables reads all 7 GiB through the page cache, in a minute or two.
+
+**4. Files are built again.** Each node rebuilt 20 to 30 of its 267 hash index files in a minute, and in one profile that took 16% of a machine. The likely cause is that 267 change feeds share about 15 MiB.
+A real node has two copies, so this cost comes from our set-up.
+
+**Doubts.** The small heap also shrinks the cache of expansions, so the comparison is not of the disk alone. The files were first built under a `store.memory` of 1 GiB, so their directories were larger than a small node
+would choose. The host at times took a quarter of a machine's CPU. With all the memory, p99 was 1.8 s even at 5 audits a second, and 0.5 s without writes. Writes had a p99 of 1.4 s or more in every run but the only one with
+a warm-up, where it was 78 ms, so we suspect the driver's first connections. We therefore have no highest rate within 1 s for either side.
+
 ## The creep in resident memory
 
 [The 30-minute soak](../docs/performance.md#thirty-minutes) had a flat heap, while resident memory rose for 19 minutes and then went on rising slowly. We repeated it at a6d5fe6 with six
