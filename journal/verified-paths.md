@@ -256,3 +256,21 @@ tools/test-java -Xmx3g -Dseed=808 -Dfacts=20000000 -DmanyLoops=true -Dstream=2 o
 
 The pacing is a trade. Where no node is overloaded it learns about 0.1% fewer links, and we did not find why. On seed 808, undoing one change at a time gave 851 ms with more walks into wide trees, 902 with a shorter wait between mappings,
 and 943 with walks that map again. We kept it, because the real machines were overloaded. None of this section's changes had run on them when this was written.
+
+## A dense graph
+
+The guards on 12 nodes showed that paths had made the braid three times as slow: 290 ms at a8c792b, against 96 at 49bacc8. All of its 20,000 parts are links with full paths, and a query reaches
+thousands of them before the first check comes back. Each sent its path of 2.5 kB, and the origin's site kept the memory for every one until the query ended. With heaps of 400 MB the query then ended as incomplete.
+
+These are medians of five, once warm, on 8 nodes of a busy machine (seed 5, 2 million facts). Each row adds to the one above.
+
+| | ms | MB sent |
+|---|---|---|
+| before | 260 to 310, or incomplete | 13 to 20 |
+| a site sends 16 KiB of paths, and 8 bytes more for each call; a path's memory is given back once it is reported | 122 to 138 | 2.6 |
+| a link's path is not copied when it is decoded (dropped) | 112 to 132 | 2.6 |
+| a call finds a link's id without decoding the link, which had been a fifth of the profile (without the row above) | 91 to 96 | 2.6 |
+| for comparison, `paths.memory = 1` | 49 to 54 | 1.7 |
+
+A site that has used its allowance costs a loop one hop, since the next link is usually on another node. The allowance grows with the calls, so a large audit still gets paths for its later loops.
+What remains is the checks and starts, which gain nothing where a round trip costs nothing.

@@ -151,6 +151,12 @@ public final class Hints {
         : null;
   }
 
+  /** The id of the subgoal's link, which costs much less than the whole link. */
+  @Nullable Long findId(Call subgoal) {
+    byte[] encoded = bySubgoal.get(subgoal.fingerprint(0));
+    return encoded == null ? null : Link.idIfFor(subgoal, encoded);
+  }
+
   synchronized @Nullable Link find(SubgoalId name) {
     return byName.get(name) instanceof byte[] encoded ? decode(encoded) : null;
   }

@@ -1,8 +1,10 @@
 package org.peerlog.engine.path;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -67,6 +69,16 @@ public record Link(long id, Call subgoal, Map<Call, Long> successors, Row path, 
     subgoal.writeTo(out.putLong(id)).putVarint(successors.size());
     successors.forEach((call, callId) -> call.writeTo(out).putLong(callId));
     return out.putRow(path).putVarint(backoff);
+  }
+
+  /** The id of an encoded link, or null if the link is of another subgoal. */
+  static @Nullable Long idIfFor(Call subgoal, byte[] encoded) {
+    long id = new ByteReader(encoded).getLong();
+    ByteWriter start = subgoal.writeTo(new ByteWriter(64).putLong(id));
+    int length = start.size();
+    return length <= encoded.length && Arrays.equals(start.array(), 0, length, encoded, 0, length)
+        ? id
+        : null;
   }
 
   static Link readFrom(ByteReader in) {

@@ -31,6 +31,14 @@ public final class SitePaths {
 
   private static final int MOST_MAPPINGS = 8;
 
+  /**
+   * A site sends this much of paths, and a little more for each call. In a dense graph every call
+   * reaches a link, and their paths would otherwise outweigh the query many times over.
+   */
+  private static final int FIRST_PATH_BYTES = 16 << 10;
+
+  private static final int PATH_BYTES_PER_CALL = 8;
+
   private final Hints hints;
   private final Directory directory;
   private final MemoryAccount memory;
@@ -46,6 +54,7 @@ public final class SitePaths {
   private final Row view = new Row();
   private boolean isDeep;
   private int mappingsLeft = MOST_MAPPINGS;
+  private long pathBytesLeft = FIRST_PATH_BYTES;
 
   /** Another's path names a link that this peer has lost, so any call to it may be that link. */
   private int forgetfulPeer = -1;
@@ -81,8 +90,16 @@ public final class SitePaths {
     }
     Row binding = view.wrap(row).keepFirst(header.goal().adornment().given());
     var call = new Call(callee, header.goal(), binding);
-    if (hints.find(call) instanceof Link link && takesPart(callee)) {
-      return arrives(new Arrival(header, tag, link.id())) && link.hasPath() ? link.path() : null;
+    pathBytesLeft += PATH_BYTES_PER_CALL;
+    if (hints.findId(call) instanceof Long id && takesPart(callee)) {
+      if (arrives(new Arrival(header, tag, id))
+          && pathBytesLeft > 0
+          && hints.find(call) instanceof Link link
+          && link.hasPath()) {
+        pathBytesLeft -= link.path().length();
+        return link.path();
+      }
+      return null;
     }
     if ((isDeep || callee == forgetfulPeer) && header.kind() != CallHeader.Kind.CALL) {
       // A wide query has many hops too, so a walk must first confirm that the chain goes on.
@@ -174,6 +191,7 @@ public final class SitePaths {
       return Message.PathNotes.NONE;
     }
     var notes = new Message.PathNotes(newHints, newChecks);
+    newHints.forEach(hint -> memory.release((long) Message.ENTRY_BYTES * hint.path().size()));
     newHints = new ArrayList<>(0);
     newChecks = new ArrayList<>(0);
     return notes;
