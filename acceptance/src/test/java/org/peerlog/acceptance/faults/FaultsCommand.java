@@ -9,11 +9,14 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.peerlog.acceptance.faults.check.Checker;
+import org.peerlog.acceptance.faults.check.Coverage;
 import org.peerlog.acceptance.faults.check.Findings;
 import org.peerlog.acceptance.faults.check.Summary;
 import org.peerlog.acceptance.faults.check.Timings;
 import org.peerlog.acceptance.faults.history.History;
+import org.peerlog.acceptance.faults.history.History.Mechanism;
 import org.peerlog.acceptance.faults.load.Load;
 import org.peerlog.acceptance.faults.load.Pace;
 import org.peerlog.acceptance.faults.load.Patience;
@@ -42,6 +45,8 @@ public final class FaultsCommand {
   private static final Duration CROWD_STAY = Duration.ofSeconds(8);
   private static final List<Duration> CROWD_DEADLINES =
       List.of(Duration.ofSeconds(1), Duration.ofSeconds(4), Duration.ofSeconds(10));
+  private static final List<Duration> PASSABLE_DEADLINES =
+      List.of(Duration.ofSeconds(6), Duration.ofSeconds(10), Duration.ofSeconds(60));
   private static final Duration BETWEEN_LINES = Duration.ofSeconds(2);
 
   public static void main(String[] arguments) {
@@ -107,10 +112,47 @@ public final class FaultsCommand {
             .run(Files.createDirectory(scratch), script);
     new Timings(result.history()).judgeVerdicts(result.findings());
     System.out.print(result);
-    if (result.history().uses.stream()
-        .noneMatch(use -> use.mechanism() == History.Mechanism.PATH_STARTS && use.times() > 0)) {
-      throw new IllegalStateException("no query used a path, so the run shows nothing about them");
-    }
+    requireUse(result.history(), Mechanism.PATH_STARTS);
+    return exitCode(result.findings());
+  }
+
+  @Command(description = "Random faults, while half the nodes are busy and pass queries on.")
+  int delegation(
+      @Option(names = "--seed", required = true) long seed,
+      @Option(names = "--faults", defaultValue = "20") int faults,
+      @Option(names = "--loop", description = "A long loop, and not a graph that fans out.")
+          boolean hasLoop,
+      @Option(names = "--askers", defaultValue = "24", description = "At the busy nodes, in all.")
+          int askers,
+      @Parameters(paramLabel = "SCRATCH", description = "A new folder for the cluster.")
+          Path scratch)
+      throws IOException, InterruptedException {
+    Trial.Script script =
+        (nemesis, load) -> {
+          var random = new Random(seed);
+          List<Cluster.Node> nodes = nemesis.others(Set.of());
+          var parity = new AtomicInteger();
+          load.press(
+              () -> nodes.stream().filter(n -> nodes.indexOf(n) % 2 == parity.get()).toList(),
+              askers,
+              PASSABLE_DEADLINES);
+          Patience.pause(WARM_UP);
+          for (int i = 0; i < faults; i++) {
+            parity.set(random.nextInt(2));
+            Patience.pause(Duration.ofSeconds(1));
+            switch (random.nextInt(4)) {
+              case 0 -> nemesis.repeatedly(random);
+              case 1 -> nemesis.atRandomWithDamage(random);
+              default -> nemesis.atRandom(random, 1);
+            }
+          }
+        };
+    Trial trial = hasLoop ? Trial.quiet(seed).withLongLoop() : Trial.quiet(seed);
+    Trial.Result result = trial.run(Files.createDirectory(scratch), script);
+    new Timings(result.history()).judgeVerdicts(result.findings());
+    System.out.print(result);
+    requireUse(result.history(), Mechanism.BY_PARTNER);
+    requireUse(result.history(), hasLoop ? Mechanism.PATH_STARTS : Mechanism.BUNDLES);
     return exitCode(result.findings());
   }
 
@@ -204,6 +246,14 @@ public final class FaultsCommand {
           LocalTime.now(ZoneOffset.UTC),
           last.toSeconds(),
           Summary.during(history, span -> span.to().compareTo(from) > 0));
+    }
+  }
+
+  private static void requireUse(History history, Mechanism mechanism) {
+    var coverage = new Coverage(history);
+    if (history.faults.stream().allMatch(fault -> coverage.during(fault, mechanism) == 0)) {
+      throw new IllegalStateException(
+          mechanism.metric + " rose during no fault, so the run shows nothing about it");
     }
   }
 

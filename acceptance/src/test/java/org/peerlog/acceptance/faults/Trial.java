@@ -42,7 +42,8 @@ record Trial(
     String javaOptions,
     long seed,
     boolean isWide,
-    boolean hasLongLoop) {
+    boolean hasLongLoop,
+    int streamedWritesPerSecond) {
   private static final int PEERS = 32;
   private static final int STREAMED_WRITES_PER_SECOND = 400;
   private static final Duration DEADLINE = Duration.ofSeconds(60);
@@ -62,12 +63,12 @@ record Trial(
   /** Light enough for two cores. */
   static Trial gentle(long seed) {
     var pace = new Pace(2, 1, Duration.ofMillis(50), DEADLINE);
-    return new Trial(4, pace, HOLD, true, Launcher.QUICK_START, seed, false, false);
+    return new Trial(4, pace, HOLD, true, Launcher.QUICK_START, seed, false, false, 0);
   }
 
   static Trial brisk(long seed) {
     var pace = new Pace(4, 2, Duration.ofMillis(10), DEADLINE);
-    return new Trial(5, pace, HOLD, true, Launcher.QUICK_START, seed, false, false);
+    return new Trial(5, pace, HOLD, true, Launcher.QUICK_START, seed, false, false, 0);
   }
 
   /**
@@ -76,7 +77,18 @@ record Trial(
    */
   static Trial wide(long seed) {
     var pace = new Pace(2, 1, Duration.ofMillis(50), DEADLINE);
-    return new Trial(10, pace, HOLD, true, Launcher.QUICK_START, seed, true, false);
+    return new Trial(
+        10, pace, HOLD, true, Launcher.QUICK_START, seed, true, false, STREAMED_WRITES_PER_SECOND);
+  }
+
+  /**
+   * Like {@link #wide}, but each node has one worker and is nearly idle. So askers who press on
+   * every other node make those nodes pass queries to their partners.
+   */
+  static Trial quiet(long seed) {
+    var pace = new Pace(1, 1, Duration.ofMillis(200), DEADLINE);
+    String oneWorker = Launcher.QUICK_START + " -XX:ActiveProcessorCount=1";
+    return new Trial(8, pace, HOLD, true, oneWorker, seed, true, false, 50);
   }
 
   /** For timing: direct links, the JVM as it ships, and three cores for each node. */
@@ -90,11 +102,13 @@ record Trial(
         "-Xmx2g -XX:ActiveProcessorCount=3",
         seed,
         false,
-        false);
+        false,
+        0);
   }
 
   Trial withLongLoop() {
-    return new Trial(nodes, pace, leastHold, relayed, javaOptions, seed, isWide, true);
+    return new Trial(
+        nodes, pace, leastHold, relayed, javaOptions, seed, isWide, true, streamedWritesPerSecond);
   }
 
   Result run(Path scratch, Script script) throws IOException, InterruptedException {
@@ -109,8 +123,8 @@ record Trial(
       try {
         try {
           load.start();
-          if (isWide) {
-            load.stream(STREAMED_WRITES_PER_SECOND);
+          if (streamedWritesPerSecond > 0) {
+            load.stream(streamedWritesPerSecond);
           }
           if (isWide || hasLongLoop) {
             load.meter();

@@ -65,6 +65,12 @@ public final class Codec {
     return frame[KIND_OFFSET] == DELEGATE;
   }
 
+  /** For a frame that is known to be well formed: whether it ends a partner's whole answer. */
+  public static boolean isCompleteResults(byte[] frame) {
+    return frame[KIND_OFFSET] == RESULTS
+        && frame[KIND_OFFSET + 1] == STATUSES.indexOf(Message.Results.Status.COMPLETE);
+  }
+
   public byte[] encode(Message message) {
     out.clear();
     out.putLong(message.query()).putLong(message.attempt());

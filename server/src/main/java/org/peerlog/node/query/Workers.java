@@ -48,6 +48,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private final Counter malformed;
   private final Counter bundles;
   private final Counter delegated;
+  private final Counter partnerAnswers;
 
   private final Admissions admissions;
   private final boolean mayDelegate;
@@ -124,6 +125,10 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
         Counter.builder("peerlog.query.delegated")
             .description("Queries that a busy partner has offered to this node")
             .register(metrics);
+    partnerAnswers =
+        Counter.builder("peerlog.query.partner.answers")
+            .description("Queries that this node passed to a partner, which completed them")
+            .register(metrics);
     Gauge.builder("peerlog.query.running", () -> total(Engine.Footprint::coordinators))
         .description("Queries asked at this node")
         .register(metrics);
@@ -171,6 +176,8 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
               bundles.increment();
             } else if (Codec.isDelegate(frame)) {
               delegated.increment();
+            } else if (Codec.isCompleteResults(frame)) {
+              partnerAnswers.increment();
             }
           } catch (MalformedException e) {
             drop(node, e);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,7 +42,8 @@ public final class Checker {
     history.starts.forEach(
         (peer, start) -> lineages.put(peer, new Lineage(peer, start, history, findings)));
     history.holdings.forEach(held -> lineage(held.peer()).check(held));
-    checkSightings();
+    checkSightings(history.sightings);
+    checkSightings(originsInVerdicts());
     List.copyOf(history.reads).parallelStream().forEach(this::checkAnswer);
     findings.check(
         Promise.RECOVERS,
@@ -71,9 +73,21 @@ public final class Checker {
     }
   }
 
-  private void checkSightings() {
+  /** A verdict shows its origin at the version of the copy that was asked, whoever answered. */
+  private List<History.Sighting> originsInVerdicts() {
+    var seen = new ArrayList<History.Sighting>();
+    for (Read read : history.reads) {
+      String origin = read.question().origin();
+      if (!read.asOf().containsKey(origin) && read.versions().get(origin) instanceof Long version) {
+        seen.add(new History.Sighting(origin, read.node(), version, read.span()));
+      }
+    }
+    return seen;
+  }
+
+  private void checkSightings(Collection<History.Sighting> sightings) {
     var highest = new HashMap<List<String>, History.Sighting>();
-    for (History.Sighting seen : history.sightings) {
+    for (History.Sighting seen : sightings) {
       checkFresh(seen.peer(), seen.version(), seen.span(), seen);
       List<String> copy = List.of(seen.peer(), seen.node());
       History.Sighting high = highest.getOrDefault(copy, seen);

@@ -5,6 +5,7 @@ import static org.peerlog.acceptance.faults.model.Ring.any;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.peerlog.acceptance.faults.history.History;
 import org.peerlog.acceptance.faults.history.Read;
@@ -168,6 +170,31 @@ public final class Load {
                   }
                 }
               }));
+    }
+  }
+
+  /**
+   * Adds askers that take no rest and never leave, at whichever nodes are supplied. Some give an
+   * {@code as_of} that leaves out the origin, since only such a one may be passed to a partner.
+   */
+  public void press(Supplier<List<Cluster.Node>> nodes, int size, List<Duration> deadlines) {
+    List<Question.Kind> kinds = List.of(Question.Kind.values());
+    for (int i = 0; i < size; i++) {
+      repeat(
+          dice -> {
+            Cluster.Node node = any(nodes.get(), dice);
+            Question question = question(any(kinds, dice), node, dice);
+            var asOf = new HashMap<String, Long>();
+            if (dice.nextInt(5) == 0
+                && repeatable.get(question.origin()) instanceof Read earlier
+                && isAcknowledged(earlier.versions())) {
+              asOf.putAll(earlier.versions());
+              asOf.remove(question.origin());
+            }
+            if (!recorder.ask(question, node, asOf, any(deadlines, dice)).hasVerdict()) {
+              Patience.pause(AFTER_A_REFUSAL);
+            }
+          });
     }
   }
 

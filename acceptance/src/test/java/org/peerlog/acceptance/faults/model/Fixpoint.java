@@ -36,6 +36,7 @@ public final class Fixpoint {
       case AUDIT -> own.sources.forEach(this::addStatus);
       case APPROVALS ->
           own.sources.stream().map(Source::maker).distinct().forEach(this::addApprovals);
+      case TENFOLD -> own.sources.forEach(this::addTenfold);
       case COUNT -> {
         if (own.unknown.isEmpty()) {
           rows.add(String.valueOf(own.sources.size()));
@@ -87,6 +88,12 @@ public final class Fixpoint {
         boolean approved = certifier.approved().contains(source.part);
         rows.add(source.row() + (approved ? " certified" : " uncertified"));
       }
+    }
+  }
+
+  private void addTenfold(Source source) {
+    for (int digit = 0; digit < 10; digit++) {
+      rows.add(source.row() + " " + digit);
     }
   }
 

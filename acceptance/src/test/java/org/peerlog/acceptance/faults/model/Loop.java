@@ -1,5 +1,6 @@
 package org.peerlog.acceptance.faults.model;
 
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +33,7 @@ public final class Loop implements Graph {
 
   @Override
   public List<Question.Kind> kinds() {
-    return List.of(Question.Kind.values());
+    return List.copyOf(EnumSet.range(Question.Kind.SOURCES, Question.Kind.APPROVALS));
   }
 
   @Override

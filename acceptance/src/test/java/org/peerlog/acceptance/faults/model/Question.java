@@ -11,7 +11,9 @@ public record Question(Kind kind, String origin, String other) {
     /** A few side links, less the whole loop: a row is true only if all of the loop was read. */
     NOT_IN_LOOP,
     /** Scans a whole relation at each maker. */
-    APPROVALS
+    APPROVALS,
+    /** Each source with each digit, so that the answer takes several frames. */
+    TENFOLD
   }
 
   public String text() {
@@ -22,6 +24,9 @@ public record Question(Kind kind, String origin, String other) {
       case NOT_NEARBY -> "?- source(core, X, M), not source@\"%s\"(a, X, M).".formatted(other);
       case NOT_IN_LOOP -> "?- source(a, X, M), not source@\"%s\"(core, X, M).".formatted(other);
       case APPROVALS -> "?- source(core, _, M), approved@M(X).";
+      case TENFOLD ->
+          "d(0). d(1). d(2). d(3). d(4). d(5). d(6). d(7). d(8). d(9). ?- source(core, X, M),"
+              + " d(D).";
     };
   }
 }

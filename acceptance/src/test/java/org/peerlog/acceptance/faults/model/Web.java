@@ -1,6 +1,7 @@
 package org.peerlog.acceptance.faults.model;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +30,7 @@ public final class Web implements Graph {
 
   @Override
   public List<Question.Kind> kinds() {
-    return List.of(Question.Kind.values());
+    return List.copyOf(EnumSet.range(Question.Kind.SOURCES, Question.Kind.APPROVALS));
   }
 
   @Override

@@ -33,6 +33,9 @@ public final class Nemesis {
   /** The deadline of the queries that are meant to pass it. */
   private static final Duration SHORT_DEADLINE = Duration.ofSeconds(6);
 
+  private static final int REPEATS = 5;
+  private static final int LONGEST_REPEAT_MILLIS = 1300;
+
   public enum Disk {
     INTACT,
     EMPTY,
@@ -234,6 +237,44 @@ public final class Nemesis {
       atRandom(random);
     } else {
       killAll();
+    }
+  }
+
+  /**
+   * Strikes one node again and again, for about as long as a partner is waited for: by a pause, by
+   * cutting it from a partner, or by resetting its connections. Only a paused node is excused.
+   */
+  public void repeatedly(RandomGenerator random) throws IOException, InterruptedException {
+    int node = random.nextInt(cluster.nodes().size());
+    int partner = (node + 1) % cluster.nodes().size();
+    Silence silence = Silence.values()[random.nextInt(Silence.values().length)];
+    LocalNode victim = cluster.node(node);
+    switch (random.nextInt(3)) {
+      case 0 ->
+          fault(
+              "pause n%d, often".formatted(node),
+              names(node),
+              () -> alternate(victim::pause, victim::resume, random));
+      case 1 ->
+          fault(
+              "cut n%d from n%d, %s, often".formatted(node, partner, silence),
+              Set.of(),
+              () -> alternate(() -> silence(node, partner, silence), network::heal, random));
+      default ->
+          fault(
+              "reset the links of n%d, often".formatted(node),
+              Set.of(),
+              () -> alternate(() -> network.reset(node), () -> {}, random));
+    }
+  }
+
+  private static void alternate(Steps strike, Steps mend, RandomGenerator random)
+      throws IOException, InterruptedException {
+    for (int i = 0; i < REPEATS; i++) {
+      strike.run();
+      Patience.pause(Duration.ofMillis(random.nextInt(LONGEST_REPEAT_MILLIS)));
+      mend.run();
+      Patience.pause(Duration.ofMillis(random.nextInt(LONGEST_REPEAT_MILLIS)));
     }
   }
 

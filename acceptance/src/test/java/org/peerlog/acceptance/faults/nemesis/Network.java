@@ -11,7 +11,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 
@@ -30,6 +32,7 @@ public final class Network implements AutoCloseable {
   private record Direction(int from, int to) {}
 
   private final List<ServerSocket> listeners = new ArrayList<>();
+  private final Map<Socket, Direction> connections = new ConcurrentHashMap<>();
   private final Set<Direction> cuts = new HashSet<>();
 
   /** For a cluster that is listed at {@link #HOST} and has not started. */
@@ -62,6 +65,15 @@ public final class Network implements AutoCloseable {
     cuts.add(new Direction(from, to));
   }
 
+  /** Closes a node's connections, whatever is on its way. They may be dialled again at once. */
+  void reset(int node) throws IOException {
+    for (Map.Entry<Socket, Direction> each : connections.entrySet()) {
+      if (each.getValue().from == node || each.getValue().to == node) {
+        each.getKey().close();
+      }
+    }
+  }
+
   synchronized void heal() {
     cuts.clear();
     notifyAll();
@@ -92,6 +104,7 @@ public final class Network implements AutoCloseable {
 
   private void join(Socket dialler, Direction direction, int realPort) {
     var back = new Direction(direction.to, direction.from);
+    connections.put(dialler, direction);
     try (dialler;
         var target = new Socket()) {
       awaitOpen(direction);
@@ -102,6 +115,8 @@ public final class Network implements AutoCloseable {
       replies.join();
     } catch (IOException | InterruptedException _) {
       // The node is down, which the dialler learns from the close.
+    } finally {
+      connections.remove(dialler);
     }
   }
 
