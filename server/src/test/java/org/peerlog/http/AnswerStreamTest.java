@@ -350,7 +350,41 @@ class AnswerStreamTest {
 
   @Test
   void aCompleteAnswerIsNotCutShortForItsOwnClientsSlowness() throws Exception {
-    assertThat(readLate(COMPLETE)).contains("\"status\":\"complete\"");
+    assertThat(readLate(COMPLETE)).contains("\"status\":\"complete\"", "[199999,");
+  }
+
+  @Test
+  void anAnswerThatLosesRowsToABlockedEventLoopIsNotCalledComplete() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      var answer = api.query("{\"query\": \"?- e(N, T).\", \"deadline_ms\": 1000}");
+      TestApi.Asked asked = api.asked();
+      var isBlocked = new CompletableFuture<Boolean>();
+      var isOverdue = new CompletableFuture<Boolean>();
+      api.onAdmit =
+          () -> {
+            isBlocked.complete(true);
+            isOverdue.join();
+          };
+      var _ = api.query(QUERY);
+      isBlocked.join();
+      produce(asked, 200_000);
+      asked.listener().verdict(COMPLETE);
+      Thread.sleep(2000);
+      isOverdue.complete(true);
+
+      long rows = 0;
+      Iterator<JsonNode> lines = answer.get();
+      JsonNode line = lines.next();
+      for (; lines.hasNext(); line = lines.next()) {
+        rows += line.path("rows").size();
+      }
+      assertThat(rows).isLessThanOrEqualTo(200_000);
+      if (rows < 200_000) { // All may come, if this client is slow enough to be waited for.
+        assertThat(line.get("status").asText()).isEqualTo("incomplete");
+        assertThat(line.get("missing").get(0).get("reason").asText()).isEqualTo("deadline");
+        assertThat(line.get("stats").get("rows").asLong()).isEqualTo(rows);
+      }
+    }
   }
 
   @Test

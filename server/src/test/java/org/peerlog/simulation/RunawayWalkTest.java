@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.api.Question;
@@ -63,14 +63,14 @@ class RunawayWalkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void walksOfAnEndlessRecursionComeToRest(long seed) {
+  @CsvSource({"1, 16", "2, 16", "3, 16", "1, 128", "2, 128", "3, 128"})
+  void walksOfAnEndlessRecursionComeToRest(long seed, long mebibytes) {
     var dice = new Dice(seed);
     var scheduler = new Scheduler(false);
     var consortium = new Consortium(dice.split(), new EndlessTree());
     var wiretap = new Wiretap(scheduler);
     var network = new Network(scheduler, wiretap, dice.split(), dice.split());
-    var paths = new PathSettings(PathSettings.usual().memoryBytes(), 200, 2, Set.of());
+    var paths = new PathSettings(mebibytes << 20, 200, 2, Set.of());
     var tuning = new Tuning(EngineLimits.usual(0), 2 << 20, 1024, 10 * MICROSECOND, paths);
     for (int id = 0; id < consortium.directory.nodes().size(); id++) {
       network.nodes.add(

@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.SubgoalId;
@@ -35,12 +37,23 @@ class BatchRelayTest {
   }
 
   @Test
-  void aFewChainsSideBySideAreNotWide() {
-    for (int caller = 1; caller <= 11; caller++) {
+  void chainsSideBySideAreNotWide() {
+    for (int caller = 1; caller <= 40; caller++) {
       report(caller, 0, 100 + caller);
     }
-    assertThat(send(relay, 0)).hasSize(11);
+    assertThat(send(relay, 0)).hasSize(40);
     assertThat(relay.isWide()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11, 2, false", "12, 2, true", "40, 21, false"})
+  void unlessTheyAreManyAndTheDetourIsCheap(int chains, long roundTripMillis, boolean isWide) {
+    rounds.halfReplied(roundTripMillis);
+    for (int caller = 1; caller <= chains; caller++) {
+      report(caller, 0, 100 + caller);
+    }
+    assertThat(send(relay, 0)).hasSize(chains);
+    assertThat(relay.isWide()).isEqualTo(isWide);
   }
 
   @Test
