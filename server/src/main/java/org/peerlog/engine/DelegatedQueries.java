@@ -27,11 +27,6 @@ import org.peerlog.store.Snapshot;
 final class DelegatedQueries {
   private static final int MOST_REMEMBERED = 1024;
 
-  /** So many may run at once, and one more for each that has ended in about the last second. */
-  private static final int FIRST_WINDOW = 3;
-
-  private static final double WINDOW_MEMORY_MILLIS = 1000;
-
   private final Engine engine;
   private final CoordinatorContext context;
   private final TimerQueue timers;
@@ -39,9 +34,6 @@ final class DelegatedQueries {
 
   /** The last that have ended, so that a request that comes twice is not run twice. */
   private final LongLinkedOpenHashSet ended = new LongLinkedOpenHashSet(0);
-
-  private double endedCount;
-  private long countedAt;
 
   private record Entry(
       ResultForwarder forwarder, QueryCoordinator coordinator, TimerQueue.Timer timer) {}
@@ -60,7 +52,6 @@ final class DelegatedQueries {
     }
     if (!Message.Delegate.mayPass(
             context.health().loadOf(sender, context.nowMillis()), context.load())
-        || entries.size() >= FIRST_WINDOW + endedLately()
         || !(read(sender, request) instanceof Question question)) {
       context.send(sender, Message.Results.returned(query, Message.Totals.NONE));
       return;
@@ -93,16 +84,8 @@ final class DelegatedQueries {
   private void forward(long query) {
     if (entries.get(query) instanceof Entry entry
         && entry.forwarder.send(entry.coordinator::totals)) {
-      endedCount = endedLately() + 1;
-      countedAt = context.nowMillis();
       cancel(entry.forwarder.firstCopy, query);
     }
-  }
-
-  /** A query's cost shows in the load only later, by when a flood would have filled both copies. */
-  private double endedLately() {
-    long millis = Math.max(0, context.nowMillis() - countedAt);
-    return endedCount * StrictMath.exp(-millis / WINDOW_MEMORY_MILLIS);
   }
 
   /** Null if it is not the sender's to pass on, or this copy can't read it just now. */

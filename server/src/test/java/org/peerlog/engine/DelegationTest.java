@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Codec;
@@ -68,18 +67,6 @@ class DelegationTest {
     assertThat(answer.verdict().stats().attempts()).isEqualTo(1);
     assertThat(forwardedRows()).isZero();
     assertThat(offers()).isEqualTo(1);
-  }
-
-  @Test
-  void aPartnerTakesOnlyAFewOfASuddenFlood() {
-    peers.hold((_, to) -> to >= 2);
-    List<Peers.Answer> flood =
-        Stream.generate(() -> peers.start(QUERY, false, false)).limit(5).toList();
-    peers.pass(50);
-    assertThat(peers.node(1).footprint().coordinators()).isEqualTo(3);
-
-    peers.release();
-    flood.forEach(answer -> assertWhole(peers.finish(answer)));
   }
 
   @Test
