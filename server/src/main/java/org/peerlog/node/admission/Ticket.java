@@ -19,10 +19,10 @@ final class Ticket {
 
   final Asker asker;
   final long toleratedMillis;
-  final long arrivedAt;
-  final long deadline;
   final Decision decision;
 
+  long arrivedAt;
+  long deadline;
   long startedAt;
   boolean isConfirmed;
 
@@ -57,6 +57,14 @@ final class Ticket {
     this.deadline = deadline;
     this.decision = decision;
     toleratedMillis = Load.toleratedMillis(query, allowedMillis());
+  }
+
+  /**
+   * It may have come so much earlier than it was read, so every decision falls that much sooner.
+   */
+  void backdate(long millis) {
+    arrivedAt -= millis;
+    deadline -= millis;
   }
 
   /** A site has reported. For the query's worker alone, which need not hold the lock. */
