@@ -21,7 +21,7 @@ Our test hid that: it ran only the seed that we had tuned on, and left out late 
    The query is refused if the forecast is longer, or if it meets a longer backlog in its first 0.85 s.
 6. **Each token has a `Window`.** A cheap query adds a place, and a costly one takes two away.
 7. **At 0.7 to 0.85 s, the origin judges by its own `Pace`.** If its queue is long for the rate at which it moves, and either goes on filling or is a burst that can't fit, the origin is overloaded.
-   A query then stays only if it has started, and those ahead of it will leave within a fifth of its time. Each token's waiting queries are judged in the same way. [See below](#the-origins-own-pace).
+   A query then stays only if it has started, and those ahead of it will leave within 15% of its time. Each token's waiting queries are judged in the same way. [See below](#the-origins-own-pace).
 8. **A response is held back** while load threatens the query, so that a late one gets 429 and not `deadline`.
 
 DAGOR, WeChat's overload control, is its nearest relative.
@@ -62,7 +62,7 @@ These were switches in a working copy, and have no commits.
 | Calling a burst hopeless at three times its deadline, with no margin | The 40 s burst missed none, but 97 to 247 were refused of a burst that fits in 7 s. Its largest origin has 5% of its audits done at 0.85 s, where the mean is 11%. |
 | Measuring a burst's progress in reports | Less noise, but the same bias: a burst that took 7 s read as up to 15 s, and one that needed 20 s as 3 to 40 s. |
 | Ending an overload 1 s after its last refusal, in place of 3 s | The small origin missed on four seeds of eight, against none. |
-| A tighter share of the time, 0.15 | Shorter waits, and about 3% less goodput. |
+| A tighter share of the time, 0.15 | Shorter waits, and about 3% less goodput. We took it [later](#holding-on-more-than-two-seeds). |
 | Adding a query's earlier waits to a node's backlog, and overlooking at most 100 ms of sites | With slow nodes, 217 missed in place of 354 over six runs, with much noise. A half more were withdrawn at 10× on nodes of the usual speed, so we left it out. |
 | Judging with no sign of load until 16 queries have ended, and ticking on arrival when the worker is in a long turn | On new JVMs, 57 to 339 missed in three runs, and 283 and 383 without. We could not tell it from noise. |
 | Two or three standard deviations before finding an overload | It did not end the refusals at 0.8× that are described next, and the step's largest audits came closer to their deadline. |

@@ -44,17 +44,20 @@ A flooding member was held back by its own origin, and reached only half the nod
 ## A window at the partner
 
 Once origins judged by their own pace, that flood made other members' audits miss again. The partner took a great many of the largest audits before their cost showed in its load, and then both copies were full.
-So it now coordinates at most three queries, and one more for each that has ended in about the last second. These are the others' misses, and "late" means that one of the flood's own verdicts came over a second after its deadline.
+So for a while it coordinated at most three queries, and one more for each that has ended in about the last second. These are the others' misses, and "late" means that one of the flood's own verdicts came over a second after its deadline.
 
 | seed | 111 | 112 | 113 | 114 | 115 | 116 | 117 | 118 |
 |---|---|---|---|---|---|---|---|---|
 | no window | 1 | 0 | 0 | 1 | 67 | 0 | late | 21 |
-| **the window** | 11 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| the window | 11 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
 | no window, on an engine of an hour before | 30 | 0 | late | 21 | 80 | 12 | 26 | 8 |
 | no sharing at all, on that engine | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
 
 So the window helps, and does not cure. Any change to the engine moves the misses to other seeds, and in each variant with a window, one to five of these eight broke the bound.
 Closing the window for 10 s when it holds only slow queries changed nothing.
+
+**The window is gone again** ("Remove the partner's window, which a flood no longer needs"). Once forwarded rows waited for their query's turn, and admission had [changed in other ways](admission.md#holding-on-more-than-two-seeds), all eight seeds held without it.
+We did not find out which of those changes mattered. We also tried passing nothing on while the origin is overloaded or hears of a backlog. The flood held as well, but an overloaded small origin answered about a fifth fewer audits, and missed no less.
 
 ## On real processes
 

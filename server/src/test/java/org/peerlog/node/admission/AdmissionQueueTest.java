@@ -273,6 +273,20 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void aQueryThatMayHaveLainUnreadIsRefusedBeforeItsClientsDeadline() {
+    ask("other", DEADLINE, 2 * DEADLINE);
+    now += 400; // The node has stood still, and the request came at the start of that.
+    assertThat(run(100, 0.9).refusals).isOne();
+  }
+
+  @Test
+  void butAnIdleNodesRareTicksTakeNoTimeFromAQuery() {
+    now += 400;
+    ask("other", DEADLINE, 2 * DEADLINE);
+    assertThat(run(100, 0.9).refusals).isZero();
+  }
+
+  @Test
   void aQueryThatHearsNothingIsLeftToNameThePeerThatFailed() {
     Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
     for (; now < DEADLINE; now += 25) {
