@@ -63,7 +63,7 @@ final class AdmissionQueue {
 
   private long loadedUntil = Long.MIN_VALUE;
   private long tickedAt;
-  private long tickDueAt;
+  private long attendedAt;
   private long sites;
   private long usedMillis;
   private long cheapUntil = Long.MIN_VALUE;
@@ -79,9 +79,11 @@ final class AdmissionQueue {
 
   /** Follow this, and the other events, with {@link #admit}. */
   void arrive(Ticket ticket, long now) {
-    tickDueAt = isEmpty() ? now + TICK_MILLIS : tickDueAt; // Without queries, ticks may be rare.
-    // Whatever has kept the tick from running may also have kept this request from being read.
-    ticket.backdate(Math.clamp(now - tickDueAt, 0, MOST_UNREAD_MILLIS));
+    attendedAt = isEmpty() ? now : attendedAt; // Without queries, ticks may be rare.
+    if (now - attendedAt > 2 * TICK_MILLIS) {
+      // Whatever has kept the tick from running may also have kept this request from being read.
+      ticket.backdate(Math.min(now - attendedAt, MOST_UNREAD_MILLIS));
+    }
     Window window = windows.computeIfAbsent(ticket.asker, _ -> new Window(firstWindow));
     window.pace.arrive(now);
     if (!window.pace.isOverloaded(now)) { // One token's flood is not the origin's overload.
@@ -150,7 +152,7 @@ final class AdmissionQueue {
     sites = sitesNow;
     long millis = now - tickedAt;
     tickedAt = now;
-    tickDueAt = now + TICK_MILLIS;
+    attendedAt = now;
     usedMillis += sites > 0 ? Math.min(millis, TICK_MILLIS) : 0; // An idle node does not tick.
     loadedUntil = forecast.millis(now) > 0 ? now + LOADED_MILLIS : loadedUntil;
     windows.values().forEach(window -> window.pass(millis, now));
