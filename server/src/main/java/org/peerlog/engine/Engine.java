@@ -44,9 +44,6 @@ public final class Engine {
 
   private static final long DEFERRED_WAKE_MILLIS = 50;
 
-  /** Timers wait for the end of a run of frames, but a deadline must not wait for a long one. */
-  private static final long LATE_TIMER_MILLIS = 250;
-
   private final SiteContext context;
   private final EngineHost host;
   private final CoordinatorContext coordinatorContext = new Context();
@@ -122,9 +119,6 @@ public final class Engine {
     dispatch(node, message, frame.length);
     if (message instanceof Message.Opening) {
       sites.countWork(message.attempt(), host.workMillis() - began);
-    }
-    if (timers.nextDueAt() < host.nowMillis() - LATE_TIMER_MILLIS) {
-      timers.runDue(host.nowMillis());
     }
     drainLoopback();
   }
