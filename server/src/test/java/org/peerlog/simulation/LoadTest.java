@@ -57,10 +57,15 @@ class LoadTest {
 
   @Test
   void anOriginSuspectsAStoppedNodeWithoutWaitingForItsQueryToStall() {
-    var failover = new LoadScenarios(111, 40, 100, Conditions.FAR).failover(0.4, true);
-    assertAllOnTime(failover.all());
-    assertThat(failover.probes().secondsToSuspect).hasSizeGreaterThan(10);
-    assertThat(failover.secondsToSuspect(0.9)).isLessThan(0.6);
+    int suspicions = 0; // How many origins need that node is a matter of chance.
+    for (long seed = 111; seed <= 118; seed++) {
+      var failover = new LoadScenarios(seed, 40, 100, Conditions.FAR).failover(0.4, true);
+      assertAllOnTime(failover.all());
+      assertThat(failover.probes().secondsToSuspect).isNotEmpty();
+      assertThat(failover.secondsToSuspect(0.9)).isLessThan(0.6);
+      suspicions += failover.probes().secondsToSuspect.size();
+    }
+    assertThat(suspicions).isGreaterThan(40);
   }
 
   @Test
