@@ -50,7 +50,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--paths", description = "Have nodes learn paths; goes with --modes and --liar.")
   boolean paths;
 
-  @Option(names = "--delegation", description = "Have nodes pass queries to their partners.")
+  @Option(
+      names = "--delegation",
+      description = "Have nodes pass queries to their partners; goes with --paths.")
   boolean delegation;
 
   @Option(names = "--help", usageHelp = true, description = "Show this.")
@@ -100,7 +102,7 @@ final class Simulate implements Callable<Integer> {
 
   private Coverage run(long seed) {
     if (delegation) {
-      return Simulation.runWithDelegation(seed, trace);
+      return Simulation.runWithDelegation(seed, paths, trace);
     }
     if (paths) {
       return Simulation.runWithPaths(seed, modes, liar, trace);

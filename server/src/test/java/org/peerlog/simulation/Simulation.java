@@ -111,8 +111,14 @@ final class Simulation {
   }
 
   /** Nodes are busy at random, and so pass queries to their partners. */
-  static Coverage runWithDelegation(long seed, boolean tracing) {
-    var run = new Simulation(seed, Workload::draw, /* proving= */ false, tracing);
+  static Coverage runWithDelegation(long seed, boolean hasPaths, boolean tracing) {
+    Simulation run =
+        hasPaths
+            ? toLearnPaths(seed, Workload::drawForPaths, tracing)
+            : new Simulation(seed, Workload::draw, /* proving= */ false, tracing);
+    if (hasPaths) {
+      run.learnAndSpoilPaths(seed);
+    }
     var loads = new Dice(seed + (1L << 41));
     for (SimulatedNode node : run.network.nodes) {
       // A node looks busy as it is asked, and mostly idle when it is offered a query.
@@ -138,20 +144,30 @@ final class Simulation {
         hasModes
             ? dice -> new WithModes(dice.split(), Workload.draw(dice))
             : Workload::drawForPaths;
+    Simulation run = toLearnPaths(seed, workloads, tracing);
+    Liar liar = hasLiar ? run.addLiar(seed, List.of(Liar.Lie.values())) : null;
+    run.learnAndSpoilPaths(seed);
+    Coverage coverage = run.run();
+    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+  }
+
+  private static Simulation toLearnPaths(
+      long seed, Function<Dice, Workload> workloads, boolean tracing) {
     var run =
         new Simulation(seed, workloads, /* proving= */ false, /* learnsPaths= */ true, tracing);
     if (run.consortium.workload instanceof LongChains chains && chains.hidesKeys()) {
       run.network.keyWatch = new KeyWatch(run.consortium, chains);
     }
-    Liar liar = hasLiar ? run.addLiar(seed, List.of(Liar.Lie.values())) : null;
-    run.learnPaths();
-    run.pathFaults.checkWhatWasLearned();
-    run.pathFaults.breakAndMendLoops(
-        new Dice(seed + (1L << 42)), () -> run.repeatFamiliarQueries(TIME_TO_MAP_AGAIN));
-    run.audits.clear();
-    run.pathFaults.begin();
-    Coverage coverage = run.run();
-    return liar == null ? coverage : coverage.plus(Coverage.ofLies(run.audits, liar));
+    return run;
+  }
+
+  private void learnAndSpoilPaths(long seed) {
+    learnPaths();
+    pathFaults.checkWhatWasLearned();
+    pathFaults.breakAndMendLoops(
+        new Dice(seed + (1L << 42)), () -> repeatFamiliarQueries(TIME_TO_MAP_AGAIN));
+    audits.clear();
+    pathFaults.begin();
   }
 
   /** The seed chooses everything but the rules, facts and queries. */

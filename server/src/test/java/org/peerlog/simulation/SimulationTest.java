@@ -61,7 +61,7 @@ class SimulationTest {
     Coverage coverage =
         LongStream.range(0, 200)
             .parallel()
-            .mapToObj(seed -> Simulation.runWithDelegation(seed, false))
+            .mapToObj(seed -> Simulation.runWithDelegation(seed, false, false))
             .reduce(Coverage.NONE, Coverage::plus);
 
     assertThat(coverage.counts().get("delegated: complete, with rows from the partner"))
