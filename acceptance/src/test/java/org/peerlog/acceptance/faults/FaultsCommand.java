@@ -140,9 +140,10 @@ public final class FaultsCommand {
           for (int i = 0; i < faults; i++) {
             parity.set(random.nextInt(2));
             Patience.pause(Duration.ofSeconds(1));
-            switch (random.nextInt(4)) {
+            switch (random.nextInt(5)) {
               case 0 -> nemesis.repeatedly(random);
-              case 1 -> nemesis.atRandomWithDamage(random);
+              case 1 -> nemesis.separatePartners(random);
+              case 2 -> nemesis.atRandomWithDamage(random);
               default -> nemesis.atRandom(random, 1);
             }
           }

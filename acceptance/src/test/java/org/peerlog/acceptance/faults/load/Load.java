@@ -183,7 +183,8 @@ public final class Load {
       repeat(
           dice -> {
             Cluster.Node node = any(nodes.get(), dice);
-            Question question = question(any(kinds, dice), node, dice);
+            Question.Kind kind = dice.nextBoolean() ? Question.Kind.TENFOLD : any(kinds, dice);
+            Question question = question(kind, node, dice);
             var asOf = new HashMap<String, Long>();
             if (dice.nextInt(5) == 0
                 && repeatable.get(question.origin()) instanceof Read earlier

@@ -264,8 +264,19 @@ public final class Nemesis {
           fault(
               "reset the links of n%d, often".formatted(node),
               Set.of(),
-              () -> alternate(() -> network.reset(node), () -> {}, random));
+              () ->
+                  alternate(
+                      () -> network.reset((from, to) -> from == node || to == node),
+                      () -> {},
+                      random));
     }
+  }
+
+  /** Again and again, every query that is with a partner must be taken back, wherever it stands. */
+  public void separatePartners(RandomGenerator random) throws IOException, InterruptedException {
+    int last = cluster.nodes().size() - 1;
+    Steps reset = () -> network.reset((from, to) -> Set.of(1, last).contains(Math.abs(from - to)));
+    fault("reset all partners' links, often", Set.of(), () -> alternate(reset, reset, random));
   }
 
   private static void alternate(Steps strike, Steps mend, RandomGenerator random)

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import org.peerlog.acceptance.harness.LocalCluster;
 import org.peerlog.acceptance.harness.LocalNode;
 
@@ -65,10 +66,10 @@ public final class Network implements AutoCloseable {
     cuts.add(new Direction(from, to));
   }
 
-  /** Closes a node's connections, whatever is on its way. They may be dialled again at once. */
-  void reset(int node) throws IOException {
+  /** Closes the connections that one node has dialled to another, whatever is on its way. */
+  void reset(BiPredicate<Integer, Integer> which) throws IOException {
     for (Map.Entry<Socket, Direction> each : connections.entrySet()) {
-      if (each.getValue().from == node || each.getValue().to == node) {
+      if (which.test(each.getValue().from, each.getValue().to)) {
         each.getKey().close();
       }
     }
