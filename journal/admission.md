@@ -68,6 +68,19 @@ These were switches in a working copy, and have no commits.
 | Two or three standard deviations before finding an overload | It did not end the refusals at 0.8× that are described next, and the step's largest audits came closer to their deadline. |
 | A link's delay must last for four samples, not three | It saved the one audit in 24,000 that loss got refused at half load on 12 nodes. With a link as the bottleneck, goodput fell to 87 and 76 on two seeds of three. |
 
+**Judging a query twice wasted a full link.** After delegation and shared rounds came in, a tenfold overload of the links had a goodput of 79 to 88 on six seeds of seven, and two queries were withdrawn for every five served, most of them after 0.7 s of work.
+The count of departures is noisy, so a query that had room when it came often had none a moment later. Also, the overload lapsed while the forecast did the refusing, and was then found anew.
+
+| seeds 1 to 7 | goodput, of 100 | withdrawn |
+|---|---|---|
+| as it was | 79 to 100 | 1,032 on seed 1 |
+| `LinkDelay` with 5 or 20 visits, two samples, or a slower fall | 73 to 103 | not counted |
+| a forecast's refusal prolongs an overload | 83 to 103 | 995 to 1,285 |
+| a query that was found room in an overload is not judged again | 80 to 109 | 332 to 609 |
+| **both** | 88 to 107 | 200 to 274 |
+
+With both, an overloaded one-core origin missed a few audits. So a query is still judged again if it had to wait for its window, or if the running queries wait much for workers. Seeds 117, 118, 1 and 2 then gave 104, 105, 93 and 95.
+
 **What it costs.** At 0.8× on 12 nodes with loss, three seeds of four now have 0.5% to 1.4% refused, where none was before. The slowest audits there take over 4 s.
 
 **Why a burst that can't fit still misses.** One that fills 70% of its deadline must be served whole, and the decision falls when a tenth of it is done. An origin with five audits, none of them ended, looks the same in a burst of 7 s and in one of 40 s.

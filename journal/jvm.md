@@ -122,4 +122,4 @@ The cache matters more than we had thought. We had guessed that holding the comp
 costs more than the compiler does. Still less inlining helps in the first seconds. After two minutes, though, its workers used 11% and 21% more CPU, so we left the flags as they were.
 
 **The collector,** warm, with two workers a node and 45 audits a second: G1 cost 28.4 and 28.3 ms an audit, and the parallel collector beside it 29.9 and 26.2. That is no difference, so the
-JVM still chooses. The collectors' own threads took about 1% of the CPU in those runs.
+JVM still chooses, except for [a heap below 1 GiB](isolation.md#a-second-look-with-delegation). The collectors' own threads took about 1% of the CPU in those runs.
