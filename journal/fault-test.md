@@ -326,7 +326,7 @@ One bug was planted: a check that reports all of a link's successors without rea
   one by one, so a manifest that ended between their records gave a store at version 10 with its short facts and none of its long ones. Its partner would have sent only later versions.
   Flushes are now atomic. The real runs had not hit this, since they damage one random byte of one random file.
 - **A node's first second is not within its deadlines.** In the second run with a crowd, every late reply was to a request that was sent as its node began to listen. For two
-  late verdicts that we traced, the node counted 1.1 s and the client 2.1 s, so the time passed before the new JVM had read the request. It is not mended, and is in [the limits](../docs/limits.md#speed-and-size).
+  late verdicts that we traced, the node counted 1.1 s and the client 2.1 s, so the time passed before the new JVM had read the request. It was [mended later](isolation.md#verdicts-that-came-late).
 - **An unrelated commit had undone three earlier ones:** the events that a sorted answer passes on, with their two tests; the strict line of one known miss; and the replication simulation's
   narrower excuse for a disk without metadata. All three are back. That excuse is sound, but loose: one lost file excuses the rest of its run, though only for a true fork.
 - **The ten known misses of admission keep their strict bounds,** each fails under `-Dmisses`, and each is in the limits, where two were understated. After seed 111 failed the case of a pause,

@@ -62,7 +62,7 @@ That last figure was one lucky run, and then busy copies began to [pass queries 
 `LinkDelay` rightly saw a queue, and the origin refused everyone. Nobody was charged for those rows either. They now wait in the `RunQueue`, in their query's memory and at their token's cost.
 
 **A fixed tenth of a worker for each node was wrong** ("Give each node's frames a tenth of a worker…"). It held frames back even on an idle worker, and an honest partner can need more. Many audits took just over a second, which is how long a copy waits for a silent partner.
-The limit now binds only while a light query waits. We can't show a gain from it in these runs, but without it we traced audits that waited 0.3 to 0.5 s behind a hostile member's frames.
+The limit now binds only while a light query waits. We can't show a gain from it in these runs, and keep it because a flood of frames could otherwise take three quarters of a worker.
 
 **G1 stalls when a small heap fills.** With two cores its marking falls behind. It then ran up to eight young collections of 70 to 150 ms that freed almost nothing, and at last a full one, which took 120 ms and freed three quarters of the heap.
 The parallel collector goes straight to the full one. But its pauses grow with the heap, and a pause of a quarter of a second can cost a failover. So the launcher chooses it only if `-Xmx` is under 1000m. ZGC's threads took the two cores.
@@ -80,6 +80,19 @@ The fuzzer's nodes have such a heap, and **we have not run it on larger heaps wi
 
 Calling a token with three large sites heavy at once made honest tokens heavy there, with up to 8 missed, so it was removed. No site adds more than 40 ms of work to its token's setback, since one large audit is ordinary use.
 
+## Thirty minutes: still missed
+
+On seed 7301, which had never been run, **10 of 18,000 audits were refused, and p99 was 566 ms, against 26 ms alone.** The short runs had flattered it. For the last 19 minutes we read each node's time in pauses once a second.
+
+| the worst node's time in pauses, in the second that an audit ended or the next | audits | those over 330 ms |
+|---|---|---|
+| under 20% | 2,622 | 2 |
+| 20% to 40% | 5,043 | 64 |
+| over 40% | 3,935 | 187 |
+
+So with the queues mended, what is left is the collector, which was our first guess. Attackers keep the old generation nearly full, and a node then makes three to six full collections a second.
+We did not trace the refusals. Five fell during a hostile member's flood of sites.
+
 ## Verdicts that came late
 
 **A request that waits in its socket.** A node that has just started, or is very busy, may read a request a second after it came, and it counted the deadline from then.
@@ -89,6 +102,10 @@ A node also sends itself one request and parses one query before it listens, so 
 
 **A verdict behind unsent rows.** The engine's verdict was in time, but an attacker's answer of 569 MB then took seconds to send. Now, 0.7 s after the deadline, the rows that are left are dropped, and the verdict
 is incomplete and says so. A complete answer is excused the time for which its own client kept the node waiting, so a slow reader still gets all of it.
+
+Two runs of `tools/faults loops --crowd 600 --faults 10`, on new seeds, then kept `VERDICT_TIME`. The latest reply came 0.35 s after its deadline on [seed 93001](../docs/results/faults/loops-crowd-93001.txt), of 152,971,
+and 0.28 s after it on [seed 93002](../docs/results/faults/loops-crowd-93002.txt), of 147,513. The timer in `AnswerStream` stays, since a worker may be in a long turn at the deadline.
+**One gap is left.** In the fuzzer, 31 queries with an old `as_of` were answered 3.2 s late. The likely cause is that `QueryChecker` parses an old version's program in one turn, which no deadline ends.
 
 ## What we got wrong
 
