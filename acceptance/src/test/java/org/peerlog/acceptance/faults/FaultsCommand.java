@@ -124,6 +124,11 @@ public final class FaultsCommand {
           boolean hasLoop,
       @Option(names = "--askers", defaultValue = "24", description = "At the busy nodes, in all.")
           int askers,
+      @Option(
+              names = "--nodes",
+              defaultValue = "8",
+              description = "Even, and up to 32. Only from about 20 are bundles held back.")
+          int size,
       @Parameters(paramLabel = "SCRATCH", description = "A new folder for the cluster.")
           Path scratch)
       throws IOException, InterruptedException {
@@ -148,8 +153,9 @@ public final class FaultsCommand {
             }
           }
         };
-    Trial trial = hasLoop ? Trial.quiet(seed).withLongLoop() : Trial.quiet(seed);
-    Trial.Result result = trial.run(Files.createDirectory(scratch), script);
+    Trial trial = Trial.quiet(seed, size);
+    Trial.Result result =
+        (hasLoop ? trial.withLongLoop() : trial).run(Files.createDirectory(scratch), script);
     new Timings(result.history()).judgeVerdicts(result.findings());
     System.out.print(result);
     requireUse(result.history(), Mechanism.BY_PARTNER);

@@ -85,10 +85,11 @@ record Trial(
    * Like {@link #wide}, but each node has one worker and is nearly idle. So askers who press on
    * every other node make those nodes pass queries to their partners.
    */
-  static Trial quiet(long seed) {
+  static Trial quiet(long seed, int nodes) {
     var pace = new Pace(1, 1, Duration.ofMillis(200), DEADLINE);
-    String oneWorker = Launcher.QUICK_START + " -XX:ActiveProcessorCount=1";
-    return new Trial(8, pace, HOLD, true, oneWorker, seed, true, false, 50);
+    String oneWorker =
+        Launcher.QUICK_START + " -XX:ActiveProcessorCount=1" + (nodes > 10 ? " -Xmx384m" : "");
+    return new Trial(nodes, pace, HOLD, true, oneWorker, seed, true, false, 50);
   }
 
   /** For timing: direct links, the JVM as it ships, and three cores for each node. */
