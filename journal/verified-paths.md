@@ -274,3 +274,4 @@ These are medians of five, once warm, on 8 nodes of a busy machine (seed 5, 2 mi
 
 A site that has used its allowance costs a loop one hop, since the next link is usually on another node. The allowance grows with the calls, so a large audit still gets paths for its later loops.
 What remains is the checks and starts, which gain nothing where a round trip costs nothing.
+In the model at 40 ms with thousands of loops, p99 is now 824 ms on seed 909 and 868 on seed 1010, where the table above has 809 and 863.
