@@ -21,7 +21,7 @@ Our test hid that: it ran only the seed that we had tuned on, and left out late 
    The query is refused if the forecast is longer, or if it meets a longer backlog in its first 0.85 s.
 6. **Each token has a `Window`.** A cheap query adds a place, and a costly one takes two away.
 7. **At 0.7 to 0.85 s, the origin judges by its own `Pace`.** If its queue is long for the rate at which it moves, and either goes on filling or is a burst that can't fit, the origin is overloaded.
-   A query then stays only if it has started, and those ahead of it will leave within 15% of its time. Each token's waiting queries are judged in the same way. [See below](#the-origins-own-pace).
+   A query then stays only if it has started, and those ahead of it will leave within a sixth of its time. Each token's waiting queries are judged in the same way. [See below](#the-origins-own-pace).
 8. **A response is held back** while load threatens the query, so that a late one gets 429 and not `deadline`.
 
 DAGOR, WeChat's overload control, is its nearest relative.

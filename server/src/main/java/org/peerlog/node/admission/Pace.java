@@ -17,7 +17,7 @@ final class Pace {
   private static final long ARRIVAL_MILLIS = 200;
 
   /** In an overload the mean query may take this share of its time. The largest need the rest. */
-  private static final double WAIT_SHARE = 0.15;
+  private static final double WAIT_SHARE = 0.17;
 
   /** So many may be ahead by chance. */
   private static final int FEW_AHEAD = 3;
