@@ -64,6 +64,11 @@ final class AdmissionQueue {
   private long loadedUntil = Long.MIN_VALUE;
   private long tickedAt;
   private long attendedAt;
+
+  /** The last tick, or the one before if the last was late: requests may be read only after it. */
+  private long stalledSince;
+
+  private boolean isTickDue;
   private long sites;
   private long usedMillis;
   private long cheapUntil = Long.MIN_VALUE;
@@ -75,11 +80,18 @@ final class AdmissionQueue {
     this.forecast = forecast;
     this.firstWindow = firstWindow;
     tickedAt = now;
+    stalledSince = now;
   }
 
   /** Follow this, and the other events, with {@link #admit}. */
   void arrive(Ticket ticket, long now) {
-    attendedAt = isEmpty() ? now : attendedAt; // Without queries, ticks may be rare.
+    // Without queries, ticks may be rare.
+    attendedAt = isEmpty() ? now : attendedAt;
+    stalledSince = !isTickDue && stalledSince == tickedAt ? now : stalledSince;
+    isTickDue = true;
+    if (now - stalledSince > 2 * TICK_MILLIS) {
+      ticket.earliestDeadline -= Math.min(now - stalledSince, ticket.allowedMillis() / 2);
+    }
     if (now - attendedAt > 2 * TICK_MILLIS) {
       // Whatever has kept the tick from running may also have kept this request from being read.
       ticket.backdate(Math.min(now - attendedAt, MOST_UNREAD_MILLIS));
@@ -152,6 +164,7 @@ final class AdmissionQueue {
     sites = sitesNow;
     long millis = now - tickedAt;
     tickedAt = now;
+    stalledSince = isTickDue && now - attendedAt > 2 * TICK_MILLIS ? attendedAt : now;
     attendedAt = now;
     usedMillis += sites > 0 ? Math.min(millis, TICK_MILLIS) : 0; // An idle node does not tick.
     loadedUntil = forecast.millis(now) > 0 ? now + LOADED_MILLIS : loadedUntil;
@@ -176,6 +189,7 @@ final class AdmissionQueue {
     }
     waiting.removeIf(ticket -> givesUp(ticket, isLoaded, now));
     windows.keySet().removeIf(asker -> waiting.sizeOf(asker) == 0 && windowOf(asker).isAtRest(now));
+    isTickDue = !isEmpty();
   }
 
   /** Confirms or refuses a running query, if it is time to. */
@@ -196,7 +210,7 @@ final class AdmissionQueue {
             || (isCold && sites >= FEW_SITES);
     boolean isDue = ticket.deadline - now <= TICK_MILLIS;
     ticket.isAlone &= sites <= running.size() && running.size() <= 2;
-    if (isDue && isHeldUp) {
+    if (isHeldUp && (isDue || ticket.earliestDeadline - now <= TICK_MILLIS)) {
       withdraw(ticket);
     } else if (isDue
         || (!isHeldUp && waiting.size() == 0 && ticket.isUnlikelyToBeQueued(isCold, now))) {

@@ -276,7 +276,8 @@ public final class Admissions implements Queries {
 
     @Override
     public void verdict(Verdict verdict) {
-      if (!verdict.isComplete() || clockMillis.getAsLong() >= ticket.deadline - TICK_MILLIS) {
+      if (!verdict.isComplete()
+          || clockMillis.getAsLong() >= ticket.earliestDeadline - TICK_MILLIS) {
         // The tick that would have refused it may itself be late.
         update(now -> admissionQueue.review(ticket, now));
       }

@@ -23,6 +23,10 @@ final class Ticket {
 
   long arrivedAt;
   long deadline;
+
+  /** The soonest that its client's own deadline may be. Load must have it refused by then. */
+  long earliestDeadline;
+
   long startedAt;
   boolean isConfirmed;
 
@@ -55,6 +59,7 @@ final class Ticket {
     this.asker = asker;
     this.arrivedAt = arrivedAt;
     this.deadline = deadline;
+    earliestDeadline = deadline;
     this.decision = decision;
     toleratedMillis = Load.toleratedMillis(query, allowedMillis());
   }

@@ -280,6 +280,14 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void soIsOneThatIsReadJustAfterALateTick() {
+    ask("other", DEADLINE, 2 * DEADLINE);
+    now += 1500;
+    admissionQueue.tick(1, now);
+    assertThat(run(100, 0.9).refusals).isOne();
+  }
+
+  @Test
   void butAnIdleNodesRareTicksTakeNoTimeFromAQuery() {
     now += 400;
     ask("other", DEADLINE, 2 * DEADLINE);
