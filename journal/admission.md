@@ -176,7 +176,7 @@ The last four rows are from the control that overlooked 2 s. The JVMs were still
 | 200 audits beside another token's 32 costly queries, at one origin | none refused; p99 117 ms, and 13 ms alone |
 | 900 costly queries at once, with deadlines of 3 s | the last reply came after 2.2 s |
 
-[On 100 machines](../docs/hundred-machines.md#overload) it missed none at three times the peak, and 0.13% to 0.15% at ten times, where the goal is 0.1%.
+[On 100 machines](../docs/results/scale/100-machines-2e2f53d.md#overload) it missed none at three times the peak, and 0.13% to 0.15% at ten times, where the goal is 0.1%.
 
 ## What failed on the way
 

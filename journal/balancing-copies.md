@@ -71,3 +71,8 @@ It does nothing for a node that is full as an origin. On seed 11 the fullest nod
 
 There is one measure, `Worker.busyPercent`: the share of the last 200 ms in which the worker was in a turn, or its link thread was not asleep. It goes by the clock, so it includes the kernel, and time that a hypervisor or
 another process takes in mid-work. The wait for a core after a sleep counts as sleep, so it reads low on a crowded machine until the thread has no time left to sleep. It travels only in the `LoadNote`.
+
+## On 100 machines
+
+With this and the other savings of frames, [the highest rate](../docs/hundred-machines.md#against-f03994f) was 1.4 to 1.6 times that of f03994f. We did not run it without the rule for busy nodes, so only the model shows that rule's gain.
+On 20 real nodes of one machine it showed none, but there the slow node was probably not full.

@@ -1,6 +1,6 @@
 # A restart of every node
 
-**The problem.** From 15 s after restarted nodes serve, they should take 200 audits a second and refuse none. On [100 machines](../docs/hundred-machines.md) they refused audits for
+**The problem.** From 15 s after restarted nodes serve, they should take 200 audits a second and refuse none. On [100 machines](../docs/results/scale/100-machines-2e2f53d.md) they refused audits for
 half a minute, at 120 a second. [Earlier trials](jvm.md#starting-cold) had found that only Java's ahead-of-time cache helps, and a user who did not know of `peerlog train` had none.
 
 **The goal is still missed on slow machines.** With the cache, 100 machines whose warm capacity was about 220 audits a second were asked 200 (0d5c2ee, one run). They refused 78% in the first 10 s,
