@@ -93,6 +93,10 @@ On seed 7301, which had never been run, **10 of 18,000 audits were refused, and 
 So with the queues mended, what is left is the collector, which was our first guess. Attackers keep the old generation nearly full, and a node then makes three to six full collections a second.
 We did not trace the refusals. Five fell during a hostile member's flood of sites.
 
+**Backing off did not mend it.** We put it back ("Back off after the collector's pauses again…", which only reverts 0185527 and was never merged) and ran 30 minutes on seed 7302: **13 were refused, and p99 was 898 ms, against 23 ms alone.**
+564 audits took over 330 ms, where 445 had before. The seeds and the surrounding code differ, so this does not show that it harms, but it stays out.
+We have not tried a larger old generation, or a smaller share of the heap for requests.
+
 ## Verdicts that came late
 
 **A request that waits in its socket.** A node that has just started, or is very busy, may read a request a second after it came, and it counted the deadline from then.
@@ -106,6 +110,7 @@ is incomplete and says so. A complete answer is excused the time for which its o
 Two runs of `tools/faults loops --crowd 600 --faults 10`, on new seeds, then kept `VERDICT_TIME`. The latest reply came 0.35 s after its deadline on [seed 93001](../docs/results/faults/loops-crowd-93001.txt), of 152,971,
 and 0.28 s after it on [seed 93002](../docs/results/faults/loops-crowd-93002.txt), of 147,513. The timer in `AnswerStream` stays, since a worker may be in a long turn at the deadline.
 **One gap is left.** In the fuzzer, 31 queries with an old `as_of` were answered 3.2 s late. The likely cause is that `QueryChecker` parses an old version's program in one turn, which no deadline ends.
+On seed 7302, one 429 came 3.9 s late and one 400 came 1.3 s late. We did not trace those.
 
 ## What we got wrong
 
