@@ -62,7 +62,7 @@ These were switches in a working copy, and have no commits.
 | Calling a burst hopeless at three times its deadline, with no margin | The 40 s burst missed none, but 97 to 247 were refused of a burst that fits in 7 s. Its largest origin has 5% of its audits done at 0.85 s, where the mean is 11%. |
 | Measuring a burst's progress in reports | Less noise, but the same bias: a burst that took 7 s read as up to 15 s, and one that needed 20 s as 3 to 40 s. |
 | Ending an overload 1 s after its last refusal, in place of 3 s | The small origin missed on four seeds of eight, against none. |
-| A tighter share of the time, 0.15 | Shorter waits, and about 3% less goodput. We took it [later](#holding-on-more-than-two-seeds). |
+| A tighter share of the time, 0.15 | Shorter waits, and about 3% less goodput. We [later](#holding-on-more-than-two-seeds) took 0.17. |
 | Adding a query's earlier waits to a node's backlog, and overlooking at most 100 ms of sites | With slow nodes, 217 missed in place of 354 over six runs, with much noise. A half more were withdrawn at 10× on nodes of the usual speed, so we left it out. |
 | Judging with no sign of load until 16 queries have ended, and ticking on arrival when the worker is in a long turn | On new JVMs, 57 to 339 missed in three runs, and 283 and 383 without. We could not tell it from noise. |
 | Two or three standard deviations before finding an overload | It did not end the refusals at 0.8× that are described next, and the step's largest audits came closer to their deadline. |
@@ -101,6 +101,47 @@ Real processes are worse. Six new JVMs shared three cores, with 100 peers and 2 
 
 Shorter runs from the start missed 313 before, and 283 with `Pace`, so the first row may be partly chance. Where we listed the misses, nearly all had been asked in the first 1.25 s. In that time even refusals took over a second,
 so we infer that those requests lay unread while the node loaded its code. Admission can't mend that. In the burst, every miss was a refusal after one second, and none of the others took over 7 s.
+
+## Holding on more than two seeds
+
+Most cases of `LoadTest` run two seeds. On seeds 111 to 118, three cases failed on one to five seeds each, and any change to the engine moved the failures to other seeds. We looked at the audits that missed.
+
+| what missed | cause | change |
+|---|---|---|
+| At a small origin, refusals came at 1.07 to 1.15 s. After a restart, one complete verdict came at 10.05 s. | The request had lain unread during a long turn, for 0.1 to 0.4 s, so the node's clock for it began late. | A request that is read while a tick is overdue counts as having come at the last tick, or 500 ms ago if that is later. |
+| One of a flood's own verdicts came at 11.05 to 11.3 s. | It had lain unread for 1.5 to 1.8 s, and the late tick had run just before it was read. | Such a query keeps the earliest deadline that its client may have, and if load holds it up, it is refused by then. |
+| At a small origin, audits were refused at their deadline. | Some waited 8 s in queues, four times the mean that `Pace` allows. | `Pace` allows 17% of the time, in place of 20%. |
+
+That share is a trade between two bounds, and no value that we tried held both on every seed.
+
+| share | seeds on which the small origin missed | goodput at 3× on 12 nodes with loss, seed 117, where over 180 is needed |
+|---|---|---|
+| 20% | 3 of 30 | 187 |
+| **17%** | 1 of 18 | 187 |
+| 15% | 0 of 18 | 179 |
+
+**A wrong guess:** that the flood's late verdicts came from timers that waited behind a long run of frames. Running them sooner ("Keep deadlines during a long run of frames…") cured nothing, and two more cases then failed.
+A [window at the partner](sharing-an-origin.md#a-window-at-the-partner) came and went too.
+
+**`LoadTest` on more seeds,** without its long cases and known misses. On 111 to 118, which we tuned on, all hold but one: beside a liar, seed 112 has 16 of 1,500 refused where 15 are allowed, all at one origin. We did not trace it.
+Seeds 211 to 218 all held at 15%. On the final code, the small origin fails on seed 214, where 6 of 385 admitted audits miss and one of those is late.
+
+**`LoadMatrixTest` on new seeds.** A seed has 51 runs: 12, 40 and 400 nodes, on each network. Seeds 311 to 320 ran once on the final code, and 506 of 510 runs met their bounds.
+In the 180 overloads, 10 of 1,126,204 admitted audits missed, none was late, and goodput was at least 91% of the peak.
+Seeds 301 to 310 ran before the last two changes, with a share of 15%, and 507 of 510 met their bounds. [Both sets](../docs/results/load-matrix.jsonl) are kept, and this is every miss.
+
+| seed | nodes and network | row | what missed |
+|---|---|---|---|
+| 313 | 12, 40 ms with loss | half load | 1 of 1,500 refused |
+| 318 | 12, 40 ms with loss | half load | 14 of 1,500 refused |
+| 314 | 12, 40 ms with loss | restart | 2 refused later than 15 s after it |
+| 314 | 40, 2 ms | 2,000 at once | 59 refused |
+| 302, earlier code | 12, 40 ms with loss | 10× | goodput 89% of the peak, where the goal is 90% |
+| 304, earlier code | 12, 40 ms with loss | network change | 1 of 1,500 refused |
+| 305, earlier code | 12, 40 ms with loss | network change | 3 of 1,500 refused |
+
+**What these tests can't see.** `LoadedAudit` fails a reply that comes over a second after its deadline. For a refusal, that error is thrown inside a future and lost.
+When we printed them, before these changes, a flood's own refusals came up to 17 s after the asking. We have not measured that again. A simulated node also takes all its events in one piece, which a real worker does not.
 
 ## Earlier seeds
 
@@ -273,7 +314,7 @@ The first six have tests that fail, which `-Dmisses` runs.
 - A burst that takes over 0.3 s to be read is partly refused, even if it would fit.
 - Three nodes together can speak for any other, and a member has two.
 - A query that is refused after it began has been disclosed to the peers that it reached. One whose response began just before a surge can still be late.
-- Time before the request is read, as in the kernel's queue of connections, is not seen.
+- Time before the request is read, as in the kernel's queue of connections, is not seen. It is only guessed from late ticks, and only while the origin has other queries.
 
 ## History
 

@@ -15,7 +15,7 @@ the busiest origin was full while the median machine was 41% busy. Clients ask a
 - **One kind of ending.** The partner says *complete*, or returns the query. It never sends an incomplete verdict, so the first copy names only what it has seen for itself, and a peer that only
   the partner can't reach is not missing. The price is that a query that is denied or too large is run twice.
 - **No sequence numbers.** Every frame has all the versions so far, and the last has the number of rows. The answer is complete when so many distinct rows have come. Frames may be lost, repeated or reordered.
-- **A frame every 100 ms,** even with no rows. It carries the waits that admission needs, and the partner's load. After 200 ms of silence the partner is probed, and the query is taken back when it is suspected, or after a second.
+- **A frame every 100 ms,** even with no rows. It carries the waits that admission needs. After 200 ms of silence the partner is probed, and the query is taken back when it is suspected, or after a second.
 - **The first copy fixes its own peer's version.** A replica shows a write a moment before the primary does, so without this a primary's verdicts could go back a version.
 - **Admission stays at the first copy,** with the token's window, the form and the memory for the answer. Sites charge the same member and token as before.
 - **Some queries stay at home:** an owner's, a proof, a text of over 2 KiB, one whose `as_of` names the origin, and one with under 5 s left.
