@@ -353,3 +353,47 @@ The late replies came up to 1.23 s after their deadlines, and all were to reques
 
 `AnswerStreamTest` used to demand no verdict for an answer that has begun and then loses its memory, and now demands `limit`. The new test is as exact as the old, and such an answer is never complete.
 But it holds another promise: the verdict now always comes, and in this case load is a reason. That is in [the limits](../docs/limits.md#failures).
+
+## Delegation, held-back bundles and the new sockets
+
+A checker who wrote none of that code found that the fault test hardly reached it.
+
+- **A copy delegates only when its partner is much less busy,** and every run had loaded all nodes alike. `tools/faults delegation` presses on every other node. It also strikes briefly and often,
+  resets connections, and asks for answers of several frames. A new counter shows that partners complete queries. The check that a copy's version never goes back now covers its verdicts.
+- **A bundle is held back only in a round of eight nodes,** and a query keeps to nodes of one parity, so no run on ten nodes had held one back. With `--nodes 24`, a planted loss of those bundles broke `AVAILABLE` at once.
+- **The first form of the new run was too weak.** It passed with a planted bug, by which a query that is taken back forgets the partner's versions. With more long answers, on the graph that fans out, that bug broke `EXACT`
+  in 3 of 11,171 answers. So real nodes seldom take back a query in mid-answer, and the simulation remains the main check of that. The three runs of `delegation` at 724d973 are of the first form.
+- **The simulation had never run delegation together with paths.** 3,000 seeds from 7100000 passed, once its watch on keys allowed both copies of the origin to see the keys in the query's own text.
+
+Each run was made once, on 8 to 12 cores. "By a partner" counts only the queries that were completed during a fault or its recovery. **No run found a wrong answer or a lost write.**
+The [raw results](../docs/results/faults) are kept for a9fca4c, which has the last fixes.
+
+| server's commit | run | faults | complete | by a partner | incomplete | 429 | acknowledged writes | outcome |
+|---|---|---|---|---|---|---|---|---|
+| 724d973 | `loops --wide --seed 104729` | 17 | 18,387 | - | 138 | 0 | 59,226 | passed |
+| 724d973 | `delegation --askers 8 --seed 130363` | 22 | 10,543 | 1,472 | 79 | 0 | 14,200 | passed |
+| 724d973 | `delegation --loop --askers 24 --seed 155921` | 20 | 58,671 | 11,213 | 41 | 9 | 12,225 | passed |
+| 724d973 | `delegation --askers 200 --seed 181081` | 18 | 26,821 | 2,033 | 229 | 129,607 | 28,329 | passed |
+| a4e3fd7 | `delegation --seed 155921` | 12 | 11,958 | 1,990 | 0 | 0 | 10,102 | passed |
+| a4e3fd7 | `delegation --seed 206369` | 33 | 19,514 | 2,972 | 392 | 100 | 24,820 | passed |
+| a4e3fd7 | `loops --wide --crowd 600 --seed 224737` | 12 | 64,135 | 298 | 49 | 114,734 | 52,544 | passed |
+| 18edf97 | `delegation --nodes 24 --askers 16 --seed 243091` | 16 | 12,057 | 717 | 273 | 0 | 27,386 | passed |
+| 18edf97 | `random --seed 281117` | 26 | 21,421 | - | 117 | 0 | 52,439 | passed |
+| 18edf97 | `loops --crowd 600 --seed 300007` | 14 | 74,444 | 898 | 65 | 182,954 | 40,345 | passed |
+| a9fca4c | `delegation --nodes 24 --askers 16 --seed 320009` | 18 | 10,271 | 456 | 402 | 0 | 25,802 | passed |
+| a9fca4c | `delegation --seed 340007` | 22 | 14,883 | 2,133 | 43 | 17 | 14,994 | passed |
+| a9fca4c | `loops --wide --crowd 600 --seed 380041` | 12 | 37,466 | 578 | 60 | 152,659 | 56,861 | **`VERDICT_TIME` failed** for 1 of 190,114 |
+| a9fca4c | `delegation --loop --seed 360007` | 16 | 46,608 | 9,168 | 0 | 0 | 11,504 | passed |
+| a9fca4c | `random --seed 400009` | 20 | 12,781 | - | 86 | 0 | 37,307 | passed |
+| a9fca4c | `delegation --askers 200 --seed 420001` | 8 | 11,914 | 1,304 | 54 | 58,496 | 12,238 | passed |
+| a9fca4c | `loops --crowd 600 --seed 440009` | 10 | 53,004 | 429 | 1,823 | 78,852 | 29,790 | passed |
+
+### What was found
+
+- **One 429 came 1.058 s after its deadline.** Its request was sent at about the moment when its node began to listen, after ten nodes on eight cores had been killed together. We did not trace it further, and it is not mended.
+- **Delegation lets a flood harm more.** `LoadTest`'s flood with a new token for each query held on the seeds that were used in tuning. On seeds 9001 to 9016, three had a reply over a second late, which the last fixes mended.
+  Seed 9016 still has 6 of 817 admitted audits refused at their deadline, and 17% of other origins' audits refused. With delegation off, before those fixes, all sixteen held and at most 2% were refused.
+- **Nothing tested that a complete answer becomes incomplete when its last rows are dropped.** A planted bug that left it complete passed all of `AnswerStreamTest`, which now has that case. No run on real nodes has cut an answer short so.
+- **Two tests had lost a case that still passes,** and both cases are back: forty chains side by side in `BatchRelayTest`, and the small memory in `RunawayWalkTest`.
+- **One planted bug no longer matched its code,** so `tools/plant-bugs` stopped there. It is mended, and caught.
+- **The test of how soon a stopped node is suspected** asked for more than ten samples on one seed, which was a matter of chance. Its replacement keeps both real bounds on eight seeds, and fails when the early probe is taken out.

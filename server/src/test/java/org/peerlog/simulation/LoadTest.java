@@ -208,6 +208,13 @@ class LoadTest {
   }
 
   @Test
+  @KnownMiss("Delegation gives the flood a second origin, and the other half of the nodes.")
+  void evenOnASeedThatWasNotUsedInTuning() {
+    new Setting(40, 100, Conditions.LOSSY, 9016)
+        .check(each -> each.elsewhereBesideFlood(1_000_000), LoadTest::assertFewAreMissed);
+  }
+
+  @Test
   @KnownMiss("Each name has a window of its own, and no lane is charged for receiving frames.")
   void andGetsNothingRefusedThere() {
     INTERNET.check(each -> each.elsewhereBesideFlood(1_000_000), LoadTest::assertAllOnTime);
