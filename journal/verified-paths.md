@@ -279,3 +279,59 @@ These are medians of five, once warm, on 8 nodes of a busy machine (seed 5, 2 mi
 A site that has used its allowance costs a loop one hop, since the next link is usually on another node. The allowance grows with the calls, so a large audit still gets paths for its later loops.
 What remains is the checks and starts, which gain nothing where a round trip costs nothing.
 In the model at 40 ms with thousands of loops, p99 is now 824 ms on seed 909 and 868 on seed 1010, where the table above has 809 and 863.
+
+## Why an older folder is slower
+
+[The guards](../docs/performance.md#guards) grew slower with each turn on one folder. We suspected paths, a store or hash index files that writes had aged, delegation, and the check of tables after a start.
+
+### The experiment
+
+This is a9fca4c on seed 6151, with 400 peers, 20 million facts and 12 nodes with `-Xmx3g`. Two systems ran side by side on an otherwise idle machine, each with 12 cores and 4 for its driver. A turn was:
+
+```sh
+tools/bench up DIR
+tools/bench guards --in DIR --warm-up 70 --warm-up-rate 120 --passes 3 --stream TURN
+tools/bench run --in DIR --warm-up 6 --warm-up-rate 350 --rate 350 --seconds 10 --stream 1TURN
+tools/bench down DIR
+```
+
+The **aged** folder is one that has had two turns. The last eight runs below are third turns, each on a fresh copy of a folder. **Paths off** means `paths.memory = 1`, `paths.walks = 0` and no `data/paths`.
+Waits are the third pass's medians of five. Visits are counted from the start to the end of the guards. The CPU is that of the `links-` threads of all nodes during the guards; workers take most of their turns on those. The size of `data/paths` is that of all nodes after the turn.
+No answer was wrong. [The raw lines](../docs/results/one-machine/aged-a9fca4c.txt) have every guard.
+
+| folder | where-used, ms | its MB | tainted, ms | visits, millions | CPU, s | `data/paths`, MiB | main job, µs a row |
+|---|---|---|---|---|---|---|---|
+| first turn | 228 | 12.7 | 211 | 1.2 | 54 | 107 | 8.2 |
+| second turn | 264 | 12.7 | 227 | 1.2 | 49 | 111 | 7.8 |
+| first and second turns, paths off | 242, 277 | 12.7, 12.7 | 206, 239 | 0.5, 0.5 | 45, 42 | 0 | 8.1, 7.6 |
+| **aged,** twice | **444, 502** | 15.1, 15.6 | 248, 235 | 8.3, 8.2 | 140, 158 | 243, 237 | 8.0, 8.0 |
+| aged, paths off, twice | 247, 268 | 12.7, 12.7 | 192, 225 | 0.5, 0.5 | 37, 42 | 0 | 8.0, 8.0 |
+| aged, `paths.walks = 0` | 336 | 13.2 | 186 | 0.4 | 47 | 111 | 8.1 |
+| aged, `hashed/` deleted | **493** | 15.2 | 256 | 8.9 | 161 | 222 | 9.2 |
+| aged, `query.delegate = false` | **477** | 14.6 | 270 | 8.4 | 150 | 246 | 9.2 |
+| **newly loaded, with the aged `data/paths`** | **455** | 15.0 | 233 | 8.4 | 161 | 226 | 8.1 |
+
+The two runs at 9.2 µs shared the machine with each other, and 182 and 44 of their 3,516 audits were not complete. We did not keep the reasons. All other runs completed every audit.
+
+### What it shows
+
+**The slowdown travels with `data/paths`, and most of it is the work of sweeps.** That file alone makes a new store slow, and the aged store is as quick as in its second turn without it. So the aged store, its hash index files,
+delegation and the check of tables are not the cause. With the file but no sweeps, the visits and the CPU are back to normal, and where-used loses about two thirds of its extra wait.
+
+The rest is from reading the code. We did not count walks by goal, so **it fits the figures but is not proven:**
+
+- `Sweeps` works through one queue in order, and the file records which sweeps are finished. In the first two turns the warm-up's audits fill that queue, at about 8 visits for each walk. Once those sweeps are done, the next goal gets its turn.
+- That goal seems to be where-used's, since its bytes grew by a fifth and those of `tainted` did not. One visit is enough to have a peer sweep a goal.
+- Those walks make about 90 visits each. `paths.walks` limits how many begin, and the outboxes limit frames, but nothing limits a node's visits a second. A walk that goes 12 hops becomes a mapping, which makes links of all that it reaches, and may make 2,048 visits at each node.
+- So queries pay twice. All of them share the cores with the learning, which a worker takes to be free whenever it has no query of its own. And where-used then meets links, whose paths, checks and starts gain it nothing here.
+
+### What it does not show
+
+- **Why a row of the main job costs more than at 6ff88a7.** That cost was 7.6 to 8.2 µs at every age, with paths or without. But these trials were short, below saturation, and on JVMs that were still compiling, so their 8 µs can't be compared with the 5.0 and 3.9, and could hide a difference.
+- Why `tainted` and `clean` are slower than at 49bacc8. They took 192 to 245 ms even with paths off, against 151 to 187 there, though that system had a machine to itself. Their slowdown with age was also smaller here than before, and is close to the noise.
+- Whether it ends. The sweep should finish, but its links would stay, and sweeps are repeated daily. No run was long enough to tell.
+
+### What to try
+
+Nothing is mended yet. A sweep should be charged for the visits that its walks cause, and not for the walks that it begins. A goal whose walks turn out wide should be swept no further, and its mappings should stop, since paths help only a narrow chain.
+Both must be judged on the model with thousands of loops as well, where less learning has cost p99 before. Until then `paths.walks = 0` avoids most of the cost, but leaves each loop slow for the first queries that meet it.
