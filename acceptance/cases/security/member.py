@@ -1,0 +1,340 @@
+"""Not a case: what the cases share. `Member` takes the place of one member's node, with that node's own key,
+and speaks the query lane's frames (engine/wire/Codec.java, BatchWriter.java) to the other nodes."""
+
+import contextlib
+import datetime
+import hashlib
+import os
+import queue
+import random
+import socket
+import ssl
+import struct
+import sys
+import threading
+import time
+import traceback
+from dataclasses import dataclass
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from cluster import Refused, alive, running  # noqa: E402,F401
+
+HELLO, REFUSAL, DIRECTORY, SERIAL, OFFER, ACCEPT, PING, PONG, READING, DATA = range(10)
+WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS, START, WALK, DELEGATE, RESULTS = range(1, 15)
+CALL, FORWARD = 0, 1
+BOUND, IGNORED = 0xFF, 0xFD
+MASK = (1 << 64) - 1
+
+
+class NotSetUp(Exception):
+    """The case could not reach the point at which it judges."""
+
+
+def main(case):
+    """`case` returns the bug's description, or None."""
+    try:
+        finding = case()
+    except Exception as failure:
+        traceback.print_exc()
+        print(f"COULD NOT SET UP: {failure}")
+        sys.exit(2)
+    print(f"BUG: {finding}" if finding else "OK: the bug did not show")
+    sys.exit(1 if finding else 0)
+
+
+def require(condition, what):
+    if not condition:
+        raise NotSetUp(what)
+
+
+def outcome(cluster, peer, text, **options):
+    """What an honest client gets, in a word or two."""
+    try:
+        answer = cluster.query(peer, text, **options)
+        return answer.status if answer.status != "incomplete" else "incomplete: " + answer.missing[0]["reason"]
+    except Refused as refusal:
+        return f"HTTP {refusal.status}"
+    except OSError as failure:
+        return type(failure).__name__
+
+
+def varint(n):
+    n &= MASK
+    out = bytearray()
+    while n >= 0x80:
+        out.append(n & 0x7F | 0x80)
+        n >>= 7
+    return bytes(out) + bytes([n])
+
+
+def long(n):
+    return struct.pack(">Q", n & MASK)
+
+
+def blob(data):
+    data = data.encode() if isinstance(data, str) else data
+    return varint(len(data)) + data
+
+
+def row(*values):
+    return b"".join(varint(len(v.encode()) + 1) + v.encode() if isinstance(v, str) else b"\0" + varint(v << 1 ^ v >> 63) for v in values)
+
+
+def date(day):
+    days = bytearray(varint(2 * (day - datetime.date(1970, 1, 1)).days))
+    days[-1] |= 0x80
+    return b"\0\x80" + bytes(days) + b"\0"
+
+
+def today():
+    return date(datetime.datetime.now(datetime.timezone.utc).date())
+
+
+def tag(n):
+    return varint((n & 0xFFFFFFFF) + 1) + struct.pack(">I", n >> 32 & 0xFFFFFFFF)
+
+
+def goal(relation, pattern, evidence=0):
+    """`pattern` is like "bff"."""
+    places = iter(range(128))
+    return blob(relation) + blob(bytes(BOUND if c == "b" else IGNORED if c == "_" else next(places) for c in pattern)) + bytes([evidence])
+
+
+class Reader:
+    def __init__(self, data):
+        self.data, self.at = data, 0
+
+    def more(self):
+        return self.at < len(self.data)
+
+    def raw(self, n):
+        self.at += n
+        return self.data[self.at - n:self.at]
+
+    def varint(self):
+        n = shift = 0
+        while True:
+            byte = self.raw(1)[0]
+            n |= (byte & 0x7F) << shift
+            shift += 7
+            if byte < 0x80:
+                return n
+
+    def long(self):
+        return int.from_bytes(self.raw(8))
+
+    def blob(self):
+        return self.raw(self.varint())
+
+    def list(self, item):
+        return [item() for _ in range(self.varint())]
+
+    def value(self):
+        if first := self.varint():
+            return self.raw(first - 1).decode(errors="replace")
+        n = self.varint()
+        return n >> 1 ^ -(n & 1)
+
+    def row(self):
+        inner, values = Reader(self.blob()), []
+        while inner.more():
+            values.append(inner.value())
+        return tuple(values)
+
+
+def entries(batch):
+    """A batch's entries, as (kind, …)."""
+    r, headers, site, last = Reader(batch), [], 0, 0
+
+    def read_tag():
+        nonlocal last
+        if low := r.varint():
+            last = int.from_bytes(r.raw(4)) << 32 | low - 1
+        return last
+
+    def header(number):
+        if number == len(headers):
+            kind, its_goal, address = r.varint(), r.blob(), r.blob()
+            headers.append((kind, its_goal, address or headers[-1][2]))
+        return headers[number]
+
+    while r.more():
+        subject, kind = divmod(r.varint(), 8)
+        if kind == 0:
+            yield "call", header(subject), r.varint(), r.varint(), read_tag(), r.row()
+        elif kind == 1:
+            yield "answer", site + subject, read_tag(), r.row()
+        elif kind == 2:
+            yield "edge", site + subject, read_tag(), read_tag()
+        elif kind == 3:
+            yield "complete", site + subject, read_tag()
+        elif kind == 4:
+            site = r.long()
+        elif kind == 5:
+            its_header, its_tag, path = header(subject), read_tag(), Reader(r.blob())
+            yield "hint", its_header, its_tag, path.list(lambda: (path.varint(), path.long()))
+        else:
+            yield "start", header(subject), read_tag(), (r.varint(), r.long())
+
+
+class Message:
+    """One frame that has come. `batch` is that of a Work or a Report."""
+
+    def __init__(self, node, frame):
+        r = Reader(frame)
+        self.node, self.frame, self.query, self.attempt = node, frame, r.long(), r.long()
+        r.raw(7)
+        self.kind, self.batch, self.failures, self.rest = r.raw(1)[0], b"", [], r
+        if self.kind == WORK:
+            self.id, self.terms = r.long(), r.blob()
+            [r.varint() for _ in range(4)]
+            self.batch = r.blob()
+        elif self.kind == REPORT:
+            self.site, self.sequence = r.long(), r.varint()
+            [r.varint() for _ in range(3)]
+            r.list(r.long)
+            r.list(lambda: [r.varint() for _ in range(4)])
+            self.waiting = r.list(r.varint)
+            r.list(lambda: [r.varint() for _ in range(5)])
+            self.failures = r.list(lambda: (r.varint(), r.blob().decode(), r.varint(), r.blob().decode()))
+            r.varint(), r.varint()
+            self.batch = r.blob()
+
+    def answers(self):
+        return [entry[3] for entry in entries(self.batch) if entry[0] == "answer"]
+
+
+@dataclass
+class Attempt:
+    query: int
+    id: int
+    terms: bytes
+
+    def frame(self, kind, body=b"", note=bytes(7)):
+        return long(self.query) + long(self.id) + note + bytes([kind]) + body
+
+    def work(self, batch, millis=30_000, hops=0):
+        return self.frame(WORK, long(random.getrandbits(48)) + blob(self.terms) + varint(hops) + bytes(2) + varint(millis) + blob(batch))
+
+
+class Member:
+    """Kills the node of `peer`'s primary, and takes its place."""
+
+    def __init__(self, cluster, peer, copy="primary"):
+        name = cluster.peers[peer][copy]
+        self.folder, self.inbox, self.links = cluster.node_folder(name), queue.Queue(), {}
+        self.on_message, self.is_gone = self.inbox.put, False
+        lines = [line.split() for line in (self.folder / "directory.txt").read_text().splitlines()]
+        self.serial = next(int(words[1]) for words in lines if words[0] == "serial")
+        self.ports = {int(words[1]): (words[3], int(words[4])) for words in lines if words[0] == "node"}
+        self.node_ids = {words[2]: int(words[1]) for words in lines if words[0] == "node"}
+        self.peer_ids = {words[2]: int(words[1]) for words in lines if words[0] == "peer"}
+        self.node, self.peer = self.node_ids[name], self.peer_ids[peer]
+        with contextlib.suppress(OSError):
+            pid = cluster.pid(name)
+            cluster.signal(name)
+            while alive(pid):
+                time.sleep(0.05)
+
+    def dial(self, node):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.load_cert_chain(self.folder / "node.pem", self.folder / "node.key")
+        link = context.wrap_socket(socket.create_connection(self.ports[node], timeout=20))
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        return link
+
+    def connect(self, node, lane="QUERY"):
+        link = self.dial(node)
+
+        def read(length):
+            data = b""
+            while len(data) < length:
+                require(more := link.recv(length - len(data)), "the node hung up")
+                data += more
+            return data
+
+        def receive():
+            head = int.from_bytes(read(4))
+            return head >> 28, read(head & 0xFFFFFFF)
+
+        def send(kind, payload=b""):
+            link.sendall(struct.pack(">I", kind << 28 | len(payload)) + payload)
+
+        send(HELLO, varint(Reader(receive()[1]).varint()) + blob(lane) + long(self.serial))
+        if self.node > node:
+            send(OFFER, os.urandom(8) + long(0))
+            kind, why = receive()
+            require(kind == ACCEPT, f"the link was not accepted: {why}")
+        else:
+            require(receive()[0] == OFFER, "no offer came")
+            send(ACCEPT)
+        self.links[node] = queue.Queue()
+        threading.Thread(target=self._pump, args=(node, link, self.links[node]), daemon=True).start()
+        return self
+
+    def _pump(self, node, link, outgoing):
+        """One thread reads and writes, since a TLS socket is not for two."""
+        unread, unsent = bytearray(), memoryview(b"")
+        link.setblocking(False)
+        with contextlib.suppress(OSError), link:
+            while not self.is_gone:
+                idle = True
+                if not unsent and not outgoing.empty():
+                    unsent = memoryview(b"".join(outgoing.get() for _ in range(min(outgoing.qsize(), 256))))
+                with contextlib.suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                    while unsent:
+                        unsent, idle = unsent[link.send(unsent[:16384]):], False
+                with contextlib.suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                    if not (more := link.recv(1 << 16)):
+                        return
+                    unread, idle = unread + more, False
+                while len(unread) >= 4 and len(unread) >= 4 + (length := int.from_bytes(unread[:4]) & 0xFFFFFFF):
+                    kind, payload = unread[0] >> 4, bytes(unread[4:4 + length])
+                    del unread[:4 + length]
+                    if kind == PING:
+                        outgoing.put(struct.pack(">I", PONG << 28))
+                    elif kind == DATA:
+                        self.on_frame(node, payload)
+                if idle:
+                    time.sleep(0.001)
+
+    def on_frame(self, node, frame):
+        self.on_message(Message(node, frame))
+
+    def hang_up(self):
+        self.is_gone = True
+
+    def send(self, node, frame, kind=DATA):
+        self.links[node].put(struct.pack(">I", kind << 28 | len(frame)) + frame)
+
+    def messages(self, seconds):
+        end = time.monotonic() + seconds
+        with contextlib.suppress(queue.Empty):
+            while True:
+                yield self.inbox.get(timeout=max(0, end - time.monotonic()))
+
+    def attempt(self, origin=None, token="auditor", query=None, route=bytes(4), pins=b"\0", may_relay=False):
+        """`origin` is a (node, peer), by default this member's own."""
+        node, peer = origin or (self.node, self.peer)
+        query = random.getrandbits(63) if query is None else query
+        terms = os.urandom(8) + varint(node) + varint(peer) + route + blob(token) + varint(30_000) + today() + bytes([0 if may_relay else 2]) + pins
+        return Attempt(query, int.from_bytes(hashlib.sha256(long(query) + blob(terms)).digest()[:8]), terms)
+
+    def address(self, inbox=0):
+        return varint(self.node) + varint(self.peer) + long(inbox) + bytes(2)
+
+    def call(self, callee, its_goal, *bindings, header=0):
+        """Part of a batch, in which this member calls `callee` in its own name. `header` counts the parts before it."""
+        batch = bytearray()
+        for number, binding in enumerate(bindings or [()]):
+            batch += varint(8 * header) + (b"" if number else bytes([CALL]) + blob(its_goal) + blob(self.address()))
+            batch += varint(self.peer) + varint(self.peer_ids[callee]) + tag(2 * number) + blob(row(*binding))
+        return bytes(batch)
+
+    def ask(self, node, attempt, batch, seconds=2, **options):
+        """The answers and failures that reach this member in so many seconds."""
+        self.send(node, attempt.work(batch, **options))
+        got = [message for message in self.messages(seconds) if message.attempt == attempt.id]
+        return sorted(a for message in got for a in message.answers()), [f for message in got for f in message.failures]

@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""A node that can't start a thread for a few seconds should recover, or stop so that its partners take over.
+
+That happens at a limit on processes (`ulimit -u`, TasksMax, a container's pids). Here a preloaded library makes pthread_create fail.
+The node stays up and says `serving`, but a query worker and a copy's mailbox are marked as running and never run again:
+queries get 429 or `deadline`, and writes hang, for good. Needs a C compiler.
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+import traceback
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from cluster import Refused, alive, running
+
+LIBRARY = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <pthread.h>
+#include <unistd.h>
+int pthread_create(pthread_t *thread, const pthread_attr_t *options, void *(*run)(void *), void *argument) {
+  __typeof__(pthread_create) *real = dlsym(RTLD_NEXT, "pthread_create");
+  return access(FLAG, F_OK) == 0 ? EAGAIN : real(thread, options, run, argument);
+}
+"""
+
+
+def await_serving(cluster, seconds):
+    """Whether every copy serves, in step with its partner, within that time."""
+    until = time.monotonic() + seconds
+    while time.monotonic() < until:
+        with contextlib.suppress(OSError, Refused):
+            states = [cluster.call(peer, "GET", "/status", copy=copy, timeout=5)
+                      for peer in cluster.peers for copy in ("primary", "replica")]
+            if all(each["state"] == "serving" and each.get("paired", True) for each in states):
+                return True
+        time.sleep(0.3)
+    return False
+
+
+def stop(cluster, node, number=signal.SIGTERM):
+    pid = cluster.pid(node)
+    os.kill(pid, number)
+    for _ in range(600):
+        if not alive(pid):
+            return time.sleep(0.5)
+        time.sleep(0.05)
+    raise RuntimeError(f"{node} did not stop")
+
+
+def outcome(cluster, peer, text, **options):
+    """"complete", or else what went wrong."""
+    try:
+        answer = cluster.query(peer, text, **options)
+    except Refused as refusal:
+        return f"HTTP {refusal.status}"
+    except OSError as error:
+        return type(error).__name__
+    return " ".join([str(answer.status)] + [f"{each['peer']}:{each['reason']}" for each in answer.missing])
+
+
+def restart_with_library(cluster, node):
+    """Preloads LIBRARY into that node. Returns the file whose existence turns the fault on."""
+    flag, library = cluster.folder / "fault-is-on", cluster.folder / "fault.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DFLAG="{flag}"', "-o", library, "-xc", "-", "-ldl"],
+                   input=LIBRARY, text=True, check=True)
+    stop(cluster, node)
+    os.environ["LD_PRELOAD"] = str(library)
+    cluster.start_node(node)
+    del os.environ["LD_PRELOAD"]
+    assert await_serving(cluster, 60)
+    return flag
+
+
+def main():
+    with running(["a", "b"], 2, "-Xmx384m -XX:ActiveProcessorCount=1") as cluster:
+        cluster.put_rules("b", ".decl n(x: int).\n.export n.")
+        cluster.write("b", {"n": [[x] for x in range(2000)]})
+        flag = restart_with_library(cluster, "n1")
+        pid = cluster.pid("n1")
+        time.sleep(12)  # The copies' idle threads end after 10 s.
+        flag.touch()
+        for _ in range(3):
+            outcome(cluster, "b", "?- n(X), n(Y), X + Y = 7.", deadline_ms=2000)
+        with contextlib.suppress(OSError, Refused):
+            cluster.write("b", {"n": [[-1]]}, timeout=2)
+        flag.unlink()
+        time.sleep(10)
+        if not alive(pid):
+            return False, "the node stopped, so its partner takes over"
+        queries = [outcome(cluster, "b", "?- n(7).", deadline_ms=3000) for _ in range(3)]
+        try:
+            write = f"version {cluster.write('b', {'n': [[-2]]}, timeout=15)}"
+        except (OSError, Refused) as error:
+            write = repr(error)[:60]
+        state = cluster.call("b", "GET", "/status")["state"]
+        is_broken = set(queries) != {"complete"} or not write.startswith("version")
+        if is_broken:
+            cluster.signal("n1")  # SIGTERM would wait for the dead mailbox.
+        return is_broken, f"10 s after threads could be had again the copy is {state}; queries: {queries}; a write: {write}"
+
+
+if __name__ == "__main__":
+    os.environ["PEERLOG_NO_TRAINING"] = "1"
+    try:
+        is_broken, finding = main()
+    except Exception:
+        traceback.print_exc()
+        print("could not set the case up")
+        sys.exit(2)
+    print(("BUG: " if is_broken else "ok: ") + finding)
+    sys.exit(int(is_broken))
