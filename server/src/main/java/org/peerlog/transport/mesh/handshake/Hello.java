@@ -14,7 +14,7 @@ import org.peerlog.value.MalformedException;
  */
 public record Hello(Lane lane, long serial) {
   /** Covers all that nodes say to each other, on every lane. */
-  public static final int WIRE_VERSION = 12;
+  public static final int WIRE_VERSION = 13;
 
   public Frame frame() {
     var bytes = new ByteWriter(32).putVarint(WIRE_VERSION).putString(lane.name()).putLong(serial);
