@@ -1,15 +1,15 @@
 package org.peerlog.engine.table;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.collection.SparseBitSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
 
@@ -20,9 +20,13 @@ import org.peerlog.value.Row;
  *
  * <p>Seeds spread only into vertices that are fruitful, meaning that they lead to some answer. So
  * "which of these have any?" takes linear time, and a selective question stays cheap.
+ *
+ * <p>Invariant: nothing is kept or queued for a pair of a seed and an edge, of which a hub has
+ * hundreds of millions. A vertex waits once for its {@link Turn}, whatever it has to pass on, and
+ * its seeds travel as sets of bits.
  */
 final class CallGraph {
-  private static final int VERTEX_BYTES = 200;
+  private static final int VERTEX_BYTES = 160;
   private static final int LINK_BYTES = 12;
 
   private final Seeds seeds;
@@ -34,10 +38,11 @@ final class CallGraph {
   private final RowSet answers;
   private final Chains answersByVertex;
 
-  /** Seeds on their way into vertices, as a stack of pairs. */
-  private final List<Vertex> arrivingAt = new ArrayList<>();
+  /** The vertices that have seeds to pass on. */
+  private final ArrayDeque<Vertex> waiting = new ArrayDeque<>();
 
-  private final IntArrayList arriving = new IntArrayList();
+  private @Nullable Turn turn;
+  private boolean isOnAgenda;
 
   private static final class Vertex {
     final int number;
@@ -49,7 +54,18 @@ final class CallGraph {
     final IntArrayList parentSeeds = new IntArrayList(0);
 
     final List<Vertex> fruitfulChildren = new ArrayList<>(0);
-    final IntSet seeds = new IntOpenHashSet(0);
+
+    /** Null until the first arrives. */
+    @Nullable SparseBitSet seeds;
+
+    /** Those of the seeds that have arrived since its last turn began. */
+    @Nullable SparseBitSet newSeeds;
+
+    // The children and answers that it had when its last turn began, which need only the new seeds.
+    int oldChildren;
+    int newestOldAnswer = Chains.END;
+
+    boolean isWaiting;
 
     Vertex(int number) {
       this.number = number;
@@ -64,12 +80,12 @@ final class CallGraph {
   /**
    * @param hasColumns false if the call only asks whether there is an answer
    */
-  CallGraph(TableContext context, int level, boolean hasColumns, Seeds seeds) {
+  CallGraph(Agenda agenda, MemoryAccount memory, int level, boolean hasColumns, Seeds seeds) {
     this.seeds = seeds;
     this.hasColumns = hasColumns;
     this.level = level;
-    agenda = context.agenda;
-    memory = context.memory;
+    this.agenda = agenda;
+    this.memory = memory;
     answers = new RowSet(memory);
     answersByVertex = new Chains(memory);
   }
@@ -100,8 +116,7 @@ final class CallGraph {
     Vertex vertex = vertex(tag);
     if (RowSet.isNew(answers.add(vertex.number, answer))) {
       answersByVertex.add(vertex.number);
-      agenda.spend(vertex.seeds.size());
-      vertex.seeds.forEach(seed -> seeds.answer(seed, answer));
+      awaitTurn(vertex);
       bearFruit(vertex);
     }
   }
@@ -135,45 +150,118 @@ final class CallGraph {
 
   private void link(Vertex parent, Vertex child) {
     parent.fruitfulChildren.add(child);
-    agenda.spend(parent.seeds.size());
-    parent.seeds.forEach(seed -> arrive(seed, child));
+    awaitTurn(parent);
   }
 
   private void arrive(int seed, Vertex vertex) {
-    if (!hasColumns) {
+    if (hasColumns) {
+      arrive(seed / Long.SIZE, 1L << seed, vertex);
+    } else {
       // There is only one possible answer, and the vertex leads to it.
       seeds.answer(seed, Row.EMPTY);
-    } else if (!vertex.seeds.contains(seed)) {
-      if (arriving.isEmpty()) {
+    }
+  }
+
+  private void arrive(int word, long bits, Vertex vertex) {
+    if (vertex.seeds == null) {
+      vertex.seeds = new SparseBitSet(memory);
+    }
+    long added = vertex.seeds.add(word, bits);
+    if (added != 0) {
+      if (vertex.newSeeds == null) {
+        vertex.newSeeds = new SparseBitSet(memory);
+      }
+      vertex.newSeeds.add(word, added);
+      awaitTurn(vertex);
+    }
+  }
+
+  private void awaitTurn(Vertex vertex) {
+    if (vertex.seeds != null && !vertex.isWaiting) {
+      vertex.isWaiting = true;
+      waiting.add(vertex);
+      if (!isOnAgenda) {
+        isOnAgenda = true;
         agenda.add(level, this::spread);
       }
-      arriving.add(seed);
-      arrivingAt.add(vertex);
     }
   }
 
   private void spread() {
-    while (!arriving.isEmpty()) {
-      int seed = arriving.popInt();
-      Vertex vertex = arrivingAt.removeLast();
-      agenda.spend(1);
-      if (vertex.seeds.add(seed)) {
-        memory.reserve(LINK_BYTES);
-        for (int answer = answersByVertex.newest(vertex.number);
-            answer != Chains.END;
-            answer = answersByVertex.older(answer)) {
+    do {
+      if (turn == null || !turn.step()) {
+        if (waiting.isEmpty()) {
+          turn = null;
+          isOnAgenda = false;
+          return;
+        }
+        turn = new Turn(waiting.remove());
+      }
+    } while (agenda.hasFuel());
+    agenda.add(level, this::spread);
+  }
+
+  /**
+   * One vertex gives each of its answers and children the seeds that it lacks, the newest first.
+   * What reaches the vertex meanwhile waits for its next turn.
+   */
+  private final class Turn {
+    private final Vertex vertex;
+    private final int oldChildren;
+    private final int newestOldAnswer;
+    private final SparseBitSet.Words newSeeds;
+    private final SparseBitSet.Words allSeeds;
+    private int answer;
+    private int child;
+    private int wordsGiven;
+
+    Turn(Vertex vertex) {
+      this.vertex = vertex;
+      oldChildren = vertex.oldChildren;
+      newestOldAnswer = vertex.newestOldAnswer;
+      answer = answersByVertex.newest(vertex.number);
+      child = vertex.fruitfulChildren.size() - 1;
+      newSeeds = wordsOf(vertex.newSeeds);
+      allSeeds = wordsOf(answer > newestOldAnswer || child >= oldChildren ? vertex.seeds : null);
+      if (vertex.newSeeds != null) {
+        vertex.newSeeds.release();
+        vertex.newSeeds = null;
+      }
+      vertex.oldChildren = child + 1;
+      vertex.newestOldAnswer = answer;
+      vertex.isWaiting = false;
+    }
+
+    /** Gives one word of seeds to one answer or child. Returns false if none was left to give. */
+    boolean step() {
+      SparseBitSet.Words words = answer > newestOldAnswer ? allSeeds : newSeeds;
+      if (answer != Chains.END && words.size() > 0) {
+        int first = words.number(wordsGiven) * Long.SIZE;
+        for (long bits = words.bits(wordsGiven); bits != 0; bits &= bits - 1) {
           agenda.spend(1);
-          seeds.answer(seed, answers.row(answer));
+          seeds.answer(first + Long.numberOfTrailingZeros(bits), answers.row(answer));
         }
-        for (Vertex child : vertex.fruitfulChildren) {
-          arriving.add(seed);
-          arrivingAt.add(child);
-        }
+        answer = wasLastOf(words) ? answersByVertex.older(answer) : answer;
+        return true;
       }
-      if (!agenda.hasFuel() && !arriving.isEmpty()) {
-        agenda.add(level, this::spread);
-        return;
+      words = child >= oldChildren ? allSeeds : newSeeds;
+      if (child >= 0 && words.size() > 0) {
+        agenda.spend(1);
+        arrive(
+            words.number(wordsGiven), words.bits(wordsGiven), vertex.fruitfulChildren.get(child));
+        child = wasLastOf(words) ? child - 1 : child;
+        return true;
       }
+      return false;
+    }
+
+    private boolean wasLastOf(SparseBitSet.Words words) {
+      wordsGiven = (wordsGiven + 1) % words.size();
+      return wordsGiven == 0;
+    }
+
+    private SparseBitSet.Words wordsOf(@Nullable SparseBitSet set) {
+      return set == null ? SparseBitSet.Words.NONE : set.words();
     }
   }
 }

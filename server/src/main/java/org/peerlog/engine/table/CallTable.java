@@ -153,7 +153,7 @@ abstract class CallTable implements Inbox {
 
   private CallGraph graph() {
     if (graph == null) {
-      graph = new CallGraph(context, level, width > 0, this::answerSeed);
+      graph = new CallGraph(context.agenda, context.memory, level, width > 0, this::answerSeed);
     }
     return graph;
   }
