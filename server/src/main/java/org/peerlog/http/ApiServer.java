@@ -7,6 +7,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.Http1ServerConfig;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
@@ -171,15 +172,17 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
-  private void dropOnError(HttpConnection connection) {
+  private void connected(HttpConnection connection, Http1ServerConfig config) {
     if (connections.of(connection) instanceof Connections.Client client) {
       connection.exceptionHandler(_ -> client.drop());
+      RequestDecoder.install(client.channel().pipeline(), config, client::drop);
     }
   }
 
   private Future<HttpServer> serve(HttpServerOptions options) {
     HttpServer server = vertx.createHttpServer(options);
-    server.connectionHandler(this::dropOnError).requestHandler(routes.router(vertx));
+    server.connectionHandler(connection -> connected(connection, options.getHttp1Config()));
+    server.requestHandler(routes.router(vertx));
     server.exceptionHandler(_ -> {}); // A failed handshake is the client's to report.
     return server.listen().onSuccess(servers::add);
   }

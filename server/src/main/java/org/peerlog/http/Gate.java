@@ -7,6 +7,8 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.peerlog.access.Caller;
 import org.peerlog.access.IdentityProvider;
 import org.peerlog.access.Keyring;
@@ -19,6 +21,7 @@ import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.value.Value;
 
@@ -28,6 +31,10 @@ final class Gate {
 
   private final Services services;
   private final Services.Access access;
+  private final FairSemaphore ownerProofs = new FairSemaphore(1);
+
+  /** One for each peer, since its identity provider may be slow to give its keys. */
+  private final Map<Value, FairSemaphore> jwts = new ConcurrentHashMap<>();
 
   Gate(Services services) {
     this.services = services;
@@ -66,7 +73,8 @@ final class Gate {
     long now = access.clock().millis();
     if (OwnerProof.looksLikeOne(secret)) {
       exchange.request().pause();
-      return exchange.inBackground(() -> access.keyrings().identifyOwner(peer, secret, now));
+      return exchange.inBackground(
+          ownerProofs, () -> access.keyrings().identifyOwner(peer, secret, now));
     }
     IdentityProvider provider =
         IdentityProvider.looksLikeJwt(secret)
@@ -78,7 +86,8 @@ final class Gate {
       return Future.succeededFuture(known);
     }
     exchange.request().pause();
-    return exchange.inBackground(() -> verify(requireNonNull(provider), secret));
+    FairSemaphore turns = jwts.computeIfAbsent(peer.name(), _ -> new FairSemaphore(1));
+    return exchange.inBackground(turns, () -> verify(requireNonNull(provider), secret));
   }
 
   private static Caller verify(IdentityProvider provider, String jwt) {

@@ -24,6 +24,7 @@ import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Connections;
 import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
@@ -48,6 +49,10 @@ final class Routes {
   private final Resources resources;
   private final Gate gate;
   private final StaticFiles files = new StaticFiles();
+
+  /** One at a time: it needs no token, so a flood of scrapes must not take every core. */
+  private final FairSemaphore scrapes = new FairSemaphore(1);
+
   private final List<ApiRoute> table;
   private volatile boolean isStopping;
 
@@ -171,13 +176,8 @@ final class Routes {
 
   private Future<?> metrics(Exchange exchange) {
     return exchange
-        .inBackground(this::scrape)
+        .inBackground(scrapes, () -> Buffer.buffer(services.metrics().scrape()))
         .compose(text -> exchange.reply("text/plain; version=0.0.4; charset=utf-8", text));
-  }
-
-  /** One at a time: it needs no token, so a flood of scrapes must not take every core. */
-  private synchronized Buffer scrape() {
-    return Buffer.buffer(services.metrics().scrape());
   }
 
   private static Future<?> noRoute() {

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.Refusal;
 
 /**
@@ -30,13 +31,16 @@ final class StaticFiles {
       Pattern.compile("([\\w@][\\w@.-]*+/){0,12}\\w[\\w.-]*\\.[a-z]\\w*");
 
   private final Map<String, Resource> loaded = new ConcurrentHashMap<>();
+  private final FairSemaphore loads = new FairSemaphore(1);
 
   private record Resource(Buffer bytes, String contentType, String tag) {}
 
   Future<?> serve(Exchange exchange, String name) {
     Resource known = loaded.get(name);
     Future<Resource> resource =
-        known != null ? Future.succeededFuture(known) : exchange.inBackground(() -> load(name));
+        known != null
+            ? Future.succeededFuture(known)
+            : exchange.inBackground(loads, () -> load(name));
     return resource.compose(found -> send(exchange, found));
   }
 

@@ -151,7 +151,7 @@ public final class Connections {
       return stranger;
     }
 
-    Channel channel() {
+    public Channel channel() {
       return channel;
     }
 

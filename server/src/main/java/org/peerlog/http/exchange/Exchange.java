@@ -167,8 +167,33 @@ public final class Exchange {
     client.inTurn(() -> ((ContextInternal) loop).dispatch(step));
   }
 
+  /**
+   * Runs work for a client that may have no token, and so pays for nothing. It waits for a permit,
+   * and leaves the queue if the client hangs up, so no more wait than there are connections.
+   */
+  public <T> Future<T> inBackground(FairSemaphore turns, Callable<T> work) {
+    FairSemaphore.Permit permit = turns.permitFor(asker);
+    onInterrupt(_ -> permit.stopWaiting()); // The work may be shared, as a fetch of keys is.
+    return start(
+        () -> {
+          try (permit) {
+            if (!permit.acquire(NO_LIMIT.toNanos()) || interruption != null) {
+              throw whyInterrupted();
+            }
+            return work.call();
+          }
+        });
+  }
+
   /** Runs work that blocks or takes long, and comes back to the event loop with its result. */
   public <T> Future<T> inBackground(Callable<T> work) {
+    if (asker.isStranger()) {
+      throw new IllegalStateException("a stranger's work must wait for a permit");
+    }
+    return start(work);
+  }
+
+  private <T> Future<T> start(Callable<T> work) {
     var result = new CompletableFuture<T>();
     resources
         .background()

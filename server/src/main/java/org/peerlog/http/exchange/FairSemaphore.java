@@ -66,6 +66,14 @@ public final class FairSemaphore {
       return granted.tryAcquire(patienceNanos, NANOSECONDS);
     }
 
+    /**
+     * Makes {@link #acquire} return at once, now or when it is called, perhaps without the permit.
+     * The caller must know by other means that it is not to go on. Any thread may call.
+     */
+    void stopWaiting() {
+      granted.release();
+    }
+
     /** Gives up the permit, or its place in the queue, or does nothing. */
     @Override
     public void close() {

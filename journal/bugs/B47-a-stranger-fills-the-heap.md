@@ -1,0 +1,27 @@
+# B47: a stranger with no token killed any node in seconds
+
+Status: mended
+
+## How it showed
+A node ended with `OutOfMemoryError` after unfinished requests with thousands of tiny headers, after tiny pipelined requests behind a slow one, and after
+requests for `/metrics`, or with a false owner's proof, whose client hung up.
+
+## Cause
+A node allows 128 KiB for a connection, but a connection could hold far more, and could leave work behind when it closed. Only the bytes of headers were
+bounded, and not their number. Vert.x parsed and queued every pipelined request that it had read. Work that comes before a token is known waited for a lock, or
+for a processor, in any number.
+
+## Fix
+What a stranger makes a node hold is now small, and goes with its connection.
+
+- `RequestDecoder` takes at most 100 headers and trailers, and answers more with 431. It parses no request until the one before has been answered. A client
+  that sends more than 32 KiB ahead of a reply is dropped.
+- Scrapes, JWTs, owners' proofs and the loading of the console's files each wait in a `FairSemaphore`, which takes addresses in turn. A request leaves the queue when
+  its client hangs up. `Exchange` throws if a stranger's work is started in any other way.
+
+## Test
+`StrangersTest`. Five of its six tests failed without the fix; the sixth holds that ordinary pipelining still works. The four cases pass, one of them after 146,776
+abandoned scrapes.
+
+## Cost
+A request with over 100 headers is refused, and a client can't pipeline a large body behind another request.

@@ -1,0 +1,112 @@
+package org.peerlog.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
+import io.vertx.core.http.Http1ServerConfig;
+import io.vertx.core.http.impl.http1.VertxHttpRequestDecoder;
+import java.util.List;
+
+/**
+ * Reads one connection's requests. A parsed request can be twenty times the size of its bytes, and
+ * no account pays for it before its token has been seen.
+ *
+ * <p>Invariant: a connection has at most one parsed request, with a bounded number of headers. What
+ * a client sends ahead of a reply stays as bytes, and those are bounded too.
+ */
+final class RequestDecoder extends VertxHttpRequestDecoder {
+  /** Trailers count too. */
+  private static final int MOST_HEADERS = 100;
+
+  private static final int MOST_BYTES_AHEAD = 32 << 10;
+
+  private final Runnable dropClient;
+  private int headers;
+
+  /** Whole requests less whole replies. It is below zero while a refused body is still coming. */
+  private int unanswered;
+
+  private RequestDecoder(Http1ServerConfig config, Runnable dropClient) {
+    super(config);
+    this.dropClient = dropClient;
+  }
+
+  /** Takes the place of Vert.x's decoder, which has no setting for either bound. */
+  static void install(ChannelPipeline pipeline, Http1ServerConfig config, Runnable dropClient) {
+    var decoder = new RequestDecoder(config, dropClient);
+    pipeline.replace("httpDecoder", "httpDecoder", decoder);
+    pipeline.addAfter("httpEncoder", "replies", decoder.new Replies(pipeline.context(decoder)));
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> decoded)
+      throws Exception {
+    if (unanswered <= 0) {
+      super.decode(context, bytes, decoded);
+      if (!decoded.isEmpty() && decoded.getLast() instanceof LastHttpContent) {
+        unanswered++;
+      }
+    } else if (bytes.readableBytes() > MOST_BYTES_AHEAD) {
+      bytes.skipBytes(bytes.readableBytes());
+      unanswered = Integer.MAX_VALUE; // What follows the gap must never be read as a request.
+      dropClient.run();
+    }
+  }
+
+  @Override
+  protected HttpMessage createMessage(String[] firstLine) {
+    headers = 0;
+    return super.createMessage(firstLine);
+  }
+
+  @Override
+  protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    if (++headers > MOST_HEADERS) {
+      throw new TooLongHttpHeaderException("a request has at most " + MOST_HEADERS + " headers");
+    }
+    return super.splitHeaderName(line, start, length);
+  }
+
+  private void readWhatWaited(ChannelHandlerContext context) {
+    try {
+      if (context.channel().isActive()) {
+        channelRead(context, Unpooled.EMPTY_BUFFER);
+        channelReadComplete(context);
+      }
+    } catch (Exception unreadable) {
+      context.fireExceptionCaught(unreadable);
+    }
+  }
+
+  /** Lets the decoder go on when a reply ends. */
+  private final class Replies extends ChannelOutboundHandlerAdapter {
+    private final ChannelHandlerContext decoder;
+
+    Replies(ChannelHandlerContext decoder) {
+      this.decoder = decoder;
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object part, ChannelPromise written) {
+      boolean isInterim =
+          part instanceof HttpResponse head
+              && head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
+      if (part instanceof LastHttpContent && !isInterim) {
+        unanswered--;
+        if (actualReadableBytes() > 0) {
+          context.executor().execute(() -> readWhatWaited(decoder));
+        }
+      }
+      var _ = context.write(part, written);
+    }
+  }
+}
