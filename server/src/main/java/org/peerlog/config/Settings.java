@@ -3,6 +3,7 @@ package org.peerlog.config;
 import static org.peerlog.config.Setting.bytes;
 import static org.peerlog.config.Setting.duration;
 import static org.peerlog.config.Setting.flag;
+import static org.peerlog.config.Setting.longDuration;
 import static org.peerlog.config.Setting.number;
 import static org.peerlog.config.Setting.text;
 
@@ -80,7 +81,7 @@ public final class Settings {
           bytes(
               "links.backlog",
               "0",
-              0,
+              1 << 20,
               "Memory for the frames that wait to be sent, read or handled, for all other nodes"
                   + " together. One node may take half of what is free, and then loses its link. 0:"
                   + " a fifth of the heap, and at least 96 MiB."));
@@ -129,7 +130,7 @@ public final class Settings {
           bytes(
               "request.memory",
               "0",
-              0,
+              8 << 20,
               "Memory for all requests: their bodies, plans, tables, unread answers and writes. 0:"
                   + " half of the heap."));
 
@@ -138,7 +139,7 @@ public final class Settings {
           bytes(
               "request.spill",
               "0",
-              0,
+              1 << 20,
               "Disk for the answers that are too large for memory, all together. 0: four times"
                   + " request.memory."));
 
@@ -203,7 +204,7 @@ public final class Settings {
           bytes(
               "store.memory",
               "0",
-              0,
+              1 << 20,
               "Memory for the stores' caches and write buffers. 0: two thirds of the heap's size,"
                   + " up to 1 GiB. An eighth of it is on the heap."));
 
@@ -216,7 +217,7 @@ public final class Settings {
 
   public static final Setting<Duration> STORE_RETENTION =
       add(
-          duration(
+          longDuration(
               "store.retention", "30d", "How long an old version can still be read with as_of."));
 
   public static final Setting<Long> STORE_LOG =

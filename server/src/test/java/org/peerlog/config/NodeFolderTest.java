@@ -44,6 +44,13 @@ class NodeFolderTest {
           """
           links.patiense = 1s   | :2: there is no setting links.patiense. Did you mean links.patience?
           links.patience = soon | :2: links.patience must be a time above zero
+          store.retention = 365 | :2: store.retention must be a time above zero with its unit
+          store.retention = "9" | :2: store.retention must be a time above zero with its unit
+          store.retention = 12m | :2: store.retention must be a time above zero with its unit
+          links.patience = 3    | :2: links.patience must be a time above zero with its unit
+          store.log = 2048      | :2: store.log must be a size with its unit
+          request.memory = 512  | :2: request.memory must be 0, or a size with its unit
+          links.backlog = 64B   | :2: links.backlog must be 0, or a size with its unit
           links.threads = 1.5   | :2: links.threads must be a whole number from 0 to 64
           links.port = 70000    | :2: links.port must be a whole number from 0 to 65535
           links = 3             | :2: there is no setting links.
