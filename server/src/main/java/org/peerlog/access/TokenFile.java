@@ -4,15 +4,14 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.file.Durable;
 import org.peerlog.trust.Keys;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -104,17 +103,14 @@ public final class TokenFile {
   }
 
   private static void replace(Path file, byte[] bytes) throws IOException {
-    Path folder = Files.createDirectories(file.resolveSibling(""));
+    Path folder = file.toAbsolutePath().resolveSibling("");
+    Durable.createFolder(folder);
+    // A process that was killed, or an earlier release, may have made the folder and not synced it.
+    Durable.sync(folder.resolveSibling(""));
     Path draft = Files.createTempFile(folder, "draft", null); // Readable only by its owner.
     Files.write(draft, bytes);
-    sync(draft);
+    Durable.sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    sync(folder);
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
+    Durable.sync(folder);
   }
 }

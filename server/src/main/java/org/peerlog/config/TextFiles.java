@@ -1,7 +1,6 @@
 package org.peerlog.config;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -11,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.function.Function;
+import org.peerlog.file.Durable;
 import org.peerlog.trust.TrustException;
 
 /** Small files, read and written whole, with errors that name the file. */
@@ -36,7 +36,7 @@ public final class TextFiles {
   /** Writes a new file and its folder. */
   public static void create(Path file, String text) {
     try {
-      Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
+      Durable.createFolder(folderOf(file));
       Files.writeString(file, text, StandardOpenOption.CREATE_NEW);
     } catch (IOException e) {
       throw failure("write", file, e);
@@ -49,13 +49,13 @@ public final class TextFiles {
    */
   public static void createSecret(Path file, String text) {
     try {
-      Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
+      Durable.createFolder(folderOf(file));
       if (isPosix(file)) {
         var ownerOnly = PosixFilePermissions.fromString("rw-------");
         Files.createFile(file, PosixFilePermissions.asFileAttribute(ownerOnly));
       }
       Files.writeString(file, text, StandardOpenOption.CREATE, StandardOpenOption.SYNC);
-      syncFolderOf(file);
+      Durable.sync(folderOf(file));
     } catch (IOException e) {
       throw failure("write", file, e);
     }
@@ -81,16 +81,14 @@ public final class TextFiles {
   public static void rename(Path from, Path to) {
     try {
       Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
-      syncFolderOf(to);
+      Durable.sync(folderOf(to));
     } catch (IOException e) {
       throw failure("write", to, e);
     }
   }
 
-  private static void syncFolderOf(Path file) throws IOException {
-    try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
-      folder.force(true);
-    }
+  private static Path folderOf(Path file) {
+    return file.toAbsolutePath().resolveSibling("");
   }
 
   private static boolean isPosix(Path file) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.file.Durable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,7 +96,7 @@ final class DisclosureFiles implements AutoCloseable {
   }
 
   private FileChannel beginSegment() throws IOException {
-    Files.createDirectories(folder);
+    Durable.createFolder(folder);
     List<Integer> segments = segments();
     long bytes = 0;
     for (int segment : segments.reversed()) {

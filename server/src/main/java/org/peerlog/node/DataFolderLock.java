@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
+import org.peerlog.file.Durable;
 
 /**
  * One process's hold on a data folder, and the {@code pid} file that says whose it is. The system
@@ -27,7 +28,7 @@ final class DataFolderLock implements AutoCloseable {
   static DataFolderLock take(Path data, Path pidFile) {
     try {
       if (!Files.isDirectory(data)) {
-        Files.createDirectories(data);
+        Durable.createFolder(data);
         Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
       }
       var lock =

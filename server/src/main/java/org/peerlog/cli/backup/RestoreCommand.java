@@ -13,6 +13,7 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.copy.Backup;
 import org.peerlog.copy.Copies;
 import org.peerlog.directory.Peer;
+import org.peerlog.file.Durable;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.StoreSettings;
@@ -84,7 +85,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private Path dataFolder() throws IOException {
     Path folder = data == null ? node.resolve("data") : data;
     if (!Files.isDirectory(folder)) {
-      Files.createDirectories(folder);
+      Durable.createFolder(folder);
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     }
     return folder;
