@@ -1,10 +1,8 @@
 package org.peerlog.cli.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toCollection;
-import static org.cyclonedx.model.Composition.Aggregate.COMPLETE;
-import static org.cyclonedx.model.Composition.Aggregate.NOT_SPECIFIED;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,15 +18,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.cyclonedx.exception.ParseException;
-import org.cyclonedx.model.Bom;
-import org.cyclonedx.model.BomReference;
 import org.cyclonedx.model.Component;
-import org.cyclonedx.model.Composition;
 import org.cyclonedx.model.Dependency;
 import org.cyclonedx.model.OrganizationalEntity;
-import org.cyclonedx.parsers.JsonParser;
-import org.cyclonedx.parsers.XmlParser;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.value.Names;
@@ -46,109 +38,119 @@ final class BillOfMaterials {
   private final String owner;
   private final Map<String, String> peersBySupplier;
   private final boolean withVersions;
+  private final boolean withGroups;
   private final Set<String> ownNames = new LinkedHashSet<>();
-  private final Map<String, Item> itemsByReference = new HashMap<>();
   private final Set<List<String>> parts = new LinkedHashSet<>();
   private final Set<String> raw = new LinkedHashSet<>();
   private final Set<String> partial = new LinkedHashSet<>();
-  private final Set<List<String>> outside = new LinkedHashSet<>();
+  private final Set<String> products = new LinkedHashSet<>();
+  private final Map<String, Set<String>> nonMembersByNumber = new LinkedHashMap<>();
   private final Predicate<String> isMember;
-  private final Set<List<Item>> foreignLinks = new LinkedHashSet<>();
+  private final Descriptions own = new Descriptions();
+  private final Descriptions ofNonMembers = new Descriptions();
 
-  /** By assembly, the quantity of each {@code (part, supplier)}. */
-  private final Map<String, Map<List<String>, BigDecimal>> ownBills = new LinkedHashMap<>();
-
-  private final Map<String, Map<List<String>, BigDecimal>> outsideBills = new LinkedHashMap<>();
+  /** Members answer for their own bills, but two of their parts must not get one number either. */
+  private final Descriptions ofMembers = new Descriptions();
 
   /** What goes directly into each component of the document that is being read. */
   private final Map<Item, Set<Item>> contents = new LinkedHashMap<>();
 
+  private final Map<String, Item> itemsByReference = new HashMap<>();
   private int components;
-
-  /** One component of a document. Two may name the same part, each with a quantity of its own. */
-  private record Item(String id, String maker, BigDecimal quantity, int number) {}
+  private int foreignLinks;
 
   BillOfMaterials(
       String owner,
       Map<String, String> peersBySupplier,
       boolean withVersions,
+      boolean withGroups,
       Predicate<String> isMember) {
     this.isMember = isMember;
     this.owner = owner;
     this.peersBySupplier = peersBySupplier;
     this.withVersions = withVersions;
+    this.withGroups = withGroups;
   }
 
   /** Reads JSON or XML. */
-  void read(String name, String document) {
-    Bom bom = parse(name, document.replaceFirst("^\uFEFF", "").strip());
-    Component product = bom.getMetadata() == null ? null : bom.getMetadata().getComponent();
-    if (product == null) {
-      throw Failure.badInput(
-          name + " does not say which product it describes; add metadata.component");
-    }
+  void read(String name, String text) {
+    var document = CycloneDxDocument.parse(name, text);
     itemsByReference.clear();
     contents.clear();
+    Component product = document.product();
     companyOf(product).ifPresent(ownNames::add);
-    Item root = add(product, owner);
-    parts.add(List.of(root.id));
-    List<Item> listed = orEmpty(bom.getComponents()).stream().map(c -> add(c, owner)).toList();
+    Item root = item(product, owner);
+    if (!root.maker().equals(owner)) {
+      throw Failure.badInput(
+          "%s describes a product of %s, not of %s".formatted(name, root.maker(), owner));
+    }
+    products.add(root.id());
+    add(document, product, root, root);
+    List<Item> listed = new ArrayList<>();
+    for (Component each : document.components()) {
+      listed.add(add(document, each, item(each, owner), root));
+    }
 
     var placed = new LinkedHashSet<Item>();
-    for (Dependency user : orEmpty(bom.getDependencies())) {
-      addDependencies(name, user, placed);
+    for (Dependency user : document.dependencies()) {
+      addDependencies(document, user, placed);
     }
     // Whatever is listed is in the product, even where the graph does not say how.
     listed.stream().filter(item -> !placed.contains(item)).forEach(item -> link(root, item));
-    Set<Item> reached = inside(root);
+    Set<Item> reached = inside(root, _ -> true);
     listed.stream()
-        .filter(item -> !reached.contains(item) && inside(item).contains(item))
+        .filter(item -> !reached.contains(item) && inside(item, _ -> true).contains(item))
         .forEach(onLoop -> link(root, onLoop));
-    Set<Item> doubted =
-        composedAs(bom, aggregate -> aggregate != COMPLETE && aggregate != NOT_SPECIFIED);
+
+    Set<Item> kept = new LinkedHashSet<>(List.of(root));
+    kept.addAll(inside(root, this::isKept));
+    contents.forEach(
+        (assembly, inner) ->
+            foreignLinks += kept.contains(assembly) && isKept(assembly) ? 0 : inner.size());
+    Set<Item> doubted = doubted(document, kept);
+    Set<Item> statedEmpty = items(document.statedEmpty());
+    statedEmpty.removeAll(doubted);
+    Set<List<String>> assemblies = new HashSet<>();
+    for (Item item : kept) {
+      describe(name, item, billOf(name, item, root, statedEmpty));
+      if (item.equals(root) || (isKept(item) && contents.containsKey(item))) {
+        assemblies.add(List.of(item.id(), item.maker()));
+      }
+    }
     doubted.stream()
-        .filter(
-            item -> item.equals(root) || (item.maker.equals(owner) && contents.containsKey(item)))
-        .forEach(item -> partial.add(item.id));
-    addUpLinks(name, root, statedEmpty(bom, doubted));
+        .filter(item -> assemblies.contains(List.of(item.id(), item.maker())))
+        .forEach(item -> partial.add(item.id()));
   }
 
-  /** All that goes into a component, at any depth. */
-  private Set<Item> inside(Item assembly) {
-    Set<Item> found = new HashSet<>();
+  /** Refuses documents that are ambiguous when they are taken together. Call it after the last. */
+  void finish() {
+    own.checkNoneBorrowsABill();
+    ofNonMembers.checkNoneBorrowsABill();
+  }
+
+  /** All that goes into a component, at any depth, looking only into the assemblies to open. */
+  private Set<Item> inside(Item assembly, Predicate<Item> opens) {
+    Set<Item> found = new LinkedHashSet<>();
     var next = new ArrayDeque<>(List.of(assembly));
     while (next.poll() instanceof Item item) {
-      contents.getOrDefault(item, Set.of()).stream().filter(found::add).forEach(next::add);
+      if (opens.test(item)) {
+        contents.getOrDefault(item, Set.of()).stream().filter(found::add).forEach(next::add);
+      }
     }
     return found;
   }
 
-  /**
-   * The components that contain nothing, if no link says otherwise. In CycloneDX silence means
-   * "unknown". "None" takes an entry in {@code dependencies} or a complete composition, and no
-   * composition that casts doubt on it.
-   */
-  private Set<Item> statedEmpty(Bom bom, Set<Item> doubted) {
-    Set<Item> stated = items(orEmpty(bom.getDependencies()));
-    stated.addAll(composedAs(bom, aggregate -> aggregate == COMPLETE));
-    stated.removeAll(doubted);
-    return stated;
+  /** A doubt whose subject can't be found may be about anything in the document. */
+  private Set<Item> doubted(CycloneDxDocument document, Set<Item> all) {
+    List<String> references = document.doubted();
+    return itemsByReference.keySet().containsAll(references) && !document.hasGeneralDoubt()
+        ? items(references)
+        : all;
   }
 
-  private Set<Item> composedAs(Bom bom, Predicate<Composition.Aggregate> isWanted) {
-    List<BomReference> references = new ArrayList<>();
-    for (Composition each : orEmpty(bom.getCompositions())) {
-      if (each.getAggregate() != null && isWanted.test(each.getAggregate())) {
-        references.addAll(orEmpty(each.getAssemblies()));
-        references.addAll(orEmpty(each.getDependencies()));
-      }
-    }
-    return items(references);
-  }
-
-  private Set<Item> items(List<? extends BomReference> references) {
+  private Set<Item> items(List<String> references) {
     return references.stream()
-        .map(reference -> itemsByReference.get(reference.getRef()))
+        .map(itemsByReference::get)
         .filter(Objects::nonNull)
         .collect(toCollection(LinkedHashSet::new));
   }
@@ -165,13 +167,15 @@ final class BillOfMaterials {
    */
   Map<String, List<List<String>>> bills(Predicate<String> isMadeAlready) {
     Map<String, List<List<String>>> all = new LinkedHashMap<>();
-    outsideBills.forEach(
-        (id, bill) -> {
-          if (!parts.contains(List.of(id)) && !isMadeAlready.test(id)) {
-            all.put(id, rows(id, bill));
-          }
-        });
-    ownBills.forEach((id, bill) -> all.put(id, rows(id, bill)));
+    ofNonMembers
+        .bills()
+        .forEach(
+            (id, bill) -> {
+              if (!parts.contains(List.of(id)) && !isMadeAlready.test(id)) {
+                all.put(id, rows(id, bill));
+              }
+            });
+    own.bills().forEach((id, bill) -> all.put(id, rows(id, bill)));
     return all;
   }
 
@@ -185,7 +189,7 @@ final class BillOfMaterials {
 
   /** The numbers of non-members' parts whose contents the documents give. */
   Set<String> outsideAssemblies() {
-    return outsideBills.keySet();
+    return ofNonMembers.bills().keySet();
   }
 
   /** The peer's own parts of which a document states that nothing goes into them. */
@@ -195,125 +199,149 @@ final class BillOfMaterials {
 
   /** Rows of {@code (supplier)}, for those that are not members. */
   Set<List<String>> outside() {
-    return outside;
+    return nonMembersByNumber.values().stream()
+        .flatMap(Set::stream)
+        .map(List::of)
+        .collect(toCollection(LinkedHashSet::new));
+  }
+
+  /** For each number whose bill the peer keeps, whose part that bill is taken to be about. */
+  Map<String, Set<String>> makers() {
+    Map<String, Set<String>> makers = new LinkedHashMap<>(nonMembersByNumber);
+    parts.forEach(row -> makers.put(row.getFirst(), Set.of(owner)));
+    return makers;
+  }
+
+  /** The product of each document. */
+  Set<String> products() {
+    return products;
   }
 
   int foreignLinks() {
-    return foreignLinks.size();
+    return foreignLinks;
   }
 
-  /** The peer's own assemblies whose bills a document gives, and calls incomplete or unknown. */
+  /** The assemblies whose bills a document gives, and calls incomplete or unknown. */
   Set<String> partial() {
     return partial;
   }
 
-  private Item add(Component component, String usualMaker) {
-    if (component.getName() == null) {
+  private Item item(Component component, String usualMaker) {
+    if (component.getName() == null || component.getName().isBlank()) {
       throw Failure.badInput("a component has no name; CycloneDX requires one");
     }
-    String version =
-        withVersions && component.getVersion() != null ? "@" + component.getVersion() : "";
-    var found =
-        new Item(
-            component.getName() + version,
-            companyOf(component).map(this::peerFor).orElse(usualMaker),
-            quantityOf(component),
-            components++);
+    String group = Objects.toString(component.getGroup(), "");
+    String version = Objects.toString(component.getVersion(), "");
+    return new Item(
+        (withGroups && !group.isEmpty() ? group + "/" : "")
+            + component.getName()
+            + (withVersions && component.getVersion() != null ? "@" + version : ""),
+        companyOf(component).map(this::peerFor).orElse(usualMaker),
+        group,
+        version,
+        quantityOf(component),
+        components++);
+  }
+
+  @CanIgnoreReturnValue
+  private Item add(CycloneDxDocument document, Component component, Item item, Item root) {
     String reference = component.getBomRef();
-    Item item = reference == null ? found : itemsByReference.computeIfAbsent(reference, _ -> found);
-    if (!item.id.equals(found.id) || !item.maker.equals(found.maker)) {
+    Item earlier = reference == null ? null : itemsByReference.putIfAbsent(reference, item);
+    // Tools often list the product again. Any other repeat might be one part or two.
+    if ((earlier != null && !(earlier.equals(root) && item.isSamePart(root)))
+        || (reference != null && document.isService(reference))) {
       throw Failure.badInput(
           "two components have the bom-ref '%s'; give each its own".formatted(reference));
     }
-    orEmpty(component.getComponents()).forEach(inner -> link(item, add(inner, item.maker)));
+    for (Component inner : document.componentsOf(component)) {
+      link(item, add(document, inner, item(inner, item.maker()), root));
+    }
     return item;
   }
 
-  private void addDependencies(String name, Dependency user, Set<Item> placed) {
-    for (Dependency used : orEmpty(user.getDependencies())) {
-      Item assembly = referred(name, user);
-      link(assembly, referred(name, used));
-      placed.add(referred(name, used));
-      addDependencies(name, used, placed);
+  /** A service is not a part, so it is in no bill and has none. */
+  private void addDependencies(CycloneDxDocument document, Dependency user, Set<Item> placed) {
+    for (Dependency used : document.dependenciesOf(user)) {
+      String from = document.resolve(user);
+      String to = document.resolve(used);
+      if (!document.isService(from) && !document.isService(to)) {
+        link(referred(document, from), referred(document, to));
+        placed.add(referred(document, to));
+      }
+      addDependencies(document, used, placed);
     }
   }
 
-  private Item referred(String name, Dependency dependency) {
-    Item item = itemsByReference.get(dependency.getRef());
+  private Item referred(CycloneDxDocument document, String reference) {
+    Item item = itemsByReference.get(reference);
     if (item == null) {
       throw Failure.badInput(
           "%s: a dependency refers to '%s', which is no component's bom-ref"
-              .formatted(name, dependency.getRef()));
+              .formatted(document.name(), reference));
     }
     return item;
   }
 
   private boolean isKept(Item assembly) {
-    return assembly.maker.equals(owner) || !isMember.test(assembly.maker);
+    return assembly.maker().equals(owner) || !isMember.test(assembly.maker());
   }
 
   private void link(Item assembly, Item part) {
     contents.computeIfAbsent(assembly, _ -> new LinkedHashSet<>()).add(part);
-    if (isKept(assembly)) {
-      if (part.maker.equals(owner)) {
-        parts.add(List.of(part.id));
-      } else if (!isMember.test(part.maker)) {
-        outside.add(List.of(part.maker));
-      }
-    } else {
-      foreignLinks.add(List.of(assembly, part));
-    }
   }
 
   /**
-   * Components of one assembly that name the same part add up. An assembly that is described twice,
-   * in one document or in two, does not count twice.
+   * Components of one assembly that name the same part add up.
+   *
+   * @return null if the document does not say what is in it, or if that is for a member to say
    */
-  private void addUpLinks(String name, Item root, Set<Item> statedEmpty) {
-    Map<String, Map<List<String>, BigDecimal>> own = new LinkedHashMap<>();
-    Map<String, Map<List<String>, BigDecimal>> others = new LinkedHashMap<>();
-    own.put(root.id, new LinkedHashMap<>());
-    contents.forEach(
-        (assembly, components) -> {
-          if (isKept(assembly)) {
-            Map<List<String>, BigDecimal> bill = new LinkedHashMap<>();
-            for (Item part : components) {
-              bill.merge(List.of(part.id, part.maker), part.quantity, BigDecimal::add);
-            }
-            bill.replaceAll((_, quantity) -> quantity.stripTrailingZeros());
-            (assembly.maker.equals(owner) ? own : others)
-                .computeIfAbsent(assembly.id, _ -> new LinkedHashMap<>())
-                .putAll(bill);
-          }
-        });
-    for (Item item : statedEmpty) {
-      if (item.maker.equals(owner)
-          && parts.contains(List.of(item.id))
-          && own.computeIfAbsent(item.id, _ -> Map.of()).isEmpty()) {
-        raw.add(item.id);
-      } else if (!item.maker.equals(owner) && isKept(item)) {
-        others.putIfAbsent(item.id, Map.of());
+  private @Nullable Map<List<String>, BigDecimal> billOf(
+      String name, Item assembly, Item root, Set<Item> statedEmpty) {
+    if (!isKept(assembly)) {
+      return null;
+    }
+    if (!contents.containsKey(assembly)) {
+      return statedEmpty.contains(assembly) ? Map.of() : null;
+    }
+    Map<List<String>, BigDecimal> bill = new LinkedHashMap<>();
+    for (Item part : contents.get(assembly)) {
+      if (part.equals(assembly) || !part.hasNumberAndMakerOf(assembly)) {
+        bill.merge(List.of(part.id(), part.maker()), part.quantity(), BigDecimal::add);
+      } else if (!assembly.equals(root) || !part.isSamePart(root)) {
+        throw Failure.badInput(
+            ("%s: '%s' holds another component of that name, so it would seem to contain itself."
+                    + " Give them different names, or use --with-versions or --with-groups")
+                .formatted(name, assembly.id()));
       }
     }
-    own.forEach((id, bill) -> keepBill(name, id, bill, ownBills));
-    others.forEach((id, bill) -> keepBill(name, id, bill, outsideBills));
+    bill.replaceAll((_, quantity) -> quantity.stripTrailingZeros());
+    return bill.isEmpty() ? null : bill;
   }
 
-  private static <B> void keepBill(String name, String id, B bill, Map<String, B> bills) {
-    if (!bills.computeIfAbsent(id, _ -> bill).equals(bill)) {
-      throw Failure.badInput(
-          "%s and an earlier file give different bills for '%s'; leave one out, or use --with-versions"
-              .formatted(name, id));
+  private void describe(String name, Item item, @Nullable Map<List<String>, BigDecimal> bill) {
+    if (item.maker().equals(owner)) {
+      parts.add(List.of(item.id()));
+      own.add(name, item, bill);
+      if (bill != null && bill.isEmpty()) {
+        raw.add(item.id());
+      }
+    } else if (isKept(item)) {
+      nonMembersByNumber.computeIfAbsent(item.id(), _ -> new LinkedHashSet<>()).add(item.maker());
+      ofNonMembers.add(name, item, bill);
+    } else {
+      ofMembers.add(name, item, null);
     }
   }
 
   private static BigDecimal quantityOf(Component component) {
-    String text =
-        orEmpty(component.getProperties()).stream()
-            .filter(property -> QUANTITY.equals(property.getName()))
+    List<String> given =
+        Stream.ofNullable(component.getProperties())
+            .flatMap(List::stream)
+            .filter(property -> property != null && QUANTITY.equals(property.getName()))
             .map(property -> String.valueOf(property.getValue()).strip())
-            .findFirst()
-            .orElse("1");
+            .distinct()
+            .toList();
+    String text = given.isEmpty() ? "1" : String.join(" and ", given);
     if (!text.matches("\\d{1,18}(\\.\\d{1,18})?")) {
       throw Failure.badInput(
           "the %s of '%s' is not a number: '%s'".formatted(QUANTITY, component.getName(), text));
@@ -331,7 +359,15 @@ final class BillOfMaterials {
           "no peer's name can be made from the supplier '%s'; give one with --supplier '%s=PEER'"
               .formatted(company, company));
     }
-    return peer.equals(owner) || isMember.test(peer) ? peer : company;
+    if (peer.equals(owner) || isMember.test(peer)) {
+      return peer;
+    }
+    // Listing a member's name in `outside` would change every product that has its parts.
+    if (isMember.test(company)) {
+      throw Failure.badInput(
+          "--supplier takes the member %s for %s, which is not a member".formatted(company, peer));
+    }
+    return company;
   }
 
   private static Optional<String> companyOf(Component component) {
@@ -340,20 +376,5 @@ final class BillOfMaterials {
         .map(OrganizationalEntity::getName)
         .filter(Objects::nonNull)
         .findFirst();
-  }
-
-  private static Bom parse(String name, String document) {
-    try {
-      return (document.startsWith("<") ? new XmlParser() : new JsonParser())
-          .parse(document.getBytes(UTF_8));
-    } catch (ParseException e) {
-      String problem =
-          String.valueOf(e.getCause() == null ? e.getMessage() : e.getCause().getMessage());
-      throw Failure.badInput(name + " is not CycloneDX: " + problem.lines().findFirst().orElse(""));
-    }
-  }
-
-  private static <T> List<T> orEmpty(@Nullable List<T> list) {
-    return list == null ? List.of() : list;
   }
 }

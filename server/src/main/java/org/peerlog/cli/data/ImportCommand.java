@@ -21,6 +21,7 @@ import org.peerlog.cli.output.Table;
 import org.peerlog.client.Changes;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.RefusedException;
+import org.peerlog.client.Values;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Relation;
 import picocli.CommandLine.Command;
@@ -60,6 +61,9 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Name parts NAME@VERSION, not just NAME.")
   boolean withVersions;
 
+  @Option(names = "--with-groups", order = 2, description = "Name parts GROUP/NAME, not just NAME.")
+  boolean withGroups;
+
   @Option(
       names = "--parts",
       paramLabel = "RELATION",
@@ -89,11 +93,13 @@ public final class ImportCommand implements Callable<Integer> {
     boolean isStandard = arity(rules, linkRelation) >= 4 && arity(rules, "outside") == 1;
     // Other rules have no way to speak of a non-member, so every supplier is taken for a peer.
     Predicate<String> isMember = isStandard ? Set.copyOf(peer.members())::contains : _ -> true;
-    var bill = new BillOfMaterials(peer.peer(), peersBySupplier, withVersions, isMember);
+    var bill =
+        new BillOfMaterials(peer.peer(), peersBySupplier, withVersions, withGroups, isMember);
     for (Path file : files) {
       Source document = Source.read(file);
       bill.read(document.name(), document.text());
     }
+    bill.finish();
     note(
         "The document calls these bills incomplete, but an audit would take them for whole: %s.",
         bill.partial().stream());
@@ -105,7 +111,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
     for (int attempt = 1; ; attempt++) {
       try {
-        replace(peer, rules, bill, isStandard);
+        replace(peer, rules, bill, isStandard, isMember);
         break;
       } catch (RefusedException e) {
         if (e.status() != HTTP_CONFLICT) {
@@ -129,11 +135,19 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   /** Puts the documents' bills in place of the peer's, unless another write comes in between. */
-  private void replace(PeerClient peer, Program rules, BillOfMaterials bill, boolean isStandard)
+  private void replace(
+      PeerClient peer,
+      Program rules,
+      BillOfMaterials bill,
+      boolean isStandard,
+      Predicate<String> isMember)
       throws IOException {
     var stored = new StoredFacts(peer, rules);
-    var made = stored.startingWith(partRelation, bill.outsideAssemblies());
+    Map<String, Set<String>> makers = isStandard ? bill.makers() : new LinkedHashMap<>();
+    var made = stored.startingWith(partRelation, makers.keySet());
     Map<String, List<List<String>>> bills = bill.bills(made::containsKey);
+    makers.keySet().removeAll(made.keySet());
+    new SharedNumbers(stored, linkRelation, isMember).check(makers, bills);
     int width = isStandard ? 4 : 3;
     List<List<String>> links =
         bills.values().stream().flatMap(List::stream).map(row -> row.subList(0, width)).toList();
@@ -144,7 +158,7 @@ public final class ImportCommand implements Callable<Integer> {
     List<List<Object>> removed =
         earlier.values().stream()
             .flatMap(List::stream)
-            .filter(row -> !kept.contains(row.stream().map(String::valueOf).toList()))
+            .filter(row -> !kept.contains(row.stream().map(Values::format).toList()))
             .toList();
     var changes = new Changes().removeAll(linkRelation, removed);
     changes.addAll(partRelation, bill.parts()).addAll(linkRelation, links);
@@ -182,6 +196,9 @@ public final class ImportCommand implements Callable<Integer> {
             + Screen.count(removed.size(), "line")
             + ".",
         removed.stream().map(row -> row.getFirst().toString()).distinct());
+    note(
+        "The document does not say what is in these products, so their bills stay as they are: %s.",
+        bill.products().stream().filter(id -> !bills.containsKey(id)));
     note(
         "These go into raw, since the document states that they contain nothing: %s.",
         bill.raw().stream().filter(_ -> hasRaw));

@@ -39,21 +39,31 @@ final class StoredFacts {
   /** The rows whose first column is one of the keys, by key. A key that has none is absent. */
   Map<String, List<List<Object>>> startingWith(String name, Collection<String> keys)
       throws IOException {
+    return withValueIn(name, 0, keys);
+  }
+
+  /** As {@link #startingWith}, for any column. */
+  Map<String, List<List<Object>>> withValueIn(String name, int column, Collection<String> keys)
+      throws IOException {
     Map<String, List<List<Object>>> rows = new LinkedHashMap<>();
     if (version == 0 || !(rules.relation(name) instanceof Relation relation)) {
       return rows;
     }
-    String rest = IntStream.range(1, relation.arity()).mapToObj(i -> ", C" + i).collect(joining());
+    String columns =
+        IntStream.range(0, relation.arity()).mapToObj(i -> "C" + i).collect(joining(", "));
     for (List<String> some : keys.stream().gather(Gatherers.windowFixed(KEYS_PER_QUERY)).toList()) {
       String facts =
           some.stream()
               .map(key -> "wanted_key(" + TextNode.valueOf(key) + "). ")
               .collect(joining());
-      Query query = Query.of(facts + "?- wanted_key(Key), %s(Key%s).".formatted(name, rest));
+      Query query =
+          Query.of(facts + "?- wanted_key(C%d), %s(%s).".formatted(column, name, columns));
       Answer answer = peer.ask(query.asOf(Map.of(peer.peer(), version)));
       answer.requireComplete();
-      for (List<Object> row : answer.rows()) {
-        rows.computeIfAbsent(row.getFirst().toString(), _ -> new ArrayList<>()).add(row);
+      for (List<Object> keyFirst : answer.rows()) {
+        List<Object> row = new ArrayList<>(keyFirst.subList(1, keyFirst.size()));
+        row.add(column, keyFirst.getFirst());
+        rows.computeIfAbsent(keyFirst.getFirst().toString(), _ -> new ArrayList<>()).add(row);
       }
     }
     return rows;

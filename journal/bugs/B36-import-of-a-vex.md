@@ -1,0 +1,24 @@
+# B36: `import` of a document with no components deletes the product's bill
+
+Status: mended
+
+## How it showed
+
+A VEX deleted the whole bill, or took the product out of `raw`. A dependency on a service, and XML with `<components/>`, were refused.
+
+## Cause
+
+The product always got a bill, empty if nothing was said. Services' references were unknown, and the library misreads empty XML lists.
+
+## Fix
+
+The product is treated like any component: its bill is replaced only if the document gives or denies contents, and the command says when it is not.
+Links to and from services are left out, and make nothing raw. Empty XML lists are removed before parsing.
+
+## Test
+
+`AmbiguousBillTest.aDocumentThatGivesNoContentsLeavesTheBillAlone` and `emptyListsInXmlAreEmpty` failed without the fix. The case passes.
+
+## Cost
+
+None. A VEX that lists some components, and does not call the list incomplete, can't be told from a bill, and is still taken for one.

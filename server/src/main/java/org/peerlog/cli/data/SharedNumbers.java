@@ -1,0 +1,71 @@
+package org.peerlog.cli.data;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.peerlog.cli.output.Failure;
+import org.peerlog.client.Values;
+
+/**
+ * Keeps an import from mixing up two companies' parts. The standard rules keep what is in a
+ * non-member's part under its number alone, so only the lines that buy it say whose bill that is.
+ */
+final class SharedNumbers {
+  private static final int PART = 1;
+  private static final int SUPPLIER = 2;
+
+  private final StoredFacts stored;
+  private final String linkRelation;
+  private final Predicate<String> isMember;
+
+  SharedNumbers(StoredFacts stored, String linkRelation, Predicate<String> isMember) {
+    this.stored = stored;
+    this.linkRelation = linkRelation;
+    this.isMember = isMember;
+  }
+
+  /**
+   * Refuses to change what is in a non-member's part that the documents do not describe, and to let
+   * a part of theirs take over that part's bill.
+   *
+   * @param makers by number, who makes it according to the documents. It leaves out the numbers
+   *     that the peer makes already, since their bills are known to be its own.
+   * @param bills the rows that are to be saved, by assembly
+   */
+  void check(Map<String, Set<String>> makers, Map<String, List<List<String>>> bills)
+      throws IOException {
+    var buyers = stored.withValueIn(linkRelation, PART, makers.keySet());
+    var earlier = stored.startingWith(linkRelation, buyers.keySet());
+    for (var entry : buyers.entrySet()) {
+      String id = entry.getKey();
+      Set<String> described = makers.getOrDefault(id, Set.of());
+      List<List<String>> lines = entry.getValue().stream().map(SharedNumbers::texts).toList();
+      Set<List<String>> before =
+          earlier.getOrDefault(id, List.of()).stream().map(SharedNumbers::texts).collect(toSet());
+      List<List<String>> after = bills.get(id);
+      Set<String> known = lines.stream().map(line -> line.get(SUPPLIER)).collect(toSet());
+      boolean borrows = after == null && !before.isEmpty() && !known.containsAll(described);
+      boolean replaces = after != null && !before.equals(Set.copyOf(after));
+      for (List<String> line : lines) {
+        String supplier = line.get(SUPPLIER);
+        boolean isAnothers = !isMember.test(supplier) && !described.contains(supplier);
+        if (isAnothers && (borrows || (replaces && !bills.containsKey(line.getFirst())))) {
+          throw Failure.badInput(
+              ("nothing was imported. %s has '%s' from %s, and this '%s' is from %s. A peer keeps"
+                   + " one bill for each number, so each would seem to hold what is in the other."
+                   + " Give them different names.")
+                  .formatted(line.getFirst(), id, supplier, id, String.join(" or ", described)));
+        }
+      }
+    }
+  }
+
+  /** The first four columns, as a document's lines have them. */
+  private static List<String> texts(List<Object> row) {
+    return row.stream().limit(4).map(Values::format).toList();
+  }
+}
