@@ -8,12 +8,14 @@ import org.peerlog.language.ast.Literal.Atom;
 import org.peerlog.language.ast.Literal.Comparison;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.ast.Term;
+import org.peerlog.language.error.InvalidException;
+import org.peerlog.language.parser.Strictness;
 
 /**
  * Turns the atoms {@code starts_with(A, B)} and {@code contains(A, B)} into comparisons, unless a
  * relation has that name. So this can be done only once a whole text has been read.
  */
-record BuiltInTests(Predicate<String> isRelation) {
+record BuiltInTests(Predicate<String> isRelation, Strictness strictness) {
   Rule resolve(Rule rule) {
     return rule.body().isEmpty() ? rule : new Rule(rule.head(), resolve(rule.body()));
   }
@@ -28,8 +30,23 @@ record BuiltInTests(Predicate<String> isRelation) {
       case Literal.Negation(var atom) -> resolve(literal, atom, true);
       case Aggregate(var result, var fold, var terms, var body, var groups, var span) ->
           new Aggregate(result, fold, terms, resolve(body), groups, span);
-      case Comparison _ -> literal;
+      case Comparison comparison -> checkNotARelation(comparison);
     };
+  }
+
+  /**
+   * With an expression in it, the parser has taken it for the test, since an atom can have none.
+   */
+  private Literal checkNotARelation(Comparison written) {
+    String name = written.operator().toString();
+    if (strictness == Strictness.NEW_TEXT && written.operator().isTest() && isRelation.test(name)) {
+      throw new InvalidException(
+          "name_clash",
+          written.span(),
+          "`%s` is a relation here, so its arguments can't be expressions".formatted(name),
+          "name the value first, as in `A = upper(X), %s(A, B)`".formatted(name));
+    }
+    return written;
   }
 
   private Literal resolve(Literal written, Atom atom, boolean negated) {

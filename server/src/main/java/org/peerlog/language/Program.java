@@ -15,6 +15,7 @@ import org.peerlog.language.ast.Index;
 import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.check.Kinds;
+import org.peerlog.language.parser.Strictness;
 import org.peerlog.memory.Fuel;
 
 /**
@@ -43,12 +44,24 @@ public final class Program {
   }
 
   /**
+   * Reads rules that a peer has already accepted.
+   *
    * @throws InvalidException at the first thing that is wrong with the text
    */
   public static Program parse(String source) {
+    return parse(source, Strictness.STORED_RULES);
+  }
+
+  /** Reads rules that are to be installed. It refuses more than {@link #parse(String)} does. */
+  public static Program parseNew(String source) {
+    return parse(source, Strictness.NEW_TEXT);
+  }
+
+  private static Program parse(String source, Strictness strictness) {
     var kept = new AtomicLong(2L * source.length());
     Program program =
-        Fuel.observedBy((_, bytes) -> kept.addAndGet(bytes), () -> ProgramReader.read(source));
+        Fuel.observedBy(
+            (_, bytes) -> kept.addAndGet(bytes), () -> ProgramReader.read(source, strictness));
     program.bytes = kept.get();
     return program;
   }

@@ -37,6 +37,7 @@ import org.peerlog.language.grammar.DatalogParser.PeerNameContext;
 import org.peerlog.language.grammar.DatalogParser.StatementContext;
 import org.peerlog.language.parser.ClauseReader;
 import org.peerlog.language.parser.StatementParser;
+import org.peerlog.language.parser.Strictness;
 import org.peerlog.language.parser.Tokens;
 import org.peerlog.memory.Fuel;
 import org.peerlog.value.Names;
@@ -66,11 +67,15 @@ final class ProgramReader {
 
   private int merged;
 
-  private ProgramReader() {}
+  private final Strictness strictness;
 
-  static Program read(String source) {
-    var reader = new ProgramReader();
-    StatementParser.read(source, reader::statement);
+  private ProgramReader(Strictness strictness) {
+    this.strictness = strictness;
+  }
+
+  static Program read(String source, Strictness strictness) {
+    var reader = new ProgramReader(strictness);
+    StatementParser.read(source, strictness, reader::statement);
     reader.modes.forEach(Runnable::run);
     reader.references.forEach(Runnable::run);
     List<Index> indexes = new ArrayList<>();
@@ -106,7 +111,7 @@ final class ProgramReader {
     Draft draft = define(new Name(head.relation(), head.span()), head.arguments().size());
     references.add(
         () -> {
-          Rule rule = new BuiltInTests(drafts::containsKey).resolve(written);
+          Rule rule = new BuiltInTests(drafts::containsKey, strictness).resolve(written);
           draft.rules.add(rule);
           Safety.check(rule, draft.modes(), this::modesOf);
           Use.in(rule.body()).forEach(use -> resolve(use.atom()));

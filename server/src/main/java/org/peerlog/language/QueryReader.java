@@ -23,6 +23,7 @@ import org.peerlog.language.grammar.DatalogParser.StatementContext;
 import org.peerlog.language.parser.ClauseReader;
 import org.peerlog.language.parser.ClauseReader.Goal;
 import org.peerlog.language.parser.StatementParser;
+import org.peerlog.language.parser.Strictness;
 import org.peerlog.language.parser.Tokens;
 import org.peerlog.value.Value;
 
@@ -41,7 +42,7 @@ final class QueryReader {
   }
 
   Query read(String text) {
-    Span end = StatementParser.read(text, this::statement);
+    Span end = StatementParser.read(text, Strictness.NEW_TEXT, this::statement);
     if (goal == null) {
       throw new InvalidException(
           "no_goal", end, "the query asks nothing", "end it with a goal, as in `?- part(P).`");
@@ -53,7 +54,9 @@ final class QueryReader {
           "columns in this query's answer",
           "start the names of those that you don't need with `_`");
     }
-    var tests = new BuiltInTests(name -> own.containsKey(name) || program.relation(name) != null);
+    var tests =
+        new BuiltInTests(
+            name -> own.containsKey(name) || program.relation(name) != null, Strictness.NEW_TEXT);
     for (Draft draft : own.values()) {
       draft.rules.replaceAll(tests::resolve);
       draft.rules.forEach(rule -> Safety.check(rule, Modes.ANY, this::modesOf));

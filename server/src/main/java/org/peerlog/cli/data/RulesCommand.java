@@ -49,7 +49,7 @@ public final class RulesCommand {
       throws IOException {
     Source program = Source.read(file);
     try {
-      Program.parse(program.text());
+      Program.parseNew(program.text());
     } catch (InvalidException e) {
       var place = e.diagnostic().span();
       throw place == null

@@ -77,7 +77,7 @@ public final class RulesRoutes {
         limit,
         () -> {
           Fuel.spend(0, 2L * source.length());
-          return Program.parse(source);
+          return Program.parseNew(source);
         });
   }
 

@@ -1,5 +1,6 @@
 package org.peerlog.language.parser;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.CharStream;
@@ -31,8 +32,19 @@ final class DateCheckingLexer extends DatalogLexer {
               .replace("DAY", "(?:0?[1-9]|[1-3]\\d)"),
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
-  DateCheckingLexer(CharStream text) {
+  /** The months that {@link #MISTYPED_DATE} misses, since they have no leading zero. */
+  private static final Pattern LATE_MONTH =
+      Pattern.compile(
+          "(?:YEAR[-/]1[0-2]|1[0-2][-/]YEAR)(?!\\.?\\d)".replace("YEAR", "(?:19|20|21)\\d\\d"));
+
+  private final List<Pattern> refused;
+
+  DateCheckingLexer(CharStream text, Strictness strictness) {
     super(text);
+    refused =
+        strictness == Strictness.NEW_TEXT
+            ? List.of(MISTYPED_DATE, LATE_MONTH)
+            : List.of(MISTYPED_DATE);
   }
 
   @Override
@@ -41,9 +53,11 @@ final class DateCheckingLexer extends DatalogLexer {
     if (token.getType() == INTEGER || token.getType() == DECIMAL) {
       int start = token.getStartIndex();
       String ahead = getInputStream().getText(Interval.of(start, start + LONGEST_DATE));
-      Matcher date = MISTYPED_DATE.matcher(ahead);
-      if (date.lookingAt()) {
-        throw Tokens.badDate(date.group(), Tokens.span(token));
+      for (Pattern form : refused) {
+        Matcher date = form.matcher(ahead);
+        if (date.lookingAt()) {
+          throw Tokens.badDate(date.group(), Tokens.span(token));
+        }
       }
     }
     return token;

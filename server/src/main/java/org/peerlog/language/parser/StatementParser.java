@@ -40,7 +40,7 @@ public final class StatementParser extends DatalogParser {
   }
 
   /** Hands over each statement in turn, and returns the place where the text ends. */
-  public static Span read(String text, Consumer<StatementContext> reader) {
+  public static Span read(String text, Strictness strictness, Consumer<StatementContext> reader) {
     if (text.length() > SizeLimits.SOURCE_BYTES
         || text.getBytes(UTF_8).length > SizeLimits.SOURCE_BYTES) {
       throw LanguageLimits.exceeded(
@@ -49,7 +49,8 @@ public final class StatementParser extends DatalogParser {
           "bytes in all",
           "keep facts in a declared relation");
     }
-    var parser = new StatementParser(new DateCheckingLexer(CharStreams.fromString(text)));
+    var parser =
+        new StatementParser(new DateCheckingLexer(CharStreams.fromString(text), strictness));
     while (parser.getCurrentToken().getType() != Token.EOF) {
       parser.tokens = 0;
       reader.accept(parser.statement());
