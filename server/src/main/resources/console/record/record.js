@@ -57,11 +57,17 @@ async function digest(record) {
     line([new Day(record.today), ...byName(record.parameters)]),
     line(missing.flatMap((each) => [each.peer, each.reason])),
     line(byName(versions)),
+    ...(isOfThePast(record) ? [line(byName(record.as_of))] : []),
     line(columns),
     ...rows.map(line).sort(byCodePoint),
   ];
   const hash = await crypto.subtle.digest("SHA-256", UTF_8.encode(`${lines.join("\n")}\n`));
   return `sha256:${Array.from(new Uint8Array(hash), (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+}
+
+/** Whether its asker chose past versions, as `peerlog query --as-of` does. */
+export function isOfThePast(record) {
+  return Object.keys(record.as_of ?? {}).length > 0;
 }
 
 /** Each name and then its value, sorted by name. */

@@ -1,8 +1,10 @@
 package org.peerlog.cli.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -33,6 +35,7 @@ import org.peerlog.config.TextFiles;
  * signature: only asking again shows that the rows are true.
  *
  * @param form null for a query. For a form, the query is empty.
+ * @param asOf the past versions that the asker chose, if any
  */
 public record AuditRecord(
     String peer,
@@ -44,6 +47,7 @@ public record AuditRecord(
     String status,
     List<Verdict.Missing> missing,
     Map<String, Long> versions,
+    Map<String, Long> asOf,
     List<String> columns,
     List<List<Object>> rows) {
   static final String FORMAT = "peerlog-audit-record/2";
@@ -60,6 +64,7 @@ public record AuditRecord(
         verdict.isComplete() ? "complete" : "incomplete",
         verdict.missing(),
         verdict.versions(),
+        query.versions(),
         answer.columns(),
         Rows.inOrder(answer));
   }
@@ -70,7 +75,12 @@ public record AuditRecord(
   }
 
   public void write(Path file) throws IOException {
-    TextFiles.replace(file, RecordJson.print(this));
+    if (Files.exists(file, NOFOLLOW_LINKS) && !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+      // Replacing a pipe, a device or a link, such as /dev/stdout, would delete it.
+      Files.writeString(file, RecordJson.print(this));
+    } else {
+      TextFiles.replace(file, RecordJson.print(this));
+    }
   }
 
   /** The query that gives this answer again. */
@@ -96,6 +106,14 @@ public record AuditRecord(
             .formatted(Screen.harmless(askedAt), today);
   }
 
+  /** Past versions may hold a certificate that had been revoked by the time of asking. */
+  String warningOfVersions() {
+    return asOf.isEmpty()
+        ? ""
+        : "\nWARNING: it was asked at %s, but of the past versions %s."
+            .formatted(Screen.harmless(askedAt), Screen.harmless(new TreeMap<>(asOf).toString()));
+  }
+
   boolean isComplete() {
     return status.equals("complete");
   }
@@ -111,6 +129,9 @@ public record AuditRecord(
     sha.update(line(Stream.concat(Stream.of(today), byName(parameters))));
     sha.update(line(missing.stream().flatMap(m -> Stream.of(m.peer(), m.reason()))));
     sha.update(line(byName(versions)));
+    if (!asOf.isEmpty()) {
+      sha.update(line(byName(asOf)));
+    }
     sha.update(line(columns.stream()));
     rows.stream()
         .map(row -> line(row.stream()))

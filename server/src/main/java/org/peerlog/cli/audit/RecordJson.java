@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.peerlog.cli.output.Exit;
@@ -38,6 +39,9 @@ final class RecordJson {
     fields.put("status", record.status());
     fields.put("missing", record.missing());
     fields.put("versions", record.versions());
+    if (!record.asOf().isEmpty()) {
+      fields.put("as_of", new TreeMap<>(record.asOf()));
+    }
     fields.put("digest", record.digest());
     fields.put("columns", record.columns());
 
@@ -63,8 +67,6 @@ final class RecordJson {
       throw Failure.badInput(
           name + " is not an audit record; `peerlog query --record FILE` makes one");
     }
-    var versions = new TreeMap<String, Long>();
-    json.path("versions").forEachEntry((peer, version) -> versions.put(peer, version.asLong()));
     var parameters = new TreeMap<String, Object>();
     json.path("parameters").forEachEntry((key, value) -> parameters.put(key, value(name, value)));
     var today = (LocalDate) value(name, JSON.createObjectNode().set("date", json.path("today")));
@@ -78,7 +80,8 @@ final class RecordJson {
             today,
             json.path("status").asText(),
             json.path("missing").valueStream().map(RecordJson::missing).toList(),
-            versions,
+            versions(json.path("versions")),
+            versions(json.path("as_of")),
             json.path("columns").valueStream().map(JsonNode::asText).toList(),
             json.path("rows")
                 .valueStream()
@@ -90,6 +93,12 @@ final class RecordJson {
           name + " does not match its digest: it has been changed since it was made");
     }
     return record;
+  }
+
+  private static Map<String, Long> versions(JsonNode byPeer) {
+    var versions = new TreeMap<String, Long>();
+    byPeer.forEachEntry((peer, version) -> versions.put(peer, version.asLong()));
+    return versions;
   }
 
   private static Verdict.Missing missing(JsonNode entry) {

@@ -3,12 +3,16 @@ package org.peerlog.cli.audit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Verdicts;
 import org.peerlog.client.Answer;
+import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import picocli.CommandLine.Command;
@@ -44,16 +48,48 @@ public final class VerifyCommand implements Callable<Integer> {
     AuditRecord record = AuditRecord.read(file);
     // Anyone may have written the query, and it can pass whatever it reads to another peer.
     PeerClient peer = target.connectTo(record.peer()).asAuditor();
+    if (!peer.peer().equals(record.peer())) {
+      // A query means something else at another peer, so that peer's rows would show nothing.
+      throw Failure.badInput(
+          "the record was asked at %s, so it can't be verified at %s; give that peer's address and token"
+              .formatted(record.peer(), peer.peer()));
+    }
     Screen.note("Asking at " + Screen.harmless(peer.peer()) + ", with an auditor's rights:");
     Screen.note(record.question().indent(2));
     Query query = record.repetition().within(deadline);
     Answer answer =
         new Source("query", record.query()).send(_ -> peer.ask(query, Verdicts::reportWaiting));
     Finding finding = Finding.of(record, answer);
-    Screen.say(finding.message() + record.warningOfDate());
+    Screen.say(finding.message() + record.warningOfDate() + record.warningOfVersions());
+    if (finding.exitCode() == Exit.OK) {
+      warnIfOutdated(peer, query, record);
+    }
     if (!finding.difference().isEmpty()) {
       finding.difference().print(record.columns());
     }
     return finding.exitCode();
+  }
+
+  /**
+   * Nothing in a record proves that its versions were the latest when it was asked, since a forger
+   * would leave {@code as_of} out. That matters only if the latest versions give other rows.
+   */
+  private static void warnIfOutdated(PeerClient peer, Query query, AuditRecord record) {
+    String doubt = "the peers' latest versions can't be read in full now";
+    try {
+      Answer now = peer.ask(query.asOf(Map.of()), Verdicts::reportWaiting);
+      if (now.outcome() instanceof Outcome.Complete) {
+        if (Difference.between(record.rows(), now.rows()).isEmpty()) {
+          return;
+        }
+        doubt = "the peers' latest versions give other rows";
+      }
+    } catch (IOException e) {
+      doubt += " (" + e.getMessage() + ")";
+    }
+    Screen.say(
+        Screen.harmless(
+            "WARNING: %s. Only the record's author vouches that its versions were the latest when it was asked."
+                .formatted(doubt)));
   }
 }

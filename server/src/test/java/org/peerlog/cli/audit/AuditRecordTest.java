@@ -26,6 +26,7 @@ class AuditRecordTest {
           "complete",
           List.of(),
           Map.of("a", 1L),
+          Map.of(),
           List.of("X", "Y"),
           List.of(List.of("é", -2L), List.of("b", 10L)));
 
@@ -40,6 +41,7 @@ class AuditRecordTest {
           "complete",
           List.of(),
           Map.of("a", 1L),
+          Map.of(),
           List.of("X"),
           List.of(List.of(new BigDecimal("0.00000001")), List.of(LocalDate.of(2027, 3, 1))));
 
