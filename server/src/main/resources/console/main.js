@@ -1,7 +1,7 @@
 // Signs in, then shows the view that the address names.
 
 import { Client } from "./api/client.js";
-import { address, adoptLinkToken, endSession, savedSession } from "./api/session.js";
+import { address, adoptLinkToken, endSession, isAnotherLink, savedSession } from "./api/session.js";
 import { askView } from "./ask/view.js";
 import { dataView } from "./owner/data.js";
 import { disclosuresView } from "./owner/disclosures.js";
@@ -68,8 +68,9 @@ function signOut() {
 
 async function start() {
   adoptLinkToken();
-  // Pasting a sign-in link over an open console changes only the fragment, which loads nothing.
-  addEventListener("hashchange", () => adoptLinkToken() && location.reload());
+  // Opening a link over an open console changes only the fragment, which loads nothing. The last
+  // verdict would then stand under another question.
+  addEventListener("hashchange", () => (adoptLinkToken() || isAnotherLink()) && location.reload());
   const session = savedSession();
   if (!session) return document.body.replaceChildren(signInView(address().get("peer")));
   const client = new Client(session);

@@ -13,10 +13,17 @@ export class Refusal extends Error {
 
 export class Client {
   #token;
+  #isAuditor;
 
-  constructor({ peer, token }) {
+  constructor({ peer, token }, isAuditor = false) {
     this.peer = peer;
     this.#token = token;
+    this.#isAuditor = isAuditor;
+  }
+
+  /** A client that sees only what an auditor may, even with an owner's token. */
+  asAuditor() {
+    return new Client({ peer: this.peer, token: this.#token }, true);
   }
 
   async get(path) {
@@ -53,6 +60,7 @@ export class Client {
       cache: "no-store",
       headers: { Authorization: `Bearer ${this.#token}` },
     };
+    if (this.#isAuditor) request.headers["Peerlog-Role"] = "auditor";
     if (body !== undefined) {
       const isText = typeof body === "string";
       request.headers["Content-Type"] = isText ? "text/plain; charset=utf-8" : "application/json";

@@ -84,7 +84,8 @@ export function askView(client, status) {
         required: true,
         value: link.get("ask") === saved.id ? link.get(name) : example,
         placeholder: example,
-        pattern: type === "int" && "-?[0-9]+",
+        // A link that is not in UTF-8 is read with U+FFFD, and would ask about another part.
+        pattern: type === "int" ? "-?[0-9]+" : "[^\\uFFFD]*",
         spellcheck: "false",
         autocapitalize: "off",
       }),

@@ -8,13 +8,13 @@ import { button, field, fill, h } from "../ui/dom.js";
 import { notice, problem } from "../ui/notice.js";
 import { count, moment, visible } from "../ui/text.js";
 import { difference } from "./difference.js";
-import { byName, line, readRecord, toRecord } from "./record.js";
+import { byName, isOfThePast, line, readRecord, toRecord } from "./record.js";
 
 export function compareView(client) {
   const result = h("div.answer");
   const askNow = button(
     "Ask it again now",
-    () => later.load(answerNow(client, earlier.record), true),
+    () => later.load(answerNow(client.asAuditor(), earlier.record), true),
     { disabled: true },
   );
   const earlier = slot("Earlier record", compare);
@@ -80,6 +80,7 @@ function slot(label, changed, alternative) {
   return self;
 }
 
+/** Anyone may have written the query, and it can pass whatever it reads to another peer. */
 async function answerNow(client, { query, form, parameters }) {
   const answer = await new Answer(client, { ...(form ? { form } : { query }), parameters }).ended;
   if (!answer.verdict) throw answer.error;
@@ -96,6 +97,8 @@ function describe(record, isLive) {
       : notice("warning", "Incomplete.", facts, missingList(missing)),
     !asked_at.startsWith(today) &&
       notice("warning", "Asked for another day.", `Its rules took today to be ${visible(today)}.`),
+    isOfThePast(record) &&
+      notice("warning", "Asked of the past.", "It read versions that its asker chose, not the latest."),
     h("pre.query", {}, query.split("\n").map(visible).join("\n")),
   ];
 }

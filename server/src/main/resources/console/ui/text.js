@@ -1,6 +1,6 @@
 // How values and amounts read.
 
-const INVISIBLE = /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]|^\p{Zs}|\p{Zs}$/gu;
+const INVISIBLE = /[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800]|^\p{Zs}|\p{Zs}$/gu;
 
 /** Spells out invisible characters and a space at either end, with which one part number could pass for another. */
 export function visible(value) {

@@ -4,6 +4,8 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.peerlog.acceptance.harness.Launcher;
+import org.peerlog.keelworks.demo.Demo;
 
 /** Dates and decimals in the browser, whose own numbers would round them. */
 class ConsoleValuesIT extends ConsoleFixture {
@@ -33,5 +35,45 @@ class ConsoleValuesIT extends ConsoleFixture {
     console.page().getByLabel("Earlier record").setInputFiles(record);
     console.button("Ask it again now").click();
     assertThat(console.find(".answer")).containsText("The rows are the same.");
+  }
+
+  @Test
+  void aLinkOpenedOverAnAnswerAsksItsOwnQuestion() {
+    console.open(asAuditor() + AUDIT_LINK);
+    console.awaitVerdict(FINDINGS);
+    console.open("ask=upstream&part=ANOTHER%CD%8F%EF%B8%8F%E3%85%A4");
+    assertThat(console.rows().first()).containsText("ANOTHER‹U+034F›‹U+FE0F›‹U+3164›");
+  }
+
+  @Test
+  void aRecordIsAskedAgainWithAnAuditorsRights() {
+    console.open(asOwner());
+    console.ask("?- part(P).");
+    console.awaitVerdict("Complete");
+    Path record = console.export("audit record", downloads);
+    console.goTo("Compare");
+    console.page().getByLabel("Earlier record").setInputFiles(record);
+    console.button("Ask it again now").click();
+    assertThat(console.find(".pair")).containsText("does not allow this question");
+  }
+
+  @Test
+  void aRecordOfPastVersionsIsShownAsSuch() throws Exception {
+    Path record = downloads.resolve("past.json");
+    Launcher.run(
+            "query",
+            "?- X = 1.",
+            "--as-of",
+            Demo.ORIGIN + "=1",
+            "--record",
+            record,
+            "--cluster",
+            cluster.folder(),
+            "--at",
+            Demo.ORIGIN)
+        .expect(0);
+    console.open(asAuditor() + "&view=compare");
+    console.page().getByLabel("Earlier record").setInputFiles(record);
+    assertThat(console.find(".pair")).containsText("Asked of the past.");
   }
 }
