@@ -22,6 +22,9 @@ final class Copies {
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
 
+  /** One connection may be lost while its node still answers on others. */
+  private static final Duration LONGEST_PAUSE_IN_A_REPLY = Duration.ofMinutes(5);
+
   /** A node that is stopping takes no new connections, but has this long to finish its writes. */
   private static final Duration LAST_WORDS = Duration.ofSeconds(5);
 
@@ -67,40 +70,64 @@ final class Copies {
 
   /** Tries each copy in turn, with the read-only form of the token. */
   byte[] read(Call call) throws IOException {
-    return fromFirstAble(call, url -> bodyOf(send(url, call)));
-  }
-
-  /** As {@link #read}, for a reply too large to hold. */
-  InputStream download(Call call) throws IOException {
     return fromFirstAble(
-        call,
-        url -> {
-          HttpResponse<InputStream> response = send(url, call, BodyHandlers.ofInputStream());
-          if (response.statusCode() == 200) {
-            return response.body();
-          }
-          try (InputStream body = response.body()) {
-            throw Http.refusal(response.statusCode(), response.headers(), body.readAllBytes());
+        node -> {
+          try (InputStream body = fetch(node, call)) {
+            return body.readAllBytes();
           }
         });
   }
 
-  private interface Attempt<T> {
-    T at(URI url) throws IOException;
+  /** As {@link #read}, for a reply too large to hold. */
+  InputStream download(Call call) throws IOException {
+    return fromFirstAble(node -> fetch(node, call));
   }
 
-  private <T> T fromFirstAble(Call call, Attempt<T> attempt) throws IOException {
+  /** The body of a reply, which breaks off if the node falls silent. */
+  private InputStream fetch(URI node, Call call) throws IOException {
+    var reply = open(node, call);
+    var watchdog = new Watchdog(reply, silence -> worthWaiting(node, reply.isDone(), silence));
+    try {
+      HttpResponse<InputStream> response = watchdog.response();
+      InputStream body = watchdog.watched(response.body());
+      if (response.statusCode() != 200) {
+        throw Http.refusal(response.statusCode(), response.headers(), body.readAllBytes());
+      }
+      return body;
+    } catch (IOException e) {
+      watchdog.close();
+      throw e;
+    }
+  }
+
+  /** A node that seems dead is left at once if there is another to ask, and otherwise later. */
+  private boolean worthWaiting(URI node, boolean hasBegun, Duration silence) {
+    if (hasBegun && silence.compareTo(LONGEST_PAUSE_IN_A_REPLY) > 0) {
+      return false;
+    }
+    boolean isBestHope = hasBegun || node.equals(nodes.getLast());
+    return (isBestHope && silence.compareTo(LONGEST_SILENCE) < 0) || responds(node);
+  }
+
+  private interface Attempt<T> {
+    T at(URI node) throws IOException;
+  }
+
+  private <T> T fromFirstAble(Attempt<T> attempt) throws IOException {
     var problems = new StringJoiner("; ");
     for (URI node : nodes) {
       try {
-        return attempt.at(node.resolve(prefix + call.path()));
+        return attempt.at(node);
       } catch (RefusedException e) {
         if (e.status() != 503 || node.equals(nodes.getLast())) {
           throw e;
         }
         problems.add(Http.describe(node, e));
       } catch (IOException e) {
-        problems.add(e.getMessage());
+        if (Thread.currentThread().isInterrupted()) {
+          throw new InterruptedIOException("interrupted");
+        }
+        problems.add(Http.describe(node, e));
       }
     }
     throw new IOException(problems.toString());
@@ -172,17 +199,10 @@ final class Copies {
   }
 
   private void probe(URI node) throws IOException {
-    send(node.resolve("/healthz"), Call.get("", PROBE_TIMEOUT));
-  }
-
-  private HttpResponse<byte[]> send(URI url, Call call) throws IOException {
-    return send(url, call, BodyHandlers.ofByteArray());
-  }
-
-  private <T> HttpResponse<T> send(URI url, Call call, HttpResponse.BodyHandler<T> body)
-      throws IOException {
+    URI url = node.resolve("/healthz");
     try {
-      return http.send(request(url, call, readOnlyToken), body);
+      http.send(
+          request(url, Call.get("", PROBE_TIMEOUT), readOnlyToken), BodyHandlers.discarding());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted");

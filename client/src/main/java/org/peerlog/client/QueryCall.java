@@ -62,7 +62,7 @@ final class QueryCall {
   }
 
   private Outcome attempt(URI node, Duration deadline, AnswerStream stream) throws IOException {
-    try (var watchdog = new Watchdog(copies.open(node, call(deadline)), () -> worthWaiting(node))) {
+    try (var watchdog = new Watchdog(copies.open(node, call(deadline)), _ -> worthWaiting(node))) {
       HttpResponse<InputStream> response = watchdog.response();
       InputStream body = watchdog.watched(response.body());
       if (response.statusCode() != 200) {

@@ -6,10 +6,11 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ final class Watchdog implements AutoCloseable {
   private static final Duration SILENCE = Duration.ofMillis(500);
 
   private final Future<HttpResponse<InputStream>> reply;
-  private final BooleanSupplier worthWaiting;
+  private final Predicate<Duration> worthWaiting;
   private final Thread thread;
   private volatile @Nullable InputStream body;
   private volatile boolean brokenOff;
@@ -29,7 +30,10 @@ final class Watchdog implements AutoCloseable {
   /** Identifies the wait that the caller is in, if any. */
   private volatile @Nullable Object wait = new Object();
 
-  Watchdog(Future<HttpResponse<InputStream>> reply, BooleanSupplier worthWaiting) {
+  /**
+   * @param worthWaiting is told how long the node has been silent
+   */
+  Watchdog(Future<HttpResponse<InputStream>> reply, Predicate<Duration> worthWaiting) {
     this.reply = reply;
     this.worthWaiting = worthWaiting;
     this.thread = Thread.startVirtualThread(this::watch);
@@ -39,6 +43,7 @@ final class Watchdog implements AutoCloseable {
     try {
       HttpResponse<InputStream> response = reply.get();
       body = response.body();
+      wait = null;
       return response;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -48,6 +53,7 @@ final class Watchdog implements AutoCloseable {
     }
   }
 
+  /** Closing it ends the watch too. */
   InputStream watched(InputStream stream) {
     return new FilterInputStream(stream) {
       @Override
@@ -61,6 +67,17 @@ final class Watchdog implements AutoCloseable {
           wait = null;
         }
       }
+
+      @Override
+      public int read() throws IOException {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+      }
+
+      @Override
+      public void close() {
+        Watchdog.this.close();
+      }
     };
   }
 
@@ -72,13 +89,15 @@ final class Watchdog implements AutoCloseable {
 
   private void watch() {
     try {
+      Duration silence = Duration.ZERO;
       while (true) {
         Object before = wait;
+        long startNanos = System.nanoTime();
         Thread.sleep(SILENCE);
-        if (before != null
-            && before.equals(wait)
-            && !worthWaiting.getAsBoolean()
-            && before.equals(wait)) {
+        boolean isSilent = before != null && before.equals(wait);
+        boolean givesUp = isSilent && !worthWaiting.test(silence);
+        silence = isSilent ? silence.plusNanos(System.nanoTime() - startNanos) : Duration.ZERO;
+        if (givesUp && Objects.equals(before, wait)) {
           brokenOff = true;
           hangUp();
         }

@@ -211,6 +211,17 @@ class PeerClientTest {
     assertThat(requests).map(request -> request.contains(token)).containsExactly(true, false);
   }
 
+  @Test
+  @Timeout(20)
+  void anyReadMovesOnFromASilentNode() throws IOException {
+    URI silent = node(_ -> {});
+    assertThat(client(silent, node(200, "{\"members\":[\"acme\"]}")).members())
+        .containsExactly("acme");
+    try (var backup = client(silent, node(200, "zip")).backup()) {
+      assertThat(backup).hasContent("zip");
+    }
+  }
+
   private static PeerClient client(URI... nodes) {
     return new PeerClient(Http.standard(), List.of(nodes), "acme", "secret");
   }
