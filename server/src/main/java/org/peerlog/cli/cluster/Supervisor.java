@@ -85,7 +85,7 @@ final class Supervisor {
   int down() throws InterruptedException {
     List<ProcessHandle> running =
         Stream.concat(
-                local.stream().flatMap(node -> NodeProcess.running(node.folder()).stream()),
+                NodeProcess.allOf(local.stream().map(Cluster.Node::folder).toList()).stream(),
                 started.stream()
                     .map(each -> each.process.toHandle())
                     .filter(ProcessHandle::isAlive))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,5 +28,31 @@ class NodeProcessTest {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  @Test
+  void aNodeIsFoundBeforeItHasWrittenItsPidAndAfterItsFolderIsRenamed(@TempDir Path root)
+      throws IOException {
+    Path folder = Files.createDirectory(root.resolve("n0"));
+    Process node = start(folder, "peerlog");
+    Process stranger = start(folder, "grep");
+    try {
+      assertThat(NodeProcess.allOf(List.of(folder))).containsExactly(node.toHandle());
+
+      Files.writeString(folder.resolve("pid"), node.pid() + "\n");
+      Path renamed = Files.move(folder, root.resolve("renamed"));
+      assertThat(NodeProcess.allOf(List.of(renamed))).containsExactly(node.toHandle());
+    } finally {
+      node.destroyForcibly();
+      stranger.destroyForcibly();
+    }
+  }
+
+  private static Process start(Path folder, String program) throws IOException {
+    String script = "exec 3> \"$2/lock\"; echo; read";
+    Process process =
+        new ProcessBuilder("bash", "-c", script, program, "node", folder.toString()).start();
+    assertThat(process.getInputStream().read()).isEqualTo('\n');
+    return process;
   }
 }

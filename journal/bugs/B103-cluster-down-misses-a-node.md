@@ -1,0 +1,24 @@
+# B103: `cluster down` misses a starting node
+
+Status: mended
+
+## How it showed
+
+It said "Stopped 0 nodes" and exited with 0, and the node came up. It also missed the nodes of a folder that had been renamed.
+
+## Cause
+
+It looked only at `pid` files, and only at the path on the command line.
+
+## Fix
+
+It also looks through the processes for Peerlog nodes of those folders. A node that the `pid` file names counts too if it has a file of the folder
+open.
+
+## Test
+
+`NodeProcessTest.aNodeIsFoundBeforeItHasWrittenItsPidAndAfterItsFolderIsRenamed` failed with the earlier way of looking. The case passes.
+
+## Cost
+
+One scan of the processes.
