@@ -59,6 +59,14 @@ class LauncherIT {
         ./peerlog train
         main
         PEERLOG_JAVA_OPTS=-XX:-UseCompactObjectHeaders ./peerlog --version
+        cache=$(echo peerlog-*.aot)
+        cp -p "$cache" sound
+        for tenth in 1 3 5 7 9; do
+          page=$(($(wc -c < sound) * tenth / 40960))
+          dd if=/dev/zero of="$cache" bs=4096 seek=$page count=1 conv=notrunc 2> /dev/null
+        done
+        main
+        mv sound "$cache"
         cp lib/peerlog-client-*.jar lib/peerlog-more.jar
         main
         """;
@@ -74,6 +82,7 @@ class LauncherIT {
             line -> assertThat(line).startsWith("Trained"),
             line -> assertThat(line).endsWith("shared objects file"),
             line -> assertThat(line).startsWith("peerlog "),
+            line -> assertThat(line).as("with a damaged cache").endsWith("peerlog.jar"),
             line -> assertThat(line).endsWith("peerlog.jar"));
     assertThat(tree).isDirectoryNotContaining("glob:**/training.*");
   }
@@ -87,5 +96,26 @@ class LauncherIT {
             .directory(scratch.toFile());
 
     assertThat(Launcher.run(check).expect(2).err()).contains("pièce");
+  }
+
+  @Test
+  void anArgumentKeepsItsAccentsInALocaleThatIsNotInstalled() throws Exception {
+    for (String locale : new String[] {"LANG=xx_XX.UTF-8", "LANG=C.UTF-8 LC_TIME=xx_XX"}) {
+      assertThat(checkRules(locale, "pi\\303\\250ce").expect(2).err()).contains("pièce");
+    }
+  }
+
+  @Test
+  void anArgumentThatCannotBeDecodedIsRefused() throws Exception {
+    assertThat(checkRules("LANG=C.UTF-8", "pi\\350ce").expect(2).err()).contains("encoding");
+  }
+
+  private static Launcher.Result checkRules(String locale, String escapedFile) throws Exception {
+    String script = locale + " \"$1\"/peerlog rules check \"$(printf \"$2\")\"";
+    ProcessBuilder check =
+        Launcher.command()
+            .command("bash", "-c", script, "check", Launcher.ROOT.toString(), escapedFile);
+    check.environment().keySet().removeIf(name -> name.startsWith("LC_"));
+    return Launcher.run(check);
   }
 }

@@ -16,11 +16,13 @@ import org.peerlog.cli.data.ImportCommand;
 import org.peerlog.cli.data.LoadCommand;
 import org.peerlog.cli.data.RulesCommand;
 import org.peerlog.cli.input.Durations;
+import org.peerlog.cli.input.Source;
 import org.peerlog.cli.membership.AuthorityCommand;
 import org.peerlog.cli.membership.MemberCommand;
 import org.peerlog.cli.membership.OwnerCommand;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
+import org.peerlog.cli.output.MemoryAlarm;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.query.ExplainCommand;
 import org.peerlog.cli.query.QueryCommand;
@@ -80,12 +82,22 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    int code = commandLine(args.length == 0 ? "" : args[0]).execute(args);
+    MemoryAlarm.arm();
+    int code = run(args);
     if (Screen.OUT.checkError()) {
       // Part of an answer on a full disk must not pass for all of it.
       code = new Failure(Exit.FAILED, "not all of the output could be written").report();
     }
     System.exit(code);
+  }
+
+  private static int run(String[] args) {
+    try {
+      List.of(args).forEach(Source::checkTyped);
+      return commandLine(args.length == 0 ? "" : args[0]).execute(args);
+    } catch (Failure | OutOfMemoryError e) {
+      return Failure.of(e).report();
+    }
   }
 
   /** Describing a command takes picocli a while, so it gets only the named one if there is one. */

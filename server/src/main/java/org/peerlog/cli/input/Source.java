@@ -3,6 +3,8 @@ package org.peerlog.cli.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.client.RefusedException;
@@ -18,9 +20,31 @@ public record Source(String name, String text) {
 
   /** Reads a file, or standard input for {@code -}. */
   public static Source read(Path file) throws IOException {
-    return file.toString().equals("-")
-        ? new Source("input", new String(System.in.readAllBytes(), UTF_8))
-        : new Source(file.toString(), TextFiles.read(file));
+    if (!file.toString().equals("-")) {
+      return new Source(file.toString(), TextFiles.read(file));
+    }
+    try {
+      var bytes = ByteBuffer.wrap(System.in.readAllBytes());
+      return new Source("input", UTF_8.newDecoder().decode(bytes).toString());
+    } catch (CharacterCodingException _) {
+      throw inputIsNotUtf8();
+    }
+  }
+
+  public static Failure inputIsNotUtf8() {
+    return Failure.badInput("cannot read standard input: it is not UTF-8 text");
+  }
+
+  /**
+   * Refuses an argument or a typed line in which Java has put U+FFFD for bytes that it could not
+   * decode. Taken as it is, it would name another part.
+   */
+  public static void checkTyped(String text) {
+    if (text.indexOf('\uFFFD') >= 0) {
+      throw Failure.badInput(
+          "'%s' is not in this locale's encoding; give it in UTF-8, with LC_ALL=C.UTF-8"
+              .formatted(text));
+    }
   }
 
   /** Sends the text, and turns a refusal that has a place into an error that shows the place. */

@@ -31,6 +31,7 @@ public final class Failure extends RuntimeException {
       case NoSuchFileException _ -> badInput(message + ": there is no such file or folder");
       case AccessDeniedException _ -> badInput(message + ": permission is denied");
       case ConfigException _, TrustException _, FileNotFoundException _ -> badInput(message);
+      case OutOfMemoryError _ -> new Failure(Exit.FAILED, MemoryAlarm.MESSAGE);
       case IOException _ -> new Failure(Exit.FAILED, message);
       default -> bug(problem);
     };

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -15,8 +16,10 @@ import org.jline.reader.LineReaderBuilder;
 import org.jline.reader.UserInterruptException;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
+import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.PeerClient;
 import picocli.CommandLine.Command;
@@ -39,7 +42,11 @@ public final class ShellCommand implements Callable<Integer> {
     long version = peer.status().version();
     var shellSession = new ShellSession(peer);
     if (!Screen.inIsTerminal()) {
-      return runScript(shellSession);
+      try {
+        return runScript(shellSession);
+      } catch (CharacterCodingException _) {
+        throw Source.inputIsNotUtf8();
+      }
     }
     Screen.note(
         "%s is at version %d. Type a query, like ?- part(P).  \\help says more; Ctrl-D leaves."
@@ -65,7 +72,11 @@ public final class ShellCommand implements Callable<Integer> {
     terminal.handle(Terminal.Signal.INT, _ -> asker.interrupt());
     while (!shellSession.isOver()) {
       try {
-        shellSession.hear(editor.readLine(prompt));
+        String line = editor.readLine(prompt);
+        Source.checkTyped(line);
+        shellSession.hear(line);
+      } catch (Failure e) {
+        Screen.note("peerlog: " + e.getMessage());
       } catch (UserInterruptException _) {
         // Ctrl-C at the prompt drops the line.
       } catch (EndOfFileException _) {
@@ -83,7 +94,7 @@ public final class ShellCommand implements Callable<Integer> {
 
   /** Stops at the first statement that does not give a complete answer, with its exit code. */
   private static int runScript(ShellSession shellSession) throws IOException {
-    var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()));
     var statement = new StringBuilder();
     for (String line; !shellSession.isOver() && (line = lines.readLine()) != null; ) {
       statement.append(line).append('\n');
