@@ -27,8 +27,15 @@ final class FileChecks {
   private static final Set<String> IDENTIFIERS =
       Set.of("id", "assembly", "part", "supplier", "standard");
 
-  /** White space and what else can't be seen, such as a no-break space or a byte order mark. */
-  private static final Pattern INVISIBLE = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}]");
+  /**
+   * White space and what else can't be seen, such as a no-break space or a byte order mark. The
+   * ranges are the rest of Unicode's default ignorable code points, and the blank Braille pattern.
+   */
+  private static final Pattern INVISIBLE =
+      Pattern.compile(
+          "[\\p{Z}\\p{Cc}\\p{Cf}\\x{34F}\\x{115F}\\x{1160}\\x{17B4}\\x{17B5}\\x{180B}-\\x{180F}"
+              + "\\x{2065}\\x{2800}\\x{3164}\\x{FE00}-\\x{FE0F}\\x{FFA0}\\x{FFF0}-\\x{FFF8}"
+              + "\\x{E0000}-\\x{E0FFF}]");
 
   private final Messages mistakes = new Messages();
   private final Messages warnings = new Messages();
@@ -76,7 +83,7 @@ final class FileChecks {
             warnings.add(
                 name,
                 csv.line(),
-                "warning: the quantity %s is negative, and will be subtracted from totals",
+                "warning: the quantity %s is negative, so the part and all inside it get no total",
                 number);
           }
         }

@@ -98,7 +98,12 @@ public final class LoadCommand implements Callable<Integer> {
     Map<Path, Path> copies = new HashMap<>();
     for (Path file : files) {
       Declaration declaration = FactRows.declaration(rules, relationOf(file));
-      if (declaration != null && StandardRules.RELATIONS.contains(relationOf(file))) {
+      if (declaration == null) {
+        throw Failure.badInput(
+            "%s: %s has no stored relation `%s`; nothing was loaded. Rename the file, or use --into."
+                .formatted(file, peer.peer(), relationOf(file)));
+      }
+      if (StandardRules.RELATIONS.contains(relationOf(file))) {
         if (isStandardInput(file) || !Files.isRegularFile(file)) {
           Path copy = Files.createTempFile("peerlog-load", null);
           copy.toFile().deleteOnExit();

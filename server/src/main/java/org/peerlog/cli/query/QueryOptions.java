@@ -89,11 +89,25 @@ final class QueryOptions {
       throw Failure.badInput(
           "give one query: as an argument, like '?- part(P).', or with --file or --form");
     }
+    if (!versions.isEmpty()) {
+      checkMembers(peer);
+    }
     if (formWords != null) {
       form = Form.fill(peer, formWords);
       return new Source(formWords.getFirst(), "");
     }
     return file != null ? Source.read(file) : new Source("query", requireNonNull(text));
+  }
+
+  /** With a misspelt name, the peer that was meant would be read at its latest version. */
+  private void checkMembers(PeerClient peer) throws IOException {
+    List<String> members = peer.members();
+    for (String name : versions.keySet()) {
+      if (!members.contains(name)) {
+        throw Failure.badInput(
+            "--as-of names '%s', which %s does not know as a member".formatted(name, peer.peer()));
+      }
+    }
   }
 
   Query query(String text) {

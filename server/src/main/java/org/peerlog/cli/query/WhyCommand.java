@@ -85,7 +85,7 @@ public final class WhyCommand implements Callable<Integer> {
           "That is %d of %d rows. Name more columns to pick one."
               .formatted(MAX_PROOFS, rows.size()));
     }
-    return Exit.OK;
+    return verdict.isComplete() ? Exit.OK : Verdicts.report(verdict);
   }
 
   private static List<List<Object>> matching(Answer answer, Map<String, String> wanted) {
