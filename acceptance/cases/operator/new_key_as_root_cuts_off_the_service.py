@@ -5,7 +5,6 @@ docs/command-line.md has root install a node that runs as another user. If root 
 succeeds, but node.key is now readable only by root. The node takes the new directory, is refused by all, and can't start again.
 """
 
-import contextlib
 import os
 import pwd
 import shutil
@@ -16,25 +15,8 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from cluster import Refused, alive, default_launcher, running
-
-
-def peerlog(*arguments, must=True, timeout=120, **options):
-    """Runs the command line. With `must`, a failure means that the case could not be set up."""
-    done = subprocess.run([default_launcher(), *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options)
-    if must and done.returncode != 0:
-        raise RuntimeError(f"peerlog {' '.join(map(str, arguments))} gave {done.returncode}: {done.stderr}")
-    return done
-
-
-def eventually(test, seconds):
-    end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        with contextlib.suppress(OSError, Refused):
-            if result := test():
-                return result
-        time.sleep(0.2)
-    return None
+from cluster import alive, default_launcher, running
+from common import eventually, peerlog
 
 
 def stop(cluster, node):

@@ -5,32 +5,13 @@ A member is removed and then admitted again, with its nodes still running. They 
 with. So `member install` succeeds, and both nodes drop their copies and answer 404, with no warning, until they are restarted.
 """
 
-import contextlib
-import subprocess
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from cluster import Refused, default_launcher, running
-
-
-def peerlog(*arguments, must=True, timeout=120, **options):
-    """Runs the command line. With `must`, a failure means that the case could not be set up."""
-    done = subprocess.run([default_launcher(), *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options)
-    if must and done.returncode != 0:
-        raise RuntimeError(f"peerlog {' '.join(map(str, arguments))} gave {done.returncode}: {done.stderr}")
-    return done
-
-
-def eventually(test, seconds):
-    end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        with contextlib.suppress(OSError, Refused):
-            if result := test():
-                return result
-        time.sleep(0.2)
-    return None
+from cluster import Refused, running
+from common import eventually, peerlog
 
 
 def status(cluster, peer, copy="primary"):

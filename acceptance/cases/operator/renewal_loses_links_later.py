@@ -5,7 +5,6 @@ A link goes on being judged by the certificate that it began with. So when that 
 next review, and the writes under way get 503. Reviews come every ten minutes; here a new directory brings one on.
 """
 
-import contextlib
 import os
 import shutil
 import subprocess
@@ -15,25 +14,8 @@ import urllib.request
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from cluster import Refused, default_launcher, running
-
-
-def peerlog(*arguments, must=True, timeout=120, **options):
-    """Runs the command line. With `must`, a failure means that the case could not be set up."""
-    done = subprocess.run([default_launcher(), *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options)
-    if must and done.returncode != 0:
-        raise RuntimeError(f"peerlog {' '.join(map(str, arguments))} gave {done.returncode}: {done.stderr}")
-    return done
-
-
-def eventually(test, seconds):
-    end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        with contextlib.suppress(OSError, Refused):
-            if result := test():
-                return result
-        time.sleep(0.2)
-    return None
+from cluster import default_launcher, running
+from common import eventually, peerlog
 
 
 def metric(cluster, node, name):

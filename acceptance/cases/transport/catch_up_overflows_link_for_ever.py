@@ -6,11 +6,9 @@ large they are. That is more than `links.backlog` allows, so the sender drops th
 same again, for ever. The replica never serves, and the peer never takes another write.
 """
 
-import base64
 import contextlib
 import os
 import shutil
-import signal
 import socket
 import sys
 import threading
@@ -19,49 +17,10 @@ import traceback
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from cluster import Refused, alive, running
+from cluster import running
+from common import await_serving, configure, log_of, port_of, random_text, stop
 
 BYTES_A_SECOND = 25_000_000
-
-
-def await_serving(cluster, seconds):
-    """Whether every copy serves, in step with its partner, within that time."""
-    until = time.monotonic() + seconds
-    while time.monotonic() < until:
-        with contextlib.suppress(OSError, Refused):
-            states = [cluster.call(peer, "GET", "/status", copy=copy, timeout=5)
-                      for peer in cluster.peers for copy in ("primary", "replica")]
-            if all(each["state"] == "serving" and each.get("paired", True) for each in states):
-                return True
-        time.sleep(0.3)
-    return False
-
-
-def stop(cluster, node, number=signal.SIGTERM):
-    pid = cluster.pid(node)
-    os.kill(pid, number)
-    for _ in range(600):
-        if not alive(pid):
-            return time.sleep(0.5)
-        time.sleep(0.05)
-    raise RuntimeError(f"{node} did not stop")
-
-
-def port_of(cluster, node):
-    return int(cluster.nodes[node]["url"].rsplit(":", 1)[1])
-
-
-def log_of(cluster, node):
-    return (cluster.node_folder(node) / "node.log").read_text(errors="replace")
-
-
-def configure(cluster, node, line):
-    with open(cluster.node_folder(node) / "node.conf", "a") as settings:
-        settings.write(f"\n{line}\n")
-
-
-def random_text(length):
-    return base64.b64encode(os.urandom(length * 3 // 4)).decode()
 
 
 def relay(source, sink):

@@ -5,34 +5,16 @@ docs/promises.md lists the recoveries that need an operator, and this is not one
 But a store that cannot open its next file stops for good, blames the disk, and its peer takes no more writes.
 """
 
-import base64
 import contextlib
 import os
 import resource
 import sys
-import time
 import traceback
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import Refused, running
-
-
-def await_serving(cluster, seconds):
-    """Whether every copy serves, in step with its partner, within that time."""
-    until = time.monotonic() + seconds
-    while time.monotonic() < until:
-        with contextlib.suppress(OSError, Refused):
-            states = [cluster.call(peer, "GET", "/status", copy=copy, timeout=5)
-                      for peer in cluster.peers for copy in ("primary", "replica")]
-            if all(each["state"] == "serving" and each.get("paired", True) for each in states):
-                return True
-        time.sleep(0.3)
-    return False
-
-
-def random_text(length):
-    return base64.b64encode(os.urandom(length * 3 // 4)).decode()
+from common import await_serving, random_text
 
 
 def main():

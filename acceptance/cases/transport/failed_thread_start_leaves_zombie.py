@@ -8,7 +8,6 @@ queries get 429 or `deadline`, and writes hang, for good. Needs a C compiler.
 
 import contextlib
 import os
-import signal
 import subprocess
 import sys
 import time
@@ -17,6 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import Refused, alive, running
+from common import await_serving, outcome, stop
 
 LIBRARY = """
 #define _GNU_SOURCE
@@ -29,40 +29,6 @@ int pthread_create(pthread_t *thread, const pthread_attr_t *options, void *(*run
   return access(FLAG, F_OK) == 0 ? EAGAIN : real(thread, options, run, argument);
 }
 """
-
-
-def await_serving(cluster, seconds):
-    """Whether every copy serves, in step with its partner, within that time."""
-    until = time.monotonic() + seconds
-    while time.monotonic() < until:
-        with contextlib.suppress(OSError, Refused):
-            states = [cluster.call(peer, "GET", "/status", copy=copy, timeout=5)
-                      for peer in cluster.peers for copy in ("primary", "replica")]
-            if all(each["state"] == "serving" and each.get("paired", True) for each in states):
-                return True
-        time.sleep(0.3)
-    return False
-
-
-def stop(cluster, node, number=signal.SIGTERM):
-    pid = cluster.pid(node)
-    os.kill(pid, number)
-    for _ in range(600):
-        if not alive(pid):
-            return time.sleep(0.5)
-        time.sleep(0.05)
-    raise RuntimeError(f"{node} did not stop")
-
-
-def outcome(cluster, peer, text, **options):
-    """"complete", or else what went wrong."""
-    try:
-        answer = cluster.query(peer, text, **options)
-    except Refused as refusal:
-        return f"HTTP {refusal.status}"
-    except OSError as error:
-        return type(error).__name__
-    return " ".join([str(answer.status)] + [f"{each['peer']}:{each['reason']}" for each in answer.missing])
 
 
 def restart_with_library(cluster, node):

@@ -6,9 +6,7 @@ For those seconds another token's five-row ordered query, whose evaluation is lo
 its deadline, or with `deadline`. The same query without `order by` is answered throughout. Forms take the same way as `order by`.
 """
 
-import base64
 import collections
-import json
 import os
 import socket
 import sys
@@ -17,32 +15,8 @@ import traceback
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from cluster import Refused, running
-
-
-def port_of(cluster, node):
-    return int(cluster.nodes[node]["url"].rsplit(":", 1)[1])
-
-
-def outcome(cluster, peer, text, **options):
-    """"complete", or else what went wrong."""
-    try:
-        answer = cluster.query(peer, text, **options)
-    except Refused as refusal:
-        return f"HTTP {refusal.status}"
-    except OSError as error:
-        return type(error).__name__
-    return " ".join([str(answer.status)] + [f"{each['peer']}:{each['reason']}" for each in answer.missing])
-
-
-def random_text(length):
-    return base64.b64encode(os.urandom(length * 3 // 4)).decode()
-
-
-def query_request(cluster, peer, text, deadline_ms, accept="*/*", token="auditor"):
-    body = json.dumps({"query": text, "deadline_ms": deadline_ms})
-    return (f"POST /v1/peers/{peer}/query HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAccept: {accept}\r\n"
-            f"Authorization: Bearer {cluster.peers[peer][token + '_token']}\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
+from cluster import running
+from common import outcome, port_of, query_request, random_text
 
 
 def main():

@@ -19,51 +19,8 @@ import urllib.request
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from cluster import Refused, alive, running
-
-
-def await_serving(cluster, seconds):
-    """Whether every copy serves, in step with its partner, within that time."""
-    until = time.monotonic() + seconds
-    while time.monotonic() < until:
-        with contextlib.suppress(OSError, Refused):
-            states = [cluster.call(peer, "GET", "/status", copy=copy, timeout=5)
-                      for peer in cluster.peers for copy in ("primary", "replica")]
-            if all(each["state"] == "serving" and each.get("paired", True) for each in states):
-                return True
-        time.sleep(0.3)
-    return False
-
-
-def stop(cluster, node, number=signal.SIGTERM):
-    pid = cluster.pid(node)
-    os.kill(pid, number)
-    for _ in range(600):
-        if not alive(pid):
-            return time.sleep(0.5)
-        time.sleep(0.05)
-    raise RuntimeError(f"{node} did not stop")
-
-
-def port_of(cluster, node):
-    return int(cluster.nodes[node]["url"].rsplit(":", 1)[1])
-
-
-def outcome(cluster, peer, text, **options):
-    """"complete", or else what went wrong."""
-    try:
-        answer = cluster.query(peer, text, **options)
-    except Refused as refusal:
-        return f"HTTP {refusal.status}"
-    except OSError as error:
-        return type(error).__name__
-    return " ".join([str(answer.status)] + [f"{each['peer']}:{each['reason']}" for each in answer.missing])
-
-
-def query_request(cluster, peer, text, deadline_ms, accept="*/*", token="auditor"):
-    body = json.dumps({"query": text, "deadline_ms": deadline_ms})
-    return (f"POST /v1/peers/{peer}/query HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAccept: {accept}\r\n"
-            f"Authorization: Bearer {cluster.peers[peer][token + '_token']}\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
+from cluster import running
+from common import await_serving, outcome, port_of, query_request, stop
 
 
 def sites(cluster, node):

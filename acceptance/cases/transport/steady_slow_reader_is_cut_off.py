@@ -6,7 +6,6 @@ drained, which takes longer than `http.patience`. So it decides that the client 
 """
 
 import contextlib
-import json
 import os
 import re
 import socket
@@ -17,20 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import running
-
-
-def port_of(cluster, node):
-    return int(cluster.nodes[node]["url"].rsplit(":", 1)[1])
-
-
-def log_of(cluster, node):
-    return (cluster.node_folder(node) / "node.log").read_text(errors="replace")
-
-
-def query_request(cluster, peer, text, deadline_ms, accept="*/*", token="auditor"):
-    body = json.dumps({"query": text, "deadline_ms": deadline_ms})
-    return (f"POST /v1/peers/{peer}/query HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAccept: {accept}\r\n"
-            f"Authorization: Bearer {cluster.peers[peer][token + '_token']}\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
+from common import log_of, port_of, query_request
 
 
 def main():
