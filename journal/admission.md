@@ -303,7 +303,7 @@ Near the deadline some nodes have turns of 1.4 to 3.6 s, with either code, and a
 
 ## Known limits
 
-The first six have tests that fail, which `-Dmisses` runs.
+The first six have tests that fail, which are marked `@KnownBug` ([B118](bugs/B118-admission-misses-its-bounds.md)).
 
 - A burst that can't fit is cut only at origins that hold enough of it to tell. Of 2,000 audits that need 40 s, 216 get 429 at their deadline on 12 nodes, and 1,237 on 400.
 - Of 100 huge audits at once, 88 to 96 get 429 at their deadline. Their size is not known until they have run.

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.peerlog.KnownMiss;
+import org.peerlog.KnownBug;
 import org.peerlog.simulation.LoadScenarios.Outcome;
 import org.peerlog.simulation.LoadedAudit.Fate;
 import org.peerlog.simulation.LoadedCluster.Conditions;
@@ -43,7 +43,10 @@ class LoadTest {
   }
 
   @Test
-  @KnownMiss("Slow nodes all have short queues, and a chain of sixty calls waits in each.")
+  @Tag("long")
+  @KnownBug(
+      id = "B118",
+      cause = "Slow nodes all have short queues, and a chain of sixty calls waits in each.")
   void anOverloadOfNewJvmsMakesNoAdmittedQueryLate() {
     new Setting(100, 300, Conditions.LOSSY, 1, 2)
         .check(scenarios -> scenarios.overloadFromCold(0.5), LoadTest::assertFewAreMissed);
@@ -188,13 +191,17 @@ class LoadTest {
   }
 
   @Test
-  @KnownMiss("Each round of the flood's frames takes the origin's one core in one piece.")
+  @Tag("long")
+  @KnownBug(
+      id = "B118",
+      cause = "Each round of the flood's frames takes the origin's one core in one piece.")
   void andSlowsThemOnlyALittle() {
-    CONSORTIUM.compare(
-        scenarios -> scenarios.bystander(true),
-        scenarios -> scenarios.bystander(false),
-        (flooded, alone) ->
-            assertThat(flooded.seconds(0.99)).isLessThan(alone.seconds(0.99) + 0.3));
+    new Setting(400, 200, Conditions.LOSSY, 112, 113, 114)
+        .compare(
+            scenarios -> scenarios.bystander(true),
+            scenarios -> scenarios.bystander(false),
+            (flooded, alone) ->
+                assertThat(flooded.seconds(0.99)).isLessThan(alone.seconds(0.99) + 0.3));
   }
 
   @Test
@@ -208,14 +215,20 @@ class LoadTest {
   }
 
   @Test
-  @KnownMiss("Delegation gives the flood a second origin, and the other half of the nodes.")
+  @Tag("long")
+  @KnownBug(
+      id = "B118",
+      cause = "Delegation gives the flood a second origin, and the other half of the nodes.")
   void evenOnASeedThatWasNotUsedInTuning() {
     new Setting(40, 100, Conditions.LOSSY, 9016)
         .check(each -> each.elsewhereBesideFlood(1_000_000), LoadTest::assertFewAreMissed);
   }
 
   @Test
-  @KnownMiss("Each name has a window of its own, and no lane is charged for receiving frames.")
+  @Tag("long")
+  @KnownBug(
+      id = "B118",
+      cause = "Each name has a window of its own, and no lane is charged for receiving frames.")
   void andGetsNothingRefusedThere() {
     INTERNET.check(each -> each.elsewhereBesideFlood(1_000_000), LoadTest::assertAllOnTime);
   }
@@ -246,7 +259,10 @@ class LoadTest {
   }
 
   @Test
-  @KnownMiss("Each origin has only a few, and none has ended by the time that it must decide.")
+  @Tag("long")
+  @KnownBug(
+      id = "B118",
+      cause = "Each origin has only a few, and none has ended by the time that it must decide.")
   void andTheRestAreRefusedPromptly() {
     new Setting(12, 100, Conditions.NEAR, 117, 118)
         .check(LoadScenarios::surge, LoadTest::assertFewAreMissed);
@@ -254,13 +270,16 @@ class LoadTest {
 
   @ParameterizedTest
   @CsvSource({"12, 50", "12, 100", "400, 50"})
-  @KnownMiss("An origin sees only its own part of a burst, which may be too little to judge by.")
+  @Tag("long")
+  @KnownBug(
+      id = "B118",
+      cause = "An origin sees only its own part of a burst, which may be too little to judge by.")
   void asIsTheExcessOfABurstOfOrdinaryAudits(int nodes, int capacity) {
     new Setting(nodes, capacity, Conditions.NEAR, 115)
         .check(scenarios -> scenarios.burst(2000, 0.2), LoadTest::assertFewAreMissed);
   }
 
-  /** The cluster itself fails if a reply comes over a second after its deadline. */
+  /** The cluster itself fails if a verdict, but not if a refusal, comes over a second late. */
   @Test
   @Tag("long")
   void aBurstThatCannotFitGetsEveryReplyWithinASecondOfTheDeadline() {
@@ -268,6 +287,38 @@ class LoadTest {
         .check(
             scenarios -> scenarios.burst(2000, 0.2),
             burst -> assertThat(burst.count(Fate.LATE)).isZero());
+  }
+
+  @Test
+  @Tag("long")
+  @KnownBug(id = "B117", cause = "Some of the burst is refused long after its deadline.")
+  void andEveryRefusalToo() {
+    new Setting(400, 50, Conditions.NEAR, 115, 117)
+        .check(
+            scenarios -> scenarios.burst(2000, 0.2),
+            burst ->
+                assertThat(
+                        burst.audits().stream()
+                            .mapToDouble(LoadedAudit::seconds)
+                            .max()
+                            .orElseThrow())
+                    .isLessThanOrEqualTo(LoadedCluster.DEADLINE.toSeconds() + 1.0));
+  }
+
+  @Test
+  @Tag("long")
+  @KnownBug(id = "B118", cause = "The liar gets just over one audit in a hundred refused.")
+  void aMemberThatLiesGetsAlmostNothingRefusedOnSeed112() {
+    new Setting(400, 200, Conditions.NEAR, 112)
+        .check(LoadScenarios::besideLiar, LoadTest::assertNearlyAllOnTime);
+  }
+
+  @Test
+  @Tag("long")
+  @KnownBug(id = "B118", cause = "The origin admits a few more audits than it can finish.")
+  void anOverloadOfOneSmallOriginIsRefusedPromptlyOnSeed214() {
+    new Setting(40, 100, Conditions.LOSSY, 214)
+        .check(LoadScenarios::smallOriginOverloaded, LoadTest::assertFewAreMissed);
   }
 
   static void assertAllOnTime(Outcome outcome) {

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.peerlog.KnownMiss;
+import org.peerlog.KnownBug;
 import org.peerlog.engine.api.Load;
 import org.peerlog.engine.wire.LoadNote;
 import org.peerlog.fairness.Asker;
@@ -305,7 +305,9 @@ class AdmissionQueueTest {
   }
 
   @Test
-  @KnownMiss("A queue of six seconds is taken for an overload, even if it has stopped growing.")
+  @KnownBug(
+      id = "B118",
+      cause = "A queue of six seconds is taken for an overload, even if it has stopped growing.")
   void askersWhoEachAwaitTheirAnswerAreNeverRefusedIfATurnComesInTime() {
     var open = new ArrayList<Client>();
     for (int i = 0; i < 300; i++) {
