@@ -10,6 +10,10 @@
   <artifactId>peerlog-acceptance</artifactId>
   <description>Tests that drive real node processes from outside. Not shipped.</description>
 
+  <properties>
+    <ci.part>all</ci.part>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.peerlog</groupId>
@@ -51,6 +55,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <!-- .ci/run runs several parts of these tests at once, and each needs a verdict of its own. -->
+          <summaryFile>${project.build.directory}/failsafe-reports/summary-${ci.part}.xml</summaryFile>
           <systemPropertyVariables>
             <peerlog.root>${project.basedir}/..</peerlog.root>
           </systemPropertyVariables>
