@@ -1,0 +1,19 @@
+# B118: admission misses its bounds in the load simulation
+
+Status: open
+
+## How it showed
+
+On seed 112, a member that lies gets 16 of 1,500 audits refused. On seed 214, 6 of 385 admitted audits miss at a small origin. On seed 9016, 6 of 817 miss beside a flood. Bursts, surges and new JVMs miss on most seeds, and 4 of 510 runs of `LoadMatrixTest` missed. This breaks P49, P52, P54 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+Admission predicts from what one origin has seen, and lets a query stay when it is unsure (B109). Each marked test gives its own cause, and [the note on admission](../admission.md#known-limits) has the figures.
+
+## Fix
+
+None has been made. The next thing to try: see B109.
+
+## Test
+
+The tests in `LoadTest` and `AdmissionQueueTest` that are marked `@KnownBug(id = "B118")` show it. They run with `-Pfull`.

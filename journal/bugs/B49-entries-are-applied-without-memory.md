@@ -1,0 +1,19 @@
+# B49: a rebuild, or one large write, kills a node at every start
+
+Status: open
+
+## How it showed
+
+Twelve peers each took one write of 4 MB. With an empty disk and a heap of 512 MiB, their other node ended with OutOfMemoryError at 10 starts of 10. This breaks P38, P54 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+`CatchUpReceiver` appends on up to 16 threads at once, and reserves no memory.
+
+## Fix
+
+None has been made. The next thing to try: reserve the bytes in `StoreState.append`, across the node, and make the largest write a constant.
+
+## Test
+
+`acceptance/cases/run.py B49` runs `storage/rebuild_runs_out_of_memory.py`, which CI expects to fail. A second cause is that `Preparer` judges a write by the primary's heap alone. One write then kills a replica's node that has a smaller heap, at every start, and a member can do that on purpose. The case does not cover it.

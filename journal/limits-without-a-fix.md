@@ -1,0 +1,36 @@
+# Limits for which we know no fix
+
+Each falls short of a [promise](../docs/promise-list.md) as it is worded. These are arguments, and not proofs.
+
+## A member can lie about its own facts (P15)
+
+A peer is the only source of its own facts. A false answer looks exactly like a true answer over other facts, and the member could
+have written those. No check at the asker can tell the two apart.
+
+## A replica's host can lie about the peer that it hosts (P15, P89)
+
+Either copy answers while the other is down, so the host holds the data and a key that speaks for the peer. With two copies there is no
+majority to outvote it. Once the primary has lost its disk, the replica is also the only source of the peer's past, and so can forge that.
+A history that the owner signs would narrow this, but it is a new design, and would not show that the newest writes are missing.
+
+## Two old disks can't be told from current ones (P1)
+
+All that the two copies know is on their disks. If both go back to the same moment, they are in a state that was once correct, and nothing
+that they can read says that time has passed. Telling would need a third party that hears of every write before it is acknowledged.
+
+## One old disk can leave two histories (P38)
+
+If both nodes die in the middle of a write, one disk may hold that write, and the peer may later go on without it. Should that disk come back
+from a snapshot, each copy has a write that the other lacks. The disks are then the same, bit for bit, as if that write had been acknowledged and both had been rolled back.
+Dropping either could lose an acknowledged write, so both stop, and nothing is lost. [Two histories](two-histories.md) has the protocol.
+
+## A query that needs most of its deadline can't be sure of finishing (P49)
+
+After one second, when it must be admitted or refused, a query that needs 9 s of 10 looks like a runaway. To be sure of finishing it, a node would
+have to give it nine tenths of a worker until its deadline, so one runaway would shut everyone out, against P53. Of two such queries, one must miss.
+This excuses only queries that need a large share of their deadlines, and not the misses of small ones (B108, B109).
+
+## Replies are in time only up to some rate of arrival (P35)
+
+A refusal costs CPU. Above the rate at which a node can read and refuse requests, they wait in its sockets for ever longer.
+This does not excuse late replies at rates that a warm node can refuse in time (B107).
