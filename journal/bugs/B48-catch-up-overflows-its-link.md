@@ -4,7 +4,7 @@ Status: open
 
 ## How it showed
 
-With seven writes of 8 MB, a link of 200 Mbit/s and an emptied replica, the primary dropped the link about 170 times in 60 s, and nothing arrived. The peer stays on one disk and takes no writes. This breaks P38 of [the promises](../../docs/promise-list.md).
+With six writes of 10 MB, a link of 100 Mbit/s and an emptied replica, the primary dropped the link over 200 times in 90 s, and nothing arrived. The peer stays on one disk and takes no writes. This breaks P38 of [the promises](../../docs/promise-list.md).
 
 ## Cause
 
@@ -16,4 +16,4 @@ None has been made. The next thing to try: count unconfirmed bytes, in one budge
 
 ## Test
 
-`acceptance/cases/run.py B48` runs `transport/catch_up_overflows_link_for_ever.py`, which CI expects to fail. The receiver can overflow too: twelve copies of 20 MB onto a slow disk made it drop the link 45 to 65 times, since the copies do not share a window. The case does not cover that.
+`acceptance/cases/run.py B48` runs `storage/catch_up_overflows_the_link.py`, which CI expects to fail. The receiver can overflow too: twelve copies of 20 MB onto a slow disk made it drop the link 45 to 65 times, since the copies do not share a window. The case does not cover that.
