@@ -18,9 +18,9 @@ def main():
         done = subprocess.run([sys.executable, "-B", CHECK, "overload", "--seed", "5125", "--keep", folder], stdout=subprocess.PIPE, text=True)
     print(done.stdout.strip())
     verdict = (done.stdout.splitlines() or [""])[-1]
-    if verdict.startswith("PASS"):
-        return 0
-    return 1 if verdict.startswith("FAIL") and "P52/goodput" in verdict else 2
+    if not verdict.startswith(("PASS", "FAIL")) or "vacuous" in verdict or "stuck" in verdict:
+        return 2
+    return int("P52/goodput" in verdict)  # Admitted queries that miss are B109.
 
 
 if __name__ == "__main__":

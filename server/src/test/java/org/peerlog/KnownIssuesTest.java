@@ -125,6 +125,18 @@ class KnownIssuesTest {
   }
 
   @Test
+  void everyCaseIsListedSoThatCiRunsIt() throws IOException {
+    Path folder = ROOT.resolve("acceptance/cases");
+    // A case's name is a phrase. The modules that cases share have names of one word.
+    for (Path file : files(folder, "[a-z]\\w*_\\w+\\.py")) {
+      String name = folder.relativize(file).toString();
+      if (bugs.values().stream().noneMatch(bug -> bug.tests.contains(name))) {
+        edit("%s: add this case to its bug's line in %s, or delete it", name, LIST);
+      }
+    }
+  }
+
+  @Test
   void eachPromiseNamesTheOpenBugsThatBreakIt() {
     String table = read("docs/promises.md");
     for (MatchResult listed : matches("(?m)^\\| (P\\d+) \\|", read("docs/promise-list.md"))) {
