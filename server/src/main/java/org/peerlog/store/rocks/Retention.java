@@ -1,5 +1,7 @@
 package org.peerlog.store.rocks;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Arrays;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,15 +112,16 @@ final class Retention {
           index.id(),
           cursor -> {
             cursor.seek(from);
-            database.writeUnsynced(batch -> sweepSlice(cursor, batch, index, oldest));
-            return cursor.isAt(MetadataKeys.space(index.id())) ? cursor.key() : null;
+            var next = new AtomicReference<byte @Nullable []>();
+            database.writeUnsynced(batch -> next.set(sweepSlice(cursor, batch, index, oldest)));
+            return next.get();
           });
     } finally {
       writing.unlock();
     }
   }
 
-  private void sweepSlice(Cursor cursor, AtomicWrite batch, StoredIndex index, long oldest)
+  private byte @Nullable [] sweepSlice(Cursor cursor, AtomicWrite batch, StoredIndex index, long oldest)
       throws RocksDBException {
     var writer = new FactWriter(database, oldest, 0);
     byte[] space = MetadataKeys.space(index.id());
@@ -127,13 +130,17 @@ final class Retention {
       bytes += key.length;
       if (Events.bucketLength(key) == key.length) {
         byte[] value = cursor.value();
-        boolean spilled = writer.rewrite(batch, index, key, value, List.of());
-        bytes = spilled ? SLICE_BYTES : bytes + value.length; // The next slice sees what it moved.
+        if (writer.rewrite(batch, index, key, value, List.of())) {
+          // This cursor can't see the events that were moved, and some may precede its next key.
+          return Arrays.copyOf(key, key.length + 1);
+        }
+        bytes += value.length;
         cursor.next();
       } else {
         bytes += key.length * sweepSpilledFact(cursor, batch, oldest);
       }
     }
+    return cursor.isAt(space) ? cursor.key() : null;
   }
 
   /**

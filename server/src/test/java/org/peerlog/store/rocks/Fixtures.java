@@ -65,6 +65,12 @@ final class Fixtures {
     return write(store, new Write.Rules(rules));
   }
 
+  /** A pass of retention, at a copy that serves all that it has. */
+  static void sweep(Store store, long nowMillis) {
+    store.keepLogAfter(store.lastVersion());
+    ((RocksStore) store).forgetOldVersions(nowMillis);
+  }
+
   static Snapshot at(Store store, long version) {
     return ((Reading.Ready) store.snapshot(version, store.lastVersion())).snapshot();
   }
