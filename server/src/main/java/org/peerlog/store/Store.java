@@ -64,8 +64,9 @@ public interface Store extends AutoCloseable {
   List<Entry> readLog(long fromVersion, int maxBytes);
 
   /**
-   * Until the state is reopened or replaced, appends trim no entry after this version, even beyond
-   * the budget.
+   * Says which version is being served. Until the state is reopened or replaced, appends trim no
+   * entry after it, even beyond the budget. Only the versions before it count as replaced, so no
+   * version expires until this has been called.
    */
   void keepLogAfter(long version);
 

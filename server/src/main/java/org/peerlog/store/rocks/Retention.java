@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks;
 
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.Arrays;
 import java.time.Duration;
@@ -20,7 +21,10 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Forgets the versions that were replaced more than the retention time ago. Each pass marks the
- * newest version with the time; a mark that has grown old says that all before it may go.
+ * version that is served with the time; a mark that has grown old says that all before it may go.
+ *
+ * <p>The time is the store's own: it is saved with the marks, and advances only while the store is
+ * open. A wall clock that is wrong for one pass would otherwise erase history for good.
  *
  * <p>Invariant: the oldest version is raised, durably, before any event is dropped, and dropping
  * changes no fact at any version from there on. So a sweep may stop anywhere, and leaves cached
@@ -47,16 +51,25 @@ final class Retention {
   }
 
   /**
-   * @param keptVersion stays readable however old its successor is
+   * @param elapsedMillis since the last pass, or 0 if there was none since the store was opened
+   * @param servedVersion later ones have replaced nothing yet, since they may be on one disk only
    */
-  void pass(long nowMillis, Duration retention, long keptVersion) {
+  void pass(long elapsedMillis, Duration retention, long servedVersion) {
     NavigableMap<Long, Long> marks = database.numbers(MetadataKeys.MARK);
     Progress progress = state.progress();
-    long last = progress.lastVersion();
-    if (last > progress.oldestVersion() && !marks.containsKey(last)) {
-      database.writeUnsynced(
-          batch -> batch.put(MetadataKeys.MARK.at(last), Database.number(nowMillis)));
+    boolean isUnmarked =
+        servedVersion > progress.oldestVersion() && !marks.containsKey(servedVersion);
+    if (marks.isEmpty() && !isUnmarked) {
+      return;
     }
+    long nowMillis = lastPassMillis(marks) + elapsedMillis;
+    database.writeUnsynced(
+        batch -> {
+          batch.put(MetadataKeys.CLOCK.prefix(), Database.number(nowMillis));
+          if (isUnmarked) {
+            batch.put(MetadataKeys.MARK.at(servedVersion), Database.number(nowMillis));
+          }
+        });
     long expiry = nowMillis - retention.toMillis();
     long overdue = expiry - retention.toMillis() / SWEEPS_PER_RETENTION;
     if (marks.isEmpty() || marks.firstEntry().getValue() > overdue) {
@@ -69,10 +82,22 @@ final class Retention {
       }
       expired = mark.getKey();
     }
-    long oldest = Math.min(expired, keptVersion);
+    long oldest = Math.min(expired, servedVersion);
     if (oldest > progress.oldestVersion() || marks.firstKey() <= progress.oldestVersion()) {
       forgetBefore(Math.max(oldest, progress.oldestVersion()));
     }
+  }
+
+  /**
+   * Earlier releases saved no clock, and marked versions by the wall clock. So this one goes on from
+   * their last mark, or starts at the wall clock.
+   */
+  private long lastPassMillis(NavigableMap<Long, Long> marks) {
+    if (marks.isEmpty()) {
+      return System.currentTimeMillis();
+    }
+    byte[] saved = database.get(MetadataKeys.CLOCK.prefix());
+    return saved == null ? marks.lastEntry().getValue() : ByteBuffer.wrap(saved).getLong();
   }
 
   private void forgetBefore(long oldest) {

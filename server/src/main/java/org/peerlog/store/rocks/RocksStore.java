@@ -49,9 +49,6 @@ final class RocksStore implements Store {
   private volatile byte[] metadata;
   private volatile long lostVersion;
 
-  /** It may lag the last version for as long as the partner is down, and must stay readable. */
-  private volatile long newestShown = Long.MAX_VALUE;
-
   RocksStore(
       Path root,
       StoreSettings settings,
@@ -202,7 +199,6 @@ final class RocksStore implements Store {
       state.close();
       folder.supersede(replacement);
       state = open(folder.recover());
-      newestShown = Long.MAX_VALUE;
     }
   }
 
@@ -211,9 +207,6 @@ final class RocksStore implements Store {
     StoreState current = state;
     if (Math.max(version, newestVersion) > current.progress().lastVersion()) {
       return new Reading.Unavailable();
-    }
-    if (newestShown != newestVersion) {
-      newestShown = newestVersion;
     }
     try {
       current.database().checkOpen();
@@ -266,10 +259,16 @@ final class RocksStore implements Store {
     }
   }
 
-  /** One pass of {@link Retention}. Passes must not overlap. */
+  /**
+   * One pass of {@link Retention}. Passes must not overlap.
+   *
+   * @param nowMillis by a clock that never jumps; only its differences count
+   */
   void forgetOldVersions(long nowMillis) {
     try {
-      new Retention(state, writing).pass(nowMillis, settings.retention(), newestShown);
+      StoreState current = state;
+      new Retention(current, writing)
+          .pass(current.millisSinceLastPass(nowMillis), settings.retention(), current.servedVersion());
     } catch (StoreFailedException _) {
       // It was closed or replaced meanwhile; or it stopped, and the listener has been told.
     }

@@ -53,7 +53,7 @@ public final class RocksStores implements Stores {
     long sweepMillis = settings.retention().toMillis() / Retention.SWEEPS_PER_RETENTION;
     repeat(
         Math.clamp(sweepMillis, 100, Duration.ofHours(1).toMillis()),
-        () -> open.forEach(store -> store.forgetOldVersions(System.currentTimeMillis())));
+        () -> open.forEach(store -> store.forgetOldVersions(System.nanoTime() / 1_000_000)));
   }
 
   private void repeat(long periodMillis, Runnable chore) {

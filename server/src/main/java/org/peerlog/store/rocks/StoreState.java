@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks;
 
+import java.util.OptionalLong;
 import static org.peerlog.value.Invariants.check;
 
 import java.nio.file.Path;
@@ -47,6 +48,12 @@ final class StoreState {
   private final ScanCache scans;
   private volatile Progress progress;
   private volatile long logKeptAfter = Long.MAX_VALUE;
+
+  /** It may lag the last version for as long as the partner is down, and must stay readable. */
+  private volatile long servedVersion;
+
+  /** Used only by the passes of retention, which do not overlap. */
+  private OptionalLong lastPassMillis = OptionalLong.empty();
 
   /** A copy of the progress's, which every read checks; this one is seldom written. */
   private volatile long oldestVersion;
@@ -225,6 +232,19 @@ final class StoreState {
 
   void keepLogAfter(long version) {
     logKeptAfter = version;
+    servedVersion = version;
+  }
+
+  /** 0 until this state has been served. */
+  long servedVersion() {
+    return servedVersion;
+  }
+
+  /** How long it is since the last call; 0 at the first. */
+  long millisSinceLastPass(long nowMillis) {
+    long elapsed = Math.max(0, nowMillis - lastPassMillis.orElse(nowMillis));
+    lastPassMillis = OptionalLong.of(nowMillis);
+    return elapsed;
   }
 
   /** Gives up the versions before one. Only after this may their events be dropped. */

@@ -129,8 +129,9 @@ class ModelTest {
           } else if (choice < 91) {
             moveByCheckpoint(folder.resolveSibling("copy" + step));
           } else {
+            Fixtures.sweep(store, nowMillis); // Time counts only from a store's first pass.
             nowMillis += Fixtures.RETENTION.toMillis() * 2 / 3;
-            ((RocksStore) store).forgetOldVersions(nowMillis);
+            Fixtures.sweep(store, nowMillis);
           }
         }
         if (random.nextInt(3) > 0) {

@@ -234,15 +234,14 @@ class RocksStoreTest {
 
   @Test
   void aVersionIsKeptForTheRetentionTimeAfterItIsReplacedAndThenIsGone() {
-    var rocks = (RocksStore) store;
     write(store, add("e", row(1, "a")));
-    rocks.forgetOldVersions(0);
+    Fixtures.sweep(store, 0);
     write(store, remove("e", row(1, "a")));
     Snapshot old = at(store, 2);
-    rocks.forgetOldVersions(100 * DAY);
-    rocks.forgetOldVersions(129 * DAY);
+    Fixtures.sweep(store, 100 * DAY);
+    Fixtures.sweep(store, 129 * DAY);
     assertThat(read(old, "e", 1)).containsOnly(fact(1, "a"));
-    rocks.forgetOldVersions(134 * DAY);
+    Fixtures.sweep(store, 134 * DAY);
     assertThatThrownBy(() -> read(old, "e", 1)).isInstanceOf(UnreadableException.class);
     reopen();
     assertThat(store.snapshot(2, 3)).isInstanceOf(Reading.VersionGone.class);
@@ -252,6 +251,7 @@ class RocksStoreTest {
   @Test
   void theNewestVersionShownIsKeptWhileTheNextIsUnconfirmed() {
     write(store, add("e", row(1, "a")));
+    store.keepLogAfter(1);
     assertThat(store.snapshot(1, 1)).isInstanceOf(Reading.Ready.class);
     ((RocksStore) store).forgetOldVersions(0);
     ((RocksStore) store).forgetOldVersions(100 * DAY);
@@ -266,8 +266,8 @@ class RocksStoreTest {
     install(store, RULES);
     write(store, remove("e", rows.subList(100, 4000)));
     write(store, remove("e", rows.subList(1, 100)));
-    ((RocksStore) store).forgetOldVersions(0);
-    ((RocksStore) store).forgetOldVersions(100 * DAY);
+    Fixtures.sweep(store, 0);
+    Fixtures.sweep(store, 100 * DAY);
     assertThat(read(latest(store), "e")).containsOnly(fact(0, "value 0"));
     store.close();
     try (var tuning = new Tuning(1 << 20, 1 << 20);

@@ -14,8 +14,10 @@ public enum MetadataKeys {
   EPOCH('e'),
   /** By the version that installed it: a {@code Schema}. */
   SCHEMA('s'),
-  /** By version: a time at which it had been written. */
+  /** By version: a time at which it was being served. */
   MARK('m'),
+  /** The one time, on the marks' clock, of the last pass over them. */
+  CLOCK('c'),
   /** The one list of hash index files. */
   HASH_INDEXES('h'),
   /** By version and MAC: an entry. These alone are in the log's column family. */

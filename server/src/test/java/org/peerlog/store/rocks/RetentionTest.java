@@ -1,0 +1,111 @@
+package org.peerlog.store.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.peerlog.store.rocks.Fixtures.add;
+import static org.peerlog.store.rocks.Fixtures.install;
+import static org.peerlog.store.rocks.Fixtures.latest;
+import static org.peerlog.store.rocks.Fixtures.read;
+import static org.peerlog.store.rocks.Fixtures.remove;
+import static org.peerlog.store.rocks.Fixtures.row;
+import static org.peerlog.store.rocks.Fixtures.sweep;
+import static org.peerlog.store.rocks.Fixtures.write;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a sweep may forget, and when. */
+class RetentionTest {
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
+  private final RocksStores stores = new RocksStores(Fixtures.SMALL);
+  private final Path root;
+  private RocksStore store;
+
+  RetentionTest(@TempDir Path root) {
+    this.root = root;
+    this.store = (RocksStore) stores.open(root.resolve("a"));
+    install(store, ".decl e(x: text, y: text).");
+  }
+
+  @AfterEach
+  void close() {
+    stores.close();
+  }
+
+  private void reopen() {
+    store.close();
+    store = (RocksStore) stores.open(root.resolve("a"));
+  }
+
+  /** The additions stay in their buckets, and the removals, being twice as many at once, spill. */
+  @Test
+  void removedFactsStayRemovedWhenTheirHistoryIsSwept() {
+    var rows =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> row("assembly " + i % 100, "line %04d of the whole bill".formatted(i)))
+            .toList();
+    write(store, add("e", rows.subList(0, 5000)));
+    write(store, add("e", rows.subList(5000, 10_000)));
+    write(store, remove("e", rows));
+    sweep(store, 0);
+    sweep(store, 100 * DAY);
+    reopen();
+    assertThat(store.oldestVersion()).isEqualTo(4);
+    assertThat(read(latest(store), "e").size()).isZero();
+  }
+
+  @Test
+  void aWriteThatWasNeverConfirmedDoesNotExpireTheVersionThatIsServed() {
+    store.keepLogAfter(1);
+    install(store, ".decl e(x: text, y: text). .decl f(x: text).");
+    store.forgetOldVersions(0);
+    store.forgetOldVersions(100 * DAY);
+    assertThat(store.oldestVersion()).isLessThanOrEqualTo(1);
+
+    sweep(store, 101 * DAY);
+    sweep(store, 130 * DAY);
+    assertThat(store.oldestVersion()).as("29 days after it was replaced").isLessThanOrEqualTo(1);
+    sweep(store, 136 * DAY);
+    assertThat(store.oldestVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void aCopyThatHasNotServedSinceItsStartForgetsNothing() {
+    write(store, add("e", row("a", "b")));
+    reopen();
+    store.forgetOldVersions(0);
+    store.forgetOldVersions(100 * DAY);
+    assertThat(store.oldestVersion()).isZero();
+  }
+
+  @Test
+  void aCopyThatWasAskedOnceAndNeverAgainGoesOnSweeping() {
+    latest(store);
+    write(store, add("e", row("a", "b")));
+    sweep(store, 0);
+    sweep(store, 100 * DAY);
+    assertThat(store.oldestVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void versionsAgeByTimeInServiceWhateverTheClockSaysAfterARestartOrAtAnotherNode()
+      throws IOException {
+    sweep(store, 0);
+    sweep(store, 10 * DAY);
+    reopen();
+    sweep(store, 1000 * DAY);
+    sweep(store, 1010 * DAY);
+    var other = (RocksStore) stores.open(root.resolve("b"));
+    Fixtures.replace(other, store);
+    sweep(other, 5000 * DAY);
+    sweep(other, 5009 * DAY);
+    assertThat(other.oldestVersion()).as("after 29 days in service").isZero();
+    sweep(other, 5015 * DAY);
+    assertThat(other.oldestVersion()).isEqualTo(1);
+  }
+}
