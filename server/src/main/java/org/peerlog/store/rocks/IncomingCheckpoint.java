@@ -1,5 +1,7 @@
 package org.peerlog.store.rocks;
 
+import java.util.Objects;
+import org.peerlog.language.error.InvalidException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -82,7 +84,12 @@ final class IncomingCheckpoint implements Installation {
         throw new MalformedException("the checkpoint is not of the version that it claims");
       }
     } catch (StoreFailedException e) {
-      throw new MalformedException("the checkpoint can't be read: " + e.getCause());
+      throw new MalformedException(
+          "the checkpoint can't be read: " + Objects.requireNonNullElse(e.getCause(), e));
+    } catch (InvalidException e) {
+      throw new MalformedException(
+          "the checkpoint has rules that this release can't read (%s); use the release that made it"
+              .formatted(e.getMessage()));
     }
   }
 

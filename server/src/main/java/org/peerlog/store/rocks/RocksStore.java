@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks;
 
+import org.peerlog.language.error.InvalidException;
 import static org.peerlog.value.Invariants.check;
 
 import java.io.IOException;
@@ -79,7 +80,12 @@ final class RocksStore implements Store {
       return new StoreState(database, reads, folder.hashIndexes(), settings.logBytes());
     } catch (RuntimeException e) {
       database.close();
-      throw health.stopAsDamaged(String.valueOf(e.getMessage()), e);
+      // Damage fails a checksum, and has stopped the store already. These bytes are as written.
+      throw health.stop(
+          ("holds %s that this release can't read (%s). It has been left as it is; run the release"
+                  + " that wrote it")
+              .formatted(e instanceof InvalidException ? "rules" : "data", e.getMessage()),
+          e);
     }
   }
 
@@ -219,6 +225,9 @@ final class RocksStore implements Store {
               "version %d has been compacted away; the oldest is %d".formatted(version, oldest));
     } catch (StoreFailedException _) {
       return new Reading.Unavailable();
+    } catch (InvalidException _) {
+      return new Reading.VersionGone(
+          "version %d has rules that this release can't read".formatted(version));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks;
 
+import org.peerlog.language.error.InvalidException;
 import java.util.OptionalLong;
 import static org.peerlog.value.Invariants.check;
 
@@ -67,19 +68,26 @@ final class StoreState {
     this.oldestVersion = progress.oldestVersion();
     this.feed = new ChangeFeed(node::feedBytes);
     long oldestReplayable = Math.max(oldestVersion, progress.firstLogged() - 1);
-    this.hashIndexes =
-        new HashIndexes(
-            node,
-            database,
-            hashIndexFolder,
-            feed,
-            version -> catalog.at(version).indexes(),
-            oldestReplayable);
-    this.scans = new ScanCache(node, database, feed, hashIndexes);
+    HashIndexes files;
     try {
-      replayIntoFeed(hashIndexes.oldestVersion(progress.lastVersion()));
+      files = openHashIndexes(node, hashIndexFolder, oldestReplayable);
+    } catch (InvalidException _) {
+      // A file is older than the replacement of rules that this release refuses.
+      files = openHashIndexes(node, hashIndexFolder, progress.lastVersion());
+    }
+    this.hashIndexes = files;
+    this.scans = new ScanCache(node, database, feed, hashIndexes);
+  }
+
+  private HashIndexes openHashIndexes(ReadResources node, Path folder, long oldestUsable) {
+    var files =
+        new HashIndexes(
+            node, database, folder, feed, version -> catalog.at(version).indexes(), oldestUsable);
+    try {
+      replayIntoFeed(files.oldestVersion(progress.lastVersion()));
+      return files;
     } catch (RuntimeException e) {
-      hashIndexes.close();
+      files.close();
       throw e;
     }
   }
