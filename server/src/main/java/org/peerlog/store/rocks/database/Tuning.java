@@ -54,8 +54,9 @@ public final class Tuning implements AutoCloseable {
     writeBuffers = new WriteBuffers(fillingBytes, largestBuffer);
     reads = own(new ReadOptions());
     readsOnce = own(new ReadOptions()).setFillCache(false);
-    syncedWrites = own(new WriteOptions()).setSync(true).setMemtableInsertHintPerBatch(true);
-    unsyncedWrites = own(new WriteOptions()).setMemtableInsertHintPerBatch(true);
+    // No insert hints: RocksDB would use one for both keys and range deletions, and crash.
+    syncedWrites = own(new WriteOptions()).setSync(true);
+    unsyncedWrites = own(new WriteOptions());
     database =
         own(verifyingLogs())
             .setCreateIfMissing(true)
