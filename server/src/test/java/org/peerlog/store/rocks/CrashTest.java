@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.peerlog.store.rocks.Fixtures.add;
 import static org.peerlog.store.rocks.Fixtures.install;
@@ -88,7 +89,7 @@ class CrashTest {
    * A damaged disk may keep a later file and lose the end of an earlier one, at a record's edge.
    */
   @Test
-  void aHoleBetweenTwoLogsGivesTheStateBeforeIt() throws IOException {
+  void aHoleBetweenTwoLogsIsDamage() throws IOException {
     var store = (RocksStore) create("a");
     Path older =
         files(live.resolve("a/db")).stream()
@@ -100,7 +101,9 @@ class CrashTest {
     Path disk = crashInMidFlush(store, live, () -> grow(store, 10));
     assertThat(files(disk)).filteredOn(file -> file.toString().endsWith(".log")).hasSize(2);
     Files.write(disk.resolve(live.relativize(older)), synced);
-    assertThat(versionOf(start().open(disk.resolve("a")))).isEqualTo(1);
+    assertThatThrownBy(() -> start().open(disk.resolve("a")))
+        .isInstanceOf(StoreDamagedException.class);
+    assertThat(files(disk)).filteredOn(file -> file.toString().endsWith(".log")).hasSize(2);
   }
 
   @Test

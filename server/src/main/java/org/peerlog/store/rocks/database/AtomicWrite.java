@@ -26,8 +26,21 @@ public final class AtomicWrite {
   private static final int MERGE_IN = 0x6;
   private static final int DELETE_RANGE_IN = 0xE;
 
-  /** Starts with a sequence number, which RocksDB fills in, and the count. */
-  private final ByteWriter out = new ByteWriter(1024).putLong(0).putRaw(new byte[4], 0, 4);
+  /** A record that goes to the write-ahead log alone, and is not counted. */
+  private static final int LOG_DATA = 0x3;
+
+  static final int FIRST_RECORD = Long.BYTES + Integer.BYTES;
+
+  /** Follows the kind and the length of the first record. */
+  private static final int FOLLOWS_SYNC = FIRST_RECORD + 2;
+
+  /** Starts with a sequence number, which RocksDB fills in, the count, and one byte of log data. */
+  private final ByteWriter out =
+      new ByteWriter(1024)
+          .putLong(0)
+          .putRaw(new byte[4], 0, 4)
+          .putByte(LOG_DATA)
+          .putBytes(new byte[1]);
 
   private final int longFamily;
   private final Consumer<byte[]> onLongKey;
@@ -75,8 +88,29 @@ public final class AtomicWrite {
     return out.size();
   }
 
-  WriteBatch toNative() {
+  /** The sequence number of a logged write's first record. The buffer is little-endian. */
+  static long sequenceOf(ByteBuffer head) {
+    return head.getLong(0);
+  }
+
+  static int countOf(ByteBuffer head) {
+    return head.getInt(Long.BYTES);
+  }
+
+  /** See {@link #toNative}. It is false for the writes of releases that did not say. */
+  static boolean followsSync(ByteBuffer head) {
+    return head.limit() > FOLLOWS_SYNC
+        && head.get(FIRST_RECORD) == LOG_DATA
+        && head.get(FOLLOWS_SYNC) == 1;
+  }
+
+  /**
+   * @param followsSync whether every earlier write is durable. If this write is ever found in a log,
+   *     that proves that no power cut can have harmed those
+   */
+  WriteBatch toNative(boolean followsSync) {
     byte[] bytes = out.toArray();
+    bytes[FOLLOWS_SYNC] = (byte) (followsSync ? 1 : 0);
     ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, count);
     return new WriteBatch(bytes);
   }

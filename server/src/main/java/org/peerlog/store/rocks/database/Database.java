@@ -1,5 +1,8 @@
 package org.peerlog.store.rocks.database;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -45,6 +48,10 @@ public final class Database implements AutoCloseable {
   /** About what a write buffer spends on a record, besides its bytes. */
   private static final int RECORD_OVERHEAD = 24;
 
+  /** A lock on a file keeps out only other processes. */
+  private static final Set<Path> OPEN_FOLDERS = ConcurrentHashMap.newKeySet();
+
+  private final Path folder;
   private final Tuning tuning;
   private final StoreHealth health;
   private final RocksDB db;
@@ -53,6 +60,11 @@ public final class Database implements AutoCloseable {
   private final Compactions compactions;
   private final StampedLock inUse = new StampedLock();
   private final AtomicLong bufferedBytes = new AtomicLong();
+
+  /** Writes take turns, so that each knows whether all before it are durable. */
+  private final ReentrantLock logging = new ReentrantLock(true);
+
+  private boolean isAllSynced = true;
   private volatile long lastWriteNanos;
   private volatile boolean closed;
 
@@ -60,12 +72,15 @@ public final class Database implements AutoCloseable {
   public Database(Path folder, Tuning tuning, StoreHealth health) {
     this.tuning = tuning;
     this.health = health;
+    this.folder = folder.toAbsolutePath().normalize();
+    if (!OPEN_FOLDERS.add(this.folder)) {
+      throw health.stop(new IOException("this process holds its LOCK"));
+    }
     try {
-      if (ManifestSeal.isBroken(folder)) {
-        throw health.stopAsDamaged("the manifest has changed", null);
-      }
+      checkFiles();
       db = RocksDB.open(tuning.database(), folder.toString(), tuning.families(), families);
-    } catch (RocksDBException | IOException e) {
+    } catch (RocksDBException | IOException | RuntimeException e) {
+      OPEN_FOLDERS.remove(this.folder);
       throw health.stop(e);
     }
     compactions = new Compactions(this);
@@ -75,6 +90,34 @@ public final class Database implements AutoCloseable {
     } catch (RocksDBException | IOException e) {
       close();
       throw health.stop(e);
+    }
+  }
+
+  /** Holds RocksDB's own lock meanwhile, since the check may cut a log short. */
+  private void checkFiles() throws IOException, RocksDBException {
+    try (FileChannel lock =
+        FileChannel.open(folder.resolve("LOCK"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new IOException("another process holds its LOCK");
+      }
+      if (ManifestSeal.isBroken(folder)) {
+        throw health.stopAsDamaged("the manifest has changed", null);
+      }
+      LogCheck.run(folder, tuning, health);
+    }
+  }
+
+  /** Looks into a database that is not open, and changes none of its files. */
+  public static <R> R readClosed(Path folder, Tuning tuning, Call<RocksDB, R> call)
+      throws RocksDBException {
+    List<ColumnFamilyHandle> families = new ArrayList<>();
+    try (RocksDB db =
+        RocksDB.openReadOnly(tuning.database(), folder.toString(), tuning.families(), families)) {
+      try {
+        return call.on(db);
+      } finally {
+        families.forEach(ColumnFamilyHandle::close);
+      }
     }
   }
 
@@ -232,8 +275,13 @@ public final class Database implements AutoCloseable {
             db -> {
               var batch = new AtomicWrite(longFamily().getID(), this::noteLongKey);
               changes.writeTo(batch);
-              try (WriteBatch whole = batch.toNative()) {
+              logging.lock();
+              try (WriteBatch whole = batch.toNative(isAllSynced)) {
+                isAllSynced = false;
                 db.write(options, whole);
+                isAllSynced = options.sync();
+              } finally {
+                logging.unlock();
               }
               return batch.bytes() + (long) RECORD_OVERHEAD * batch.count();
             });
@@ -313,9 +361,12 @@ public final class Database implements AutoCloseable {
     compactions.cancel();
     long stamp = inUse.writeLock();
     try {
-      families.forEach(ColumnFamilyHandle::close);
-      db.close();
-      compactions.close();
+      if (db.isOwningHandle()) {
+        families.forEach(ColumnFamilyHandle::close);
+        db.close();
+        compactions.close();
+        OPEN_FOLDERS.remove(folder);
+      }
     } finally {
       inUse.unlockWrite(stamp);
     }

@@ -61,8 +61,7 @@ public final class Tuning implements AutoCloseable {
         own(verifyingLogs())
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
-            // Power loss may tear the last record. Damage further back looks like an old disk,
-            // which a copy finds out when it meets its partner.
+            // Power loss may tear whatever was not synced. LogCheck tells that from damage.
             .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
             // Or else a manifest that lost its end could keep one column family's table and
             // forget another's, and the store would open with half of some writes.

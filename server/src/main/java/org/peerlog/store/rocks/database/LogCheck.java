@@ -1,0 +1,171 @@
+package org.peerlog.store.rocks.database;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.peerlog.store.StoreFailedException;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks a closed database's manifest and write-ahead logs. RocksDB's recovery is no such check: it
+ * skips zeros, silently deletes all that follows a bad checksum, and loops on some record types.
+ *
+ * <p>Invariant: RocksDB reads only sound records, and is not let change the folder unless it will
+ * recover every write that is known to have been synced. A write is known to have been if a later
+ * one {@linkplain AtomicWrite#followsSync says so}. Any other flaw may be a power cut's, which can
+ * lose unsynced pages in any order, and the file is cut off there.
+ */
+final class LogCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(LogCheck.class);
+
+  /** The earlier log's number, its length, and a sequence number near its end. */
+  private static final int PREDECESSOR_BYTES = 3 * Long.BYTES;
+
+  private final Path folder;
+  private final StoreHealth health;
+  private final Map<Path, Long> soundBytesOfTornFiles = new LinkedHashMap<>();
+
+  /** Every write up to this sequence number was durable. */
+  private long syncedSequence;
+
+  private LogCheck(Path folder, StoreHealth health) {
+    this.folder = folder;
+    this.health = health;
+  }
+
+  /** Stops the store as damaged, or cuts off the torn tails. No process may have it open. */
+  static void run(Path folder, Tuning tuning, StoreHealth health)
+      throws IOException, RocksDBException {
+    var check = new LogCheck(folder, health);
+    check.readManifest();
+    List<Path> logs = check.logs();
+    for (Path log : logs) {
+      check.readLog(log, log.equals(logs.getLast()));
+    }
+    check.cutTornTails();
+    check.rehearseRecovery(tuning);
+  }
+
+  /** Each change to a manifest is synced before the next, so only its end can be torn. */
+  private void readManifest() throws IOException {
+    Path current = folder.resolve("CURRENT");
+    if (!Files.exists(current)) {
+      return; // It is new, or else RocksDB refuses it.
+    }
+    String name = Files.readString(current, ISO_8859_1);
+    if (!name.matches("MANIFEST-\\d{1,20}\n") || !Files.exists(folder.resolve(name.strip()))) {
+      throw health.stopAsDamaged("CURRENT names no manifest that is there", null);
+    }
+    Path manifest = folder.resolve(name.strip());
+    try (var reader = new LogReader(manifest)) {
+      while (reader.next()) {
+        if (reader.isPastFlaw() || reader.isPredecessor()) {
+          throw damaged(manifest, reader);
+        }
+      }
+      noteTail(manifest, reader);
+    }
+  }
+
+  private List<Path> logs() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .filter(file -> file.getFileName().toString().matches("\\d{1,18}\\.log"))
+          .sorted(Comparator.comparingLong(LogCheck::numberOf))
+          .toList();
+    }
+  }
+
+  private static long numberOf(Path log) {
+    return Long.parseLong(log.getFileName().toString().replace(".log", ""));
+  }
+
+  private void readLog(Path log, boolean isNewest) throws IOException {
+    try (var reader = new LogReader(log)) {
+      for (long expected = 0; reader.next(); ) {
+        ByteBuffer head = reader.head();
+        if (head.limit() < (reader.isPredecessor() ? PREDECESSOR_BYTES : AtomicWrite.FIRST_RECORD)) {
+          throw damaged(log, reader);
+        }
+        if (reader.isPredecessor()) {
+          // RocksDB deletes a log only once its writes are in tables.
+          if (isNewest && !Files.exists(folder.resolve("%06d.log".formatted(head.getLong(0))))) {
+            syncedSequence = Math.max(syncedSequence, head.getLong(2 * Long.BYTES));
+          }
+          continue;
+        }
+        long sequence = AtomicWrite.sequenceOf(head);
+        if (AtomicWrite.followsSync(head)) {
+          syncedSequence = Math.max(syncedSequence, sequence - 1);
+          // The description of the predecessor is synced only with the log's first write.
+          if (reader.isPastFlaw()
+              && reader.recordStart() > LogReader.HEADER_BYTES + PREDECESSOR_BYTES) {
+            throw damaged(log, reader);
+          }
+        }
+        if (!reader.isPastFlaw() && expected != 0 && sequence != expected) {
+          throw health.stopAsDamaged(
+              "writes are missing before byte %d of %s"
+                  .formatted(reader.recordStart(), log.getFileName()),
+              null);
+        }
+        // After a recovery, RocksDB may start a log with an empty write and then skip some numbers.
+        int count = AtomicWrite.countOf(head);
+        expected = count == 0 && expected == 0 ? 0 : sequence + count;
+      }
+      noteTail(log, reader);
+    }
+  }
+
+  private StoreFailedException damaged(Path file, LogReader reader) {
+    return health.stopAsDamaged(
+        "%s is damaged after byte %d, and has later records"
+            .formatted(file.getFileName(), reader.soundBytes()),
+        null);
+  }
+
+  private void noteTail(Path file, LogReader reader) {
+    if (reader.hasUnsoundTail()) {
+      soundBytesOfTornFiles.put(file, reader.soundBytes());
+    }
+  }
+
+  private void cutTornTails() throws IOException {
+    for (Map.Entry<Path, Long> torn : soundBytesOfTornFiles.entrySet()) {
+      try (FileChannel file = FileChannel.open(torn.getKey(), StandardOpenOption.WRITE)) {
+        LOG.warn(
+            "the last {} bytes of {} are dropped, as a write that a crash cut short",
+            file.size() - torn.getValue(),
+            torn.getKey());
+        file.truncate(torn.getValue());
+        file.force(true);
+      }
+    }
+  }
+
+  /** This finds a log that is missing or short, and a manifest that has forgotten a flush. */
+  private void rehearseRecovery(Tuning tuning) throws RocksDBException {
+    if (syncedSequence == 0) {
+      return;
+    }
+    long recovered = Database.readClosed(folder, tuning, RocksDB::getLatestSequenceNumber);
+    if (recovered < syncedSequence) {
+      throw health.stopAsDamaged(
+          "its files reach record %d, and it had synced %d".formatted(recovered, syncedSequence),
+          null);
+    }
+  }
+}

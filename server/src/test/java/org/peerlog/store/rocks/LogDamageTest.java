@@ -1,0 +1,258 @@
+package org.peerlog.store.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerlog.store.rocks.Fixtures.add;
+import static org.peerlog.store.rocks.Fixtures.install;
+import static org.peerlog.store.rocks.Fixtures.latest;
+import static org.peerlog.store.rocks.Fixtures.read;
+import static org.peerlog.store.rocks.Fixtures.row;
+import static org.peerlog.store.rocks.Fixtures.write;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.store.Checkpoint;
+import org.peerlog.store.Installation;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreDamagedException;
+import org.peerlog.value.MalformedException;
+import org.rocksdb.FlushOptions;
+
+/**
+ * Damage to what was synced in a write-ahead log or a manifest is refused, with the files kept.
+ * What a power cut does to the rest is not. The time limit is for a start that never returns.
+ */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LogDamageTest {
+  private static final int BLOCK = 32 << 10;
+  private static final int TYPE = 6;
+
+  private final RocksStores stores = new RocksStores(Fixtures.SMALL);
+  private final Path folder;
+  private final RocksStore store;
+
+  LogDamageTest(@TempDir Path root) {
+    folder = root.resolve("a");
+    store = (RocksStore) stores.open(folder);
+    install(store, ".decl e(x: text).");
+  }
+
+  @AfterEach
+  void close() {
+    stores.close();
+  }
+
+  /** Returns where each write's record starts. */
+  private List<Integer> grow(int writes) throws IOException {
+    List<Integer> starts = new ArrayList<>();
+    for (int i = 0; i < writes; i++) {
+      starts.add(logBytes());
+      write(store, add("e", row(store.lastVersion() + " is a fact")));
+    }
+    return starts;
+  }
+
+  private Path newest(String namePart) throws IOException {
+    return CheckpointFiles.list(folder.resolve("db")).stream()
+        .filter(file -> file.getFileName().toString().contains(namePart))
+        .toList()
+        .getLast();
+  }
+
+  private int logBytes() throws IOException {
+    return (int) Files.size(newest(".log"));
+  }
+
+  private void writeUnsynced(int mark, int bytes) {
+    store.database().writeUnsynced(batch -> batch.put(scratchKey(mark), new byte[bytes]));
+  }
+
+  private static byte[] scratchKey(int number) {
+    return new byte[] {0, 0, 0, 0, 'z', (byte) number};
+  }
+
+  /** Leaves the log at the end of its first block. */
+  private void fillBlock() throws IOException {
+    int before = logBytes();
+    writeUnsynced(0, 200);
+    int overhead = logBytes() - before - 200;
+    writeUnsynced(0, BLOCK / 2);
+    writeUnsynced(0, BLOCK - logBytes() - overhead);
+    assertThat(logBytes()).isEqualTo(BLOCK);
+  }
+
+  private void assertRefusedAndKept(Path file, byte[] damaged) throws IOException {
+    Path log = newest(".log");
+    Files.write(file, damaged);
+    byte[] before = Files.readAllBytes(log);
+    assertThatThrownBy(() -> stores.open(folder)).isInstanceOf(StoreDamagedException.class);
+    assertThat(log).hasBinaryContent(before);
+  }
+
+  private void assertOpensAt(long version) {
+    try (Store reopened = stores.open(folder)) {
+      assertThat(reopened.lastVersion()).isEqualTo(version);
+      assertThat(read(latest(reopened), "e")).hasSize((int) version - 1);
+    }
+  }
+
+  private static byte[] flipped(byte[] bytes, int at, int bit) {
+    byte[] changed = bytes.clone();
+    changed[at] ^= (byte) bit;
+    return changed;
+  }
+
+  @Test
+  void zerosFromARecordToTheEndOfItsBlockLeaveNoHole() throws IOException {
+    int start = grow(5).get(2);
+    fillBlock();
+    grow(5);
+    store.close();
+    byte[] log = Files.readAllBytes(newest(".log"));
+    Arrays.fill(log, start, start + 4096, (byte) 0);
+    assertRefusedAndKept(newest(".log"), log);
+  }
+
+  @Test
+  void aFlippedBitInAnyByteOfAWriteThatAnotherFollowsIsDamage() throws IOException {
+    List<Integer> starts = grow(3);
+    store.close();
+    byte[] log = Files.readAllBytes(newest(".log"));
+    for (int at = starts.get(1); at < starts.get(2); at++) {
+      assertRefusedAndKept(newest(".log"), flipped(log, at, 0x10));
+    }
+  }
+
+  @Test
+  void aRecordOfAnotherTypeDoesNotHangTheStart() throws IOException {
+    List<Integer> starts = grow(3);
+    store.close();
+    byte[] log = Files.readAllBytes(newest(".log"));
+    assertRefusedAndKept(newest(".log"), flipped(log, starts.get(1) + TYPE, 4));
+    Files.write(newest(".log"), flipped(log, starts.get(2) + TYPE, 4));
+    assertOpensAt(3);
+  }
+
+  @Test
+  void aWholeRecordThatIsMissingIsDamage() throws IOException {
+    List<Integer> starts = grow(3);
+    store.close();
+    byte[] log = Files.readAllBytes(newest(".log"));
+    int last = log.length - starts.get(2);
+    System.arraycopy(log, starts.get(2), log, starts.get(1), last);
+    assertRefusedAndKept(newest(".log"), Arrays.copyOf(log, starts.get(1) + last));
+  }
+
+  @Test
+  void aLastWriteThatAPowerCutToreIsDropped() throws IOException {
+    int start = grow(3).getLast();
+    store.close();
+    byte[] log = Files.readAllBytes(newest(".log"));
+    Arrays.fill(log, start + 20, log.length, (byte) 0);
+    Files.write(newest(".log"), log);
+    assertOpensAt(3);
+    assertOpensAt(3);
+  }
+
+  /** The power went during the last write's sync, which had saved later pages and not earlier. */
+  @Test
+  void aHoleInWhatWasNotYetSyncedDropsAllThatFollowsIt() throws IOException {
+    grow(2);
+    int synced = logBytes();
+    fillBlock();
+    writeUnsynced(1, 10);
+    grow(1);
+    store.close();
+    byte[] log = Files.readAllBytes(newest(".log"));
+    Arrays.fill(log, synced, 4096, (byte) 0);
+    Files.write(newest(".log"), log);
+    assertOpensAt(3);
+    assertThat(((RocksStore) stores.open(folder)).database().get(scratchKey(1))).isNull();
+  }
+
+  /** Returns where the manifest's records of the flush start. */
+  private int flush() throws IOException {
+    int start = (int) Files.size(newest("MANIFEST"));
+    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
+      store
+          .database()
+          .call(
+              db -> {
+                db.flush(waiting, List.of(db.getDefaultColumnFamily(), store.database().logFamily()));
+                return db;
+              });
+    }
+    return start;
+  }
+
+  @Test
+  void aManifestThatHasLostAFlushIsDamage() throws IOException {
+    grow(3);
+    int start = flush();
+    store.close();
+    byte[] manifest = Files.readAllBytes(newest("MANIFEST"));
+    assertRefusedAndKept(newest("MANIFEST"), flipped(manifest, start + TYPE, 4));
+    assertRefusedAndKept(newest("MANIFEST"), Arrays.copyOf(manifest, start));
+    Files.write(newest("MANIFEST"), manifest);
+    assertOpensAt(4);
+  }
+
+  @Test
+  void aManifestWhoseEndAPowerCutToreOpens() throws IOException {
+    grow(3);
+    store.close();
+    byte[] torn = {1, 2, 3, 4, 9, 0, 1, 2, 0, 0, 0, 0, 0, 0, 0, 0};
+    Files.write(newest("MANIFEST"), torn, StandardOpenOption.APPEND);
+    assertOpensAt(4);
+  }
+
+  @Test
+  void aCheckpointWhoseManifestWouldHangTheReaderIsRefused() throws IOException {
+    Store other = stores.open(folder.resolveSibling("b"));
+    try (Checkpoint checkpoint = store.checkpoint();
+        Installation installation = other.install()) {
+      for (Path file : checkpoint.files()) {
+        byte[] bytes = Files.readAllBytes(file);
+        String name = file.getFileName().toString();
+        if (name.startsWith("MANIFEST")) {
+          bytes[7 + Byte.toUnsignedInt(bytes[4]) + TYPE] ^= 4;
+        }
+        installation.write(name, bytes, 0, bytes.length);
+      }
+      assertThatThrownBy(installation::commit).isInstanceOf(MalformedException.class);
+    }
+  }
+
+  @Test
+  void aRunningStoreWhoseManifestIsDamagedStillFillsItsPartner() throws IOException {
+    grow(3);
+    Path manifest = newest("MANIFEST");
+    byte[] bytes = Files.readAllBytes(manifest);
+    Files.write(manifest, flipped(bytes, bytes.length / 2, 1), StandardOpenOption.WRITE);
+    Store other = stores.open(folder.resolveSibling("b"));
+    Fixtures.replace(other, store);
+    assertThat(read(latest(other), "e")).hasSize(3);
+
+    Files.delete(newest("MANIFEST"));
+    Fixtures.replace(other, store);
+    store.close();
+    assertOpensAt(4);
+  }
+
+  @Test
+  void theLogsOfAStoreThatIsInUseAreLeftAlone() throws IOException {
+    Files.write(newest(".log"), new byte[] {1, 2, 3}, StandardOpenOption.APPEND);
+    int length = logBytes();
+    assertThatThrownBy(() -> stores.open(folder)).hasMessageContaining("already in use");
+    assertThat(logBytes()).isEqualTo(length);
+  }
+}
