@@ -18,6 +18,7 @@ record CheckpointFiles(Path scratch, long version, List<Path> files) implements 
   /** No write may run meanwhile. */
   static CheckpointFiles of(StoreState state, Path scratch) throws IOException {
     Path folder = scratch.resolve("checkpoint");
+    state.database().renewManifest();
     long version =
         state
             .database()

@@ -258,6 +258,14 @@ final class RocksStore implements Store {
     }
   }
 
+  void renewManifest() {
+    try {
+      inTurn(() -> state.database().renewManifest());
+    } catch (StoreFailedException _) {
+      // It was closed meanwhile; or it stopped, and the listener has been told.
+    }
+  }
+
   void checkTables() {
     try {
       TableCheck.run(state.database());

@@ -34,7 +34,7 @@ public final class RocksStores implements Stores {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-upkeep").daemon().factory());
 
-  /** Checks each store's tables when it opens, and then once a day. */
+  /** Checks each store's tables when it opens, and then once a day, with a new manifest. */
   private final ScheduledExecutorService checker =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-checker").daemon().factory());
@@ -49,7 +49,10 @@ public final class RocksStores implements Stores {
     repeat(1000, () -> open.forEach(store -> store.mergeTail(System.nanoTime())));
     var _ =
         checker.scheduleWithFixedDelay(
-            () -> open.forEach(RocksStore::checkTables), 1, 1, TimeUnit.DAYS);
+            () -> {
+  open.forEach(RocksStore::renewManifest);
+  open.forEach(RocksStore::checkTables);
+}, 1, 1, TimeUnit.DAYS);
     long sweepMillis = settings.retention().toMillis() / Retention.SWEEPS_PER_RETENTION;
     repeat(
         Math.clamp(sweepMillis, 100, Duration.ofHours(1).toMillis()),

@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks.database;
 
+import java.nio.file.NoSuchFileException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.nio.file.StandardOpenOption;
 import java.nio.channels.FileChannel;
@@ -119,6 +120,32 @@ public final class Database implements AutoCloseable {
         families.forEach(ColumnFamilyHandle::close);
       }
     }
+  }
+
+  /**
+   * Has RocksDB write a new manifest from what it holds in memory. It never reads the old one while
+   * it runs, so damage there would otherwise show only in a checkpoint, or at the next start.
+   */
+  public void renewManifest() {
+    call(
+        db -> {
+          db.setDBOptions(Tuning.manifestLimit(/* isReached= */ true));
+          try (var options = new FlushOptions().setWaitForFlush(true)) {
+            // The manifest is replaced when it next changes, and a flush of nothing is no change.
+            writeUnsynced(batch -> batch.delete(MetadataKeys.space(0)));
+            db.flush(options, families);
+          } finally {
+            db.setDBOptions(Tuning.manifestLimit(/* isReached= */ false));
+          }
+          try {
+            ManifestSeal.renew(folder);
+          } catch (NoSuchFileException _) {
+            // A merge has just replaced it again. A seal counts only for the manifest that it names.
+          } catch (IOException e) {
+            throw health.stop(e);
+          }
+          return db;
+        });
   }
 
   public Compactions compactions() {

@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks.database;
 
+import org.rocksdb.MutableDBOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -31,6 +32,11 @@ import org.rocksdb.WriteOptions;
  */
 public final class Tuning implements AutoCloseable {
   private static final long MIB = 1 << 20;
+
+  private static final long MANIFEST_BYTES = 8 * MIB;
+
+  /** RocksDB's default for how far a large manifest may outgrow its contents. */
+  private static final int MANIFEST_GROWTH_PERCENT = 500;
 
   /** So many runs, each within twice the size of the next, become one. See {@link Compactions}. */
   private static final int RUNS_IN_A_TIER = 12;
@@ -70,7 +76,7 @@ public final class Tuning implements AutoCloseable {
             .setMaxFileOpeningThreads(1)
             .setAllowFAllocate(false)
             .setBytesPerSync(4 * MIB)
-            .setMaxManifestFileSize(8 * MIB)
+            .setMaxManifestFileSize(MANIFEST_BYTES)
             .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL)
             .setKeepLogFileNum(2)
             .setStatsDumpPeriodSec(0)
@@ -123,6 +129,25 @@ public final class Tuning implements AutoCloseable {
     var options = new Properties();
     options.setProperty("track_and_verify_wals", "true"); // It has no setter in Java.
     return Objects.requireNonNull(DBOptions.getDBOptionsFromProps(options));
+  }
+
+  /**
+   * The size at which a running database starts a new manifest. RocksDB lets these two options
+   * change, but its Java builder does not know them yet, so this goes past the builder.
+   */
+  static MutableDBOptions manifestLimit(boolean isReached) {
+    String[] names = {"max_manifest_file_size", "max_manifest_space_amp_pct"};
+    String[] values = {
+      String.valueOf(isReached ? 1 : MANIFEST_BYTES),
+      String.valueOf(isReached ? 0 : MANIFEST_GROWTH_PERCENT)
+    };
+    try {
+      var constructor = MutableDBOptions.class.getDeclaredConstructor(String[].class, String[].class);
+      constructor.setAccessible(true);
+      return constructor.newInstance(names, values);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this release of RocksDB makes its options in another way", e);
+    }
   }
 
   private BlockBasedTableConfig tables(LRUCache blockCache) {
