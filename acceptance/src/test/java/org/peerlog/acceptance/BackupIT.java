@@ -28,6 +28,11 @@ class BackupIT {
       var saved = Launcher.run("backup", "--cluster", cluster.folder(), "--at", "acme", file);
       assertThat(saved.expect(0).out()).startsWith("Saved acme at version 2");
 
+      Path letter = Files.writeString(scratch.resolve("letter.txt"), "Dear auditor");
+      Launcher.run("backup", "--cluster", cluster.folder(), "--at", "acme", letter).expect(1);
+      assertThat(letter).hasContent("Dear auditor");
+      Launcher.run("backup", "--cluster", cluster.folder(), "--at", "acme", "--force", letter).expect(0);
+
       LocalNode replica = cluster.replicaOf("acme");
       assertThat(Launcher.run("restore", file, replica.folder()).expect(1).err())
           .contains("in use");

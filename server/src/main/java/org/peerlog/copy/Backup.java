@@ -1,5 +1,11 @@
 package org.peerlog.copy;
 
+import java.util.NoSuchElementException;
+import java.util.Locale;
+import java.util.Scanner;
+import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -22,13 +28,14 @@ import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
 
 /**
- * A peer's rules, facts and past versions as one zip file: a label, then a checkpoint's files.
+ * A peer's rules, facts and past versions as one zip file: a label, the epochs of its versions, and then a checkpoint's files.
  *
  * <p>A restored copy is just an old disk, so it serves only once it has met its partner, and a
  * restore can never overwrite a write that the partner acknowledged.
  */
 public final class Backup implements AutoCloseable {
   private static final String LABEL = "peerlog-backup.txt";
+  private static final String EPOCHS = "peerlog-epochs.txt";
   private static final String STORE = "store/";
   private static final Pattern LABEL_TEXT =
       Pattern.compile("peer ([a-z][a-z0-9_-]{0,62})\nversion (\\d{1,18})\n");
@@ -50,12 +57,20 @@ public final class Backup implements AutoCloseable {
     return new Label(peer, checkpoint.version());
   }
 
-  /** Closes the stream, but only if all went well: part of a backup must not pass for a whole. */
+  /**
+   * Writes nothing if the copy is damaged. Closes the stream, but only if all went well: part of a
+   * backup must not pass for a whole.
+   */
   public void writeTo(OutputStream out) throws IOException {
+    checkpoint.verify();
     var zip = new ZipOutputStream(out);
     zip.setLevel(Deflater.NO_COMPRESSION); // The store's files are compressed already.
     zip.putNextEntry(new ZipEntry(LABEL));
     zip.write("peer %s\nversion %d\n".formatted(peer, checkpoint.version()).getBytes(UTF_8));
+    zip.putNextEntry(new ZipEntry(EPOCHS));
+    for (Map.Entry<Long, Long> epoch : checkpoint.epochs().entrySet()) {
+      zip.write((epoch.getKey() + " " + epoch.getValue() + "\n").getBytes(UTF_8));
+    }
     for (Path file : checkpoint.files()) {
       zip.putNextEntry(new ZipEntry(STORE + file.getFileName()));
       Files.copy(file, zip);
@@ -86,6 +101,69 @@ public final class Backup implements AutoCloseable {
     } catch (ZipException | EOFException e) {
       throw new MalformedException("it is cut short, or is not a backup");
     }
+  }
+
+  /**
+   * Checks that every byte of a backup is as the node sent it.
+   *
+   * @throws MalformedException if not
+   */
+  public static void verify(Path file) throws IOException {
+    try (var zip =
+        new ZipInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
+      while (zip.getNextEntry() != null) {
+        zip.closeEntry(); // Reads it, and compares its checksum.
+      }
+    } catch (ZipException | EOFException | IllegalArgumentException e) {
+      throw new MalformedException("it is damaged (" + e.getMessage() + ")");
+    }
+  }
+
+  /**
+   * Why something would be lost if a file were replaced by a new backup. Empty if the file is a
+   * backup whose writes are all in the new one, or holds nothing.
+   */
+  public static Optional<String> lossByReplacing(Path file, Path newBackup) throws IOException {
+    if (!Files.exists(file) || Files.size(file) == 0) {
+      return Optional.empty();
+    }
+    Label next = inspect(newBackup);
+    try {
+      Label old = inspect(file);
+      if (!old.peer().equals(next.peer())) {
+        return Optional.of("it is a backup of another peer, " + old.peer());
+      }
+      if (old.version() > next.version()) {
+        return Optional.of(
+            "it has version %d, and the peer is at version %d".formatted(old.version(), next.version()));
+      }
+      // An epoch has one primary, so the same epoch at a version means the same writes up to it.
+      OptionalLong oldEpoch = epochAt(file, old.version());
+      OptionalLong newEpoch = epochAt(newBackup, old.version());
+      return oldEpoch.isEmpty() || newEpoch.isEmpty() || oldEpoch.equals(newEpoch)
+          ? Optional.empty()
+          : Optional.of(
+              "its version %d is of another history than the peer's".formatted(old.version()));
+    } catch (MalformedException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Empty for version 0, and for a backup of a release that listed no epochs. */
+  private static OptionalLong epochAt(Path file, long version) throws IOException {
+    OptionalLong epoch = OptionalLong.empty();
+    try (var zip = new ZipFile(file.toFile())) {
+      ZipEntry entry = zip.getEntry(EPOCHS);
+      if (entry != null) {
+        var numbers = new Scanner(zip.getInputStream(entry), UTF_8).useLocale(Locale.ROOT);
+        while (numbers.hasNext() && numbers.nextLong() <= version) {
+          epoch = OptionalLong.of(numbers.nextLong());
+        }
+      }
+    } catch (ZipException | NoSuchElementException e) {
+      throw new MalformedException("it is damaged (" + e.getMessage() + ")");
+    }
+    return epoch;
   }
 
   /**

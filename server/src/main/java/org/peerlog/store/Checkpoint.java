@@ -1,5 +1,7 @@
 package org.peerlog.store;
 
+import java.util.NavigableMap;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -12,6 +14,16 @@ public interface Checkpoint extends AutoCloseable {
 
   /** All in one folder. Some may be empty. */
   List<Path> files();
+
+  /** The epoch of every version up to this one's, by the first version of each epoch. */
+  NavigableMap<Long, Long> epochs();
+
+  /**
+   * Reads all the files, and checks every checksum.
+   *
+   * @throws IOException if a store would refuse them. The store that they are of then checks itself
+   */
+  void verify() throws IOException;
 
   @Override
   void close();

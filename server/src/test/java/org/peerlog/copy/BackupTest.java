@@ -1,5 +1,8 @@
 package org.peerlog.copy;
 
+import java.nio.file.StandardOpenOption;
+import java.io.ByteArrayOutputStream;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.copy.Rack.RULES;
@@ -82,6 +85,49 @@ class BackupTest {
       assertThatThrownBy(() -> Backup.restore(file, store)).isInstanceOf(MalformedException.class);
       assertThat(store.lastVersion()).isZero();
     }
+  }
+
+  @Test
+  void aCopyWithADamagedTableGivesNoBackup() throws IOException {
+    try (Backup backup = rack.copy(0, ACME).backUp();
+        Stream<Path> files = Files.list(Copies.folderOf(folder.resolve("n0"), "acme").resolve("db"))) {
+      Path table = files.filter(each -> each.toString().endsWith(".sst")).findAny().orElseThrow();
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[10] ^= 1;
+      Files.write(table, bytes, StandardOpenOption.WRITE);
+      var sent = new ByteArrayOutputStream();
+      assertThatThrownBy(() -> backup.writeTo(sent)).hasMessageContaining("is corrupt");
+      assertThat(sent.size()).isZero();
+    }
+  }
+
+  @Test
+  void aBackupMayReplaceOnlyAFileWhoseWritesItHas() throws IOException {
+    Path later = backUp("later.zip");
+    assertThat(Backup.lossByReplacing(file, later)).isEmpty();
+    assertThat(Backup.lossByReplacing(later, later)).isEmpty();
+    assertThat(Backup.lossByReplacing(later, file)).get().asString().contains("has version 3");
+    Path letter = Files.writeString(folder.resolve("letter.txt"), "Dear auditor");
+    assertThat(Backup.lossByReplacing(letter, later)).isPresent();
+
+    rack.stop(0);
+    rack.stop(1);
+    restoreInto(folder.resolve("restored"));
+    rack.start(0, folder.resolve("empty"));
+    rack.start(1, folder.resolve("restored"));
+    rack.awaitPaired();
+    rack.copy(0, ACME).write(add(7, 8)).join();
+    rack.copy(0, ACME).write(add(8, 9)).join();
+    Path overtaking = backUp("overtaking.zip");
+    assertThat(Backup.lossByReplacing(file, overtaking)).isEmpty();
+    assertThat(Backup.lossByReplacing(later, overtaking)).get().asString().contains("another history");
+  }
+
+  private Path backUp(String name) throws IOException {
+    try (Backup backup = rack.copy(0, ACME).backUp()) {
+      backup.writeTo(Files.newOutputStream(folder.resolve(name)));
+    }
+    return folder.resolve(name);
   }
 
   private void restoreInto(Path data) throws IOException {

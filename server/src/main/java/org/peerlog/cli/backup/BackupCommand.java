@@ -1,5 +1,7 @@
 package org.peerlog.cli.backup;
 
+import picocli.CommandLine.Option;
+import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -34,8 +36,13 @@ import picocli.CommandLine.Parameters;
 public final class BackupCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
-      description = "Where to save it. An earlier file is replaced only by a whole backup.")
+      description = "Where to save it. An earlier file is replaced only by a whole, sound backup that has all its writes.")
   Path file = Path.of("");
+
+  @Option(
+      names = "--force",
+      description = "Replace FILE even if it is not an earlier backup of this peer's history.")
+  boolean force;
 
   @Mixin Target target = new Target();
 
@@ -50,6 +57,14 @@ public final class BackupCommand implements Callable<Integer> {
     draft.toFile().deleteOnExit();
     download(peer, draft);
     Backup.Label label = inspect(draft);
+    Optional<String> loss = force ? Optional.empty() : Backup.lossByReplacing(file, draft);
+    if (loss.isPresent()) {
+      throw new Failure(
+          Exit.FAILED,
+          ("nothing was saved, and %s was kept: %s. If the peer has lost writes, restore that file."
+                  + " Otherwise name another file, or give this one up with --force")
+              .formatted(file, loss.get()));
+    }
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     try (FileChannel names = FileChannel.open(folder)) {
       names.force(true);
@@ -76,6 +91,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   private static Backup.Label inspect(Path draft) throws IOException {
     try {
+      Backup.verify(draft);
       return Backup.inspect(draft);
     } catch (MalformedException e) {
       throw new Failure(Exit.FAILED, "what the node sent was not saved: " + e.getMessage());

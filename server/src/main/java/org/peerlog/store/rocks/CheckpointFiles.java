@@ -1,5 +1,9 @@
 package org.peerlog.store.rocks;
 
+import org.peerlog.store.rocks.database.MetadataKeys;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.StoreFailedException;
+import java.util.NavigableMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,12 +16,13 @@ import org.peerlog.store.rocks.database.StoreFolder;
  * RocksDB's checkpoint, which is mostly hard links, and a list of its contents. RocksDB's checksums
  * show a damaged file, but only the list shows every short or missing one.
  */
-record CheckpointFiles(Path scratch, long version, List<Path> files) implements Checkpoint {
+record CheckpointFiles(Path scratch, long version, List<Path> files, NavigableMap<Long, Long> epochs, Database source) implements Checkpoint {
   static final String CONTENTS = "CONTENTS";
+  private static final String FOLDER = "checkpoint";
 
   /** No write may run meanwhile. */
   static CheckpointFiles of(StoreState state, Path scratch) throws IOException {
-    Path folder = scratch.resolve("checkpoint");
+    Path folder = scratch.resolve(FOLDER);
     state.database().renewManifest();
     long version =
         state
@@ -30,7 +35,16 @@ record CheckpointFiles(Path scratch, long version, List<Path> files) implements 
                   return state.progress().lastVersion();
                 });
     Files.writeString(folder.resolve(CONTENTS), describe(folder, version));
-    return new CheckpointFiles(scratch, version, list(folder));
+    return new CheckpointFiles(scratch, version, list(folder), state.database().numbers(MetadataKeys.EPOCH), state.database());
+  }
+
+  @Override
+  public void verify() throws IOException {
+    try {
+      source.verifyCheckpoint(scratch.resolve(FOLDER));
+    } catch (StoreFailedException e) {
+      throw new IOException(e.getMessage(), e);
+    }
   }
 
   /** What the list of contents should say. Empty files are left out, so they need not be sent. */

@@ -109,7 +109,7 @@ public final class Database implements AutoCloseable {
   }
 
   /** Looks into a database that is not open, and changes none of its files. */
-  public static <R> R readClosed(Path folder, Tuning tuning, Call<RocksDB, R> call)
+  static <R> R readClosed(Path folder, Tuning tuning, Call<RocksDB, R> call)
       throws RocksDBException {
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try (RocksDB db =
@@ -146,6 +146,29 @@ public final class Database implements AutoCloseable {
           }
           return db;
         });
+  }
+
+  /**
+   * Checks a checkpoint of this database as a start and a {@link TableCheck} would. Its tables are
+   * links to this database's, so if it is damaged, this database is checked too.
+   *
+   * @throws StoreFailedException if it is unsound
+   */
+  public void verifyCheckpoint(Path checkpoint) throws IOException {
+    var itsHealth = new StoreHealth(checkpoint);
+    try {
+      LogCheck.runOnWhole(checkpoint, itsHealth);
+      readClosed(
+          checkpoint,
+          tuning,
+          copy -> {
+            copy.verifyChecksum();
+            return copy;
+          });
+    } catch (RocksDBException e) {
+      TableCheck.runAtOnce(this);
+      throw itsHealth.stop(e);
+    }
   }
 
   public Compactions compactions() {

@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks.database;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -49,14 +50,27 @@ final class LogCheck {
   /** Stops the store as damaged, or cuts off the torn tails. No process may have it open. */
   static void run(Path folder, Tuning tuning, StoreHealth health)
       throws IOException, RocksDBException {
+    LogCheck check = read(folder, health);
+    check.cutTornTails();
+    check.rehearseRecovery(tuning);
+  }
+
+  /** For a new checkpoint, which no crash can have torn. It changes nothing. */
+  static void runOnWhole(Path folder, StoreHealth health) throws IOException {
+    Set<Path> torn = read(folder, health).soundBytesOfTornFiles.keySet();
+    if (!torn.isEmpty()) {
+      throw health.stopAsDamaged("the end of " + torn + " is damaged", null);
+    }
+  }
+
+  private static LogCheck read(Path folder, StoreHealth health) throws IOException {
     var check = new LogCheck(folder, health);
     check.readManifest();
     List<Path> logs = check.logs();
     for (Path log : logs) {
       check.readLog(log, log.equals(logs.getLast()));
     }
-    check.cutTornTails();
-    check.rehearseRecovery(tuning);
+    return check;
   }
 
   /** Each change to a manifest is synced before the next, so only its end can be torn. */

@@ -24,6 +24,17 @@ public final class TableCheck {
   public static void run(Database database) throws InterruptedException {
     for (Path table : database.call(TableCheck::tablesOf)) {
       long start = System.nanoTime();
+      check(database, table);
+      TimeUnit.NANOSECONDS.sleep(REST_PER_WORK * (System.nanoTime() - start));
+    }
+  }
+
+  /** As {@link #run}, with no rest. */
+  static void runAtOnce(Database database) {
+    database.call(TableCheck::tablesOf).forEach(table -> check(database, table));
+  }
+
+  private static void check(Database database, Path table) {
       try (var options = new Options();
           var reader = new SstFileReader(options)) {
         reader.open(table.toString());
@@ -31,8 +42,6 @@ public final class TableCheck {
       } catch (RocksDBException e) {
         database.call(db -> rethrowIfInUse(db, table, e));
       }
-      TimeUnit.NANOSECONDS.sleep(REST_PER_WORK * (System.nanoTime() - start));
-    }
   }
 
   /** A merge may have deleted the table. Other errors, such as too many open files, may pass. */
