@@ -63,7 +63,7 @@ final class RocksStore implements Store {
     this.health = new StoreHealth(root);
     this.folder = new StoreFolder(root, health);
     try {
-      Path database = folder.recover();
+      Path database = folder.recover(this::create);
       this.metadata = folder.readMetadata();
       this.lostVersion = folder.readLostVersion();
       this.state = open(database);
@@ -72,6 +72,10 @@ final class RocksStore implements Store {
     }
     // Only now is it known that no other process has the folder.
     folder.clearScratch();
+  }
+
+  private void create(Path path) {
+    new Database(path, tuning, health).close();
   }
 
   private StoreState open(Path path) {
@@ -204,7 +208,7 @@ final class RocksStore implements Store {
       preparer.abandon();
       state.close();
       folder.supersede(replacement);
-      state = open(folder.recover());
+      state = open(folder.recover(this::create));
     }
   }
 

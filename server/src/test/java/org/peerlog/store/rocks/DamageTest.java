@@ -1,5 +1,9 @@
 package org.peerlog.store.rocks;
 
+import org.peerlog.store.rocks.database.StoreHealth;
+import org.peerlog.store.rocks.database.StoreFolder;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -205,5 +209,23 @@ class DamageTest {
     Files.move(root.resolve("a/db"), root.resolve("b/next"));
     Files.delete(root.resolve("b/db/CURRENT"));
     assertThat(read(latest(stores.open(root.resolve("b"))), "e")).hasSize(FACTS);
+  }
+
+  @Test
+  void aCrashWhileAStoreIsFirstMadeLeavesNothingThatLooksDamaged() throws IOException {
+    Path folder = root.resolve("new");
+    Consumer<Path> killedBeforeItsFirstLog =
+        draft -> {
+          try {
+            Files.writeString(draft.resolve("CURRENT"), "MANIFEST-000001\n");
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          throw new IllegalStateException("killed");
+        };
+    assertThatThrownBy(
+            () -> new StoreFolder(folder, new StoreHealth(folder)).recover(killedBeforeItsFirstLog))
+        .hasMessage("killed");
+    assertThat(install(stores.open(folder), ".decl e(x: int).")).isEqualTo(1);
   }
 }

@@ -1,5 +1,7 @@
 package org.peerlog.store.rocks.database;
 
+import java.util.function.Consumer;
+import java.nio.file.NoSuchFileException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -49,8 +51,13 @@ public final class StoreFolder {
     this.health = health;
   }
 
-  /** Checks the format, finishes any replacement, and returns the database's folder. */
-  public Path recover() throws IOException {
+  /**
+   * Checks the format, finishes any replacement, and returns the database's folder.
+   *
+   * @param create makes a database in an empty folder, if there is none. It is brought in as a
+   *     replacement is, since one that a crash left half made would look damaged
+   */
+  public Path recover(Consumer<Path> create) throws IOException {
     Path format = root.resolve("FORMAT");
     Path database = root.resolve("db");
     Path next = root.resolve("next");
@@ -65,13 +72,26 @@ public final class StoreFolder {
     if (!found.equals(FORMAT_TEXT)) {
       replace(format, FORMAT_TEXT.getBytes(UTF_8));
     }
+    if (!Files.exists(next) && isMissingOrEmpty(database)) {
+      Path draft = newScratch();
+      create.accept(draft);
+      sync(draft);
+      supersede(draft);
+    }
     if (Files.exists(next)) {
       delete(database);
       Files.move(next, database, StandardCopyOption.ATOMIC_MOVE);
       sync(root);
     }
-    createDurably(database);
     return database;
+  }
+
+  private static boolean isMissingOrEmpty(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.findAny().isEmpty();
+    } catch (NoSuchFileException _) {
+      return true;
+    }
   }
 
   /** Makes a synced folder the state. The old one must be closed, and {@link #recover} follow. */
