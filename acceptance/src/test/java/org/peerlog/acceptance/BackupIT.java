@@ -31,7 +31,8 @@ class BackupIT {
       Path letter = Files.writeString(scratch.resolve("letter.txt"), "Dear auditor");
       Launcher.run("backup", "--cluster", cluster.folder(), "--at", "acme", letter).expect(1);
       assertThat(letter).hasContent("Dear auditor");
-      Launcher.run("backup", "--cluster", cluster.folder(), "--at", "acme", "--force", letter).expect(0);
+      Launcher.run("backup", "--cluster", cluster.folder(), "--at", "acme", "--force", letter)
+          .expect(0);
 
       LocalNode replica = cluster.replicaOf("acme");
       assertThat(Launcher.run("restore", file, replica.folder()).expect(1).err())

@@ -1,11 +1,5 @@
 package org.peerlog.copy;
 
-import java.util.NoSuchElementException;
-import java.util.Locale;
-import java.util.Scanner;
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -14,6 +8,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Scanner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.Deflater;
@@ -28,7 +28,8 @@ import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
 
 /**
- * A peer's rules, facts and past versions as one zip file: a label, the epochs of its versions, and then a checkpoint's files.
+ * A peer's rules, facts and past versions as one zip file: a label, the epochs of its versions, and
+ * then a checkpoint's files.
  *
  * <p>A restored copy is just an old disk, so it serves only once it has met its partner, and a
  * restore can never overwrite a write that the partner acknowledged.
@@ -135,7 +136,8 @@ public final class Backup implements AutoCloseable {
       }
       if (old.version() > next.version()) {
         return Optional.of(
-            "it has version %d, and the peer is at version %d".formatted(old.version(), next.version()));
+            "it has version %d, and the peer is at version %d"
+                .formatted(old.version(), next.version()));
       }
       // An epoch has one primary, so the same epoch at a version means the same writes up to it.
       OptionalLong oldEpoch = epochAt(file, old.version());

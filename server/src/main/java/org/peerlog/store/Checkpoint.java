@@ -1,9 +1,9 @@
 package org.peerlog.store;
 
-import java.util.NavigableMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableMap;
 
 /**
  * A store's whole state at one version, as files that do not change. They hold disk space until

@@ -1,18 +1,18 @@
 package org.peerlog.copy;
 
-import java.nio.file.StandardOpenOption;
-import java.io.ByteArrayOutputStream;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.copy.Rack.RULES;
 import static org.peerlog.copy.Rack.add;
 import static org.peerlog.copy.Rack.facts;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,7 +90,8 @@ class BackupTest {
   @Test
   void aCopyWithADamagedTableGivesNoBackup() throws IOException {
     try (Backup backup = rack.copy(0, ACME).backUp();
-        Stream<Path> files = Files.list(Copies.folderOf(folder.resolve("n0"), "acme").resolve("db"))) {
+        Stream<Path> files =
+            Files.list(Copies.folderOf(folder.resolve("n0"), "acme").resolve("db"))) {
       Path table = files.filter(each -> each.toString().endsWith(".sst")).findAny().orElseThrow();
       byte[] bytes = Files.readAllBytes(table);
       bytes[10] ^= 1;
@@ -120,7 +121,10 @@ class BackupTest {
     rack.copy(0, ACME).write(add(8, 9)).join();
     Path overtaking = backUp("overtaking.zip");
     assertThat(Backup.lossByReplacing(file, overtaking)).isEmpty();
-    assertThat(Backup.lossByReplacing(later, overtaking)).get().asString().contains("another history");
+    assertThat(Backup.lossByReplacing(later, overtaking))
+        .get()
+        .asString()
+        .contains("another history");
   }
 
   private Path backUp(String name) throws IOException {

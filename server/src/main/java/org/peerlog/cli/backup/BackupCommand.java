@@ -1,7 +1,5 @@
 package org.peerlog.cli.backup;
 
-import picocli.CommandLine.Option;
-import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -11,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
@@ -21,6 +20,7 @@ import org.peerlog.copy.Backup;
 import org.peerlog.value.MalformedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -36,7 +36,9 @@ import picocli.CommandLine.Parameters;
 public final class BackupCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "FILE",
-      description = "Where to save it. An earlier file is replaced only by a whole, sound backup that has all its writes.")
+      description =
+          "Where to save it. An earlier file is replaced only by a whole, sound backup that has all"
+              + " its writes.")
   Path file = Path.of("");
 
   @Option(

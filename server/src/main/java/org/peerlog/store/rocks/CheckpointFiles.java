@@ -1,22 +1,24 @@
 package org.peerlog.store.rocks;
 
-import org.peerlog.store.rocks.database.MetadataKeys;
-import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.StoreFailedException;
-import java.util.NavigableMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.stream.Stream;
 import org.peerlog.store.Checkpoint;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.database.StoreFolder;
 
 /**
  * RocksDB's checkpoint, which is mostly hard links, and a list of its contents. RocksDB's checksums
  * show a damaged file, but only the list shows every short or missing one.
  */
-record CheckpointFiles(Path scratch, long version, List<Path> files, NavigableMap<Long, Long> epochs, Database source) implements Checkpoint {
+record CheckpointFiles(
+    Path scratch, long version, List<Path> files, NavigableMap<Long, Long> epochs, Database source)
+    implements Checkpoint {
   static final String CONTENTS = "CONTENTS";
   private static final String FOLDER = "checkpoint";
 
@@ -35,7 +37,12 @@ record CheckpointFiles(Path scratch, long version, List<Path> files, NavigableMa
                   return state.progress().lastVersion();
                 });
     Files.writeString(folder.resolve(CONTENTS), describe(folder, version));
-    return new CheckpointFiles(scratch, version, list(folder), state.database().numbers(MetadataKeys.EPOCH), state.database());
+    return new CheckpointFiles(
+        scratch,
+        version,
+        list(folder),
+        state.database().numbers(MetadataKeys.EPOCH),
+        state.database());
   }
 
   @Override

@@ -1,7 +1,5 @@
 package org.peerlog.store.rocks;
 
-import java.util.Objects;
-import org.peerlog.language.error.InvalidException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -9,8 +7,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Installation;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.rocks.database.Database;

@@ -1,13 +1,13 @@
 package org.peerlog.store.rocks;
 
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Arrays;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.rocks.database.AtomicWrite;
@@ -89,8 +89,8 @@ final class Retention {
   }
 
   /**
-   * Earlier releases saved no clock, and marked versions by the wall clock. So this one goes on from
-   * their last mark, or starts at the wall clock.
+   * Earlier releases saved no clock, and marked versions by the wall clock. So this one goes on
+   * from their last mark, or starts at the wall clock.
    */
   private long lastPassMillis(NavigableMap<Long, Long> marks) {
     if (marks.isEmpty()) {
@@ -146,8 +146,8 @@ final class Retention {
     }
   }
 
-  private byte @Nullable [] sweepSlice(Cursor cursor, AtomicWrite batch, StoredIndex index, long oldest)
-      throws RocksDBException {
+  private byte @Nullable [] sweepSlice(
+      Cursor cursor, AtomicWrite batch, StoredIndex index, long oldest) throws RocksDBException {
     var writer = new FactWriter(database, oldest, 0);
     byte[] space = MetadataKeys.space(index.id());
     for (int bytes = 0; bytes < SLICE_BYTES && cursor.isAt(space); ) {

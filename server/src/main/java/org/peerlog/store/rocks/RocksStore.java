@@ -1,6 +1,5 @@
 package org.peerlog.store.rocks;
 
-import org.peerlog.language.error.InvalidException;
 import static org.peerlog.value.Invariants.check;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Installation;
@@ -289,7 +289,10 @@ final class RocksStore implements Store {
     try {
       StoreState current = state;
       new Retention(current, writing)
-          .pass(current.millisSinceLastPass(nowMillis), settings.retention(), current.servedVersion());
+          .pass(
+              current.millisSinceLastPass(nowMillis),
+              settings.retention(),
+              current.servedVersion());
     } catch (StoreFailedException _) {
       // It was closed or replaced meanwhile; or it stopped, and the listener has been told.
     }

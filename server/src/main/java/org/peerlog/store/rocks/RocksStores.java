@@ -50,9 +50,12 @@ public final class RocksStores implements Stores {
     var _ =
         checker.scheduleWithFixedDelay(
             () -> {
-  open.forEach(RocksStore::renewManifest);
-  open.forEach(RocksStore::checkTables);
-}, 1, 1, TimeUnit.DAYS);
+              open.forEach(RocksStore::renewManifest);
+              open.forEach(RocksStore::checkTables);
+            },
+            1,
+            1,
+            TimeUnit.DAYS);
     long sweepMillis = settings.retention().toMillis() / Retention.SWEEPS_PER_RETENTION;
     repeat(
         Math.clamp(sweepMillis, 100, Duration.ofHours(1).toMillis()),

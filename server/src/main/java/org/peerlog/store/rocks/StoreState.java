@@ -1,14 +1,14 @@
 package org.peerlog.store.rocks;
 
-import org.peerlog.language.error.InvalidException;
-import java.util.OptionalLong;
 import static org.peerlog.value.Invariants.check;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.peerlog.language.Program;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.UnreadableException;

@@ -1,7 +1,7 @@
 package org.peerlog.store.rocks;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.store.rocks.Fixtures.add;
 import static org.peerlog.store.rocks.Fixtures.install;
 import static org.peerlog.store.rocks.Fixtures.latest;

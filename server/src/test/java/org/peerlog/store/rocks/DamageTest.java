@@ -1,9 +1,5 @@
 package org.peerlog.store.rocks;
 
-import org.peerlog.store.rocks.database.StoreHealth;
-import org.peerlog.store.rocks.database.StoreFolder;
-import java.io.UncheckedIOException;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -15,6 +11,7 @@ import static org.peerlog.store.rocks.Fixtures.row;
 import static org.peerlog.store.rocks.Fixtures.write;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -24,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +34,8 @@ import org.peerlog.store.Store;
 import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.UnreadableException;
+import org.peerlog.store.rocks.database.StoreFolder;
+import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.value.MalformedException;
 
 /** Bad disks, bad checkpoints and interruptions give an error or the right facts, never others. */

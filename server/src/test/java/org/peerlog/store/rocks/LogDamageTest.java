@@ -187,7 +187,8 @@ class LogDamageTest {
           .database()
           .call(
               db -> {
-                db.flush(waiting, List.of(db.getDefaultColumnFamily(), store.database().logFamily()));
+                db.flush(
+                    waiting, List.of(db.getDefaultColumnFamily(), store.database().logFamily()));
                 return db;
               });
     }

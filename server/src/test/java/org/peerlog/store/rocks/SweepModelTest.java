@@ -30,7 +30,8 @@ import org.peerlog.value.Value;
  * every index. Even seeds sweep rarely, since frequent sweeps tidy the buckets and so hide faults.
  */
 class SweepModelTest {
-  private static final String RULES = ".decl e(key: text, item: text). .decl f(key: text, item: text).";
+  private static final String RULES =
+      ".decl e(key: text, item: text). .decl f(key: text, item: text).";
   private static final List<String> RELATIONS = List.of("e", "f");
   private static final long RETENTION = Fixtures.RETENTION.toMillis();
 
@@ -103,7 +104,8 @@ class SweepModelTest {
   /** Each of a few keys gains some facts, or loses most of those that it has. */
   private void changeFacts(Store store, Random random) {
     String relation = RELATIONS.get(random.nextInt(4) / 3);
-    Set<List<Value>> facts = new LinkedHashSet<>(versions.getLast().getOrDefault(relation, Set.of()));
+    Set<List<Value>> facts =
+        new LinkedHashSet<>(versions.getLast().getOrDefault(relation, Set.of()));
     List<List<Value>> removed = new ArrayList<>();
     List<List<Value>> added = new ArrayList<>();
     for (int keys = 1 + random.nextInt(8); keys > 0; keys--) {
@@ -123,7 +125,9 @@ class SweepModelTest {
     Fixtures.write(
         store,
         new Write.Facts(
-            Map.of(relation, arrays(removed)), Map.of(relation, arrays(added)), OptionalLong.empty()));
+            Map.of(relation, arrays(removed)),
+            Map.of(relation, arrays(added)),
+            OptionalLong.empty()));
     removed.forEach(facts::remove);
     facts.addAll(added);
     String other = RELATIONS.get(1 - RELATIONS.indexOf(relation));
@@ -133,7 +137,8 @@ class SweepModelTest {
   private void compare(Store store, long version) {
     Snapshot snapshot = Fixtures.at(store, version);
     for (Index index : snapshot.program().indexes()) {
-      Set<List<Value>> expected = versions.get((int) version).getOrDefault(index.relation(), Set.of());
+      Set<List<Value>> expected =
+          versions.get((int) version).getOrDefault(index.relation(), Set.of());
       List<List<Value>> found = Fixtures.read(snapshot, index, Value.NONE);
       assertThat(found.size()).as("%s at version %d", index, version).isEqualTo(expected.size());
       assertThat(expected.equals(new HashSet<>(found))).as("%s at %d", index, version).isTrue();

@@ -105,8 +105,8 @@ public final class AtomicWrite {
   }
 
   /**
-   * @param followsSync whether every earlier write is durable. If this write is ever found in a log,
-   *     that proves that no power cut can have harmed those
+   * @param followsSync whether every earlier write is durable. If this write is ever found in a
+   *     log, that proves that no power cut can have harmed those
    */
   WriteBatch toNative(boolean followsSync) {
     byte[] bytes = out.toArray();

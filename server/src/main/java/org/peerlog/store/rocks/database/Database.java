@@ -1,12 +1,11 @@
 package org.peerlog.store.rocks.database;
 
-import java.nio.file.NoSuchFileException;
-import java.util.concurrent.locks.ReentrantLock;
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.StoreFailedException;
@@ -97,7 +97,8 @@ public final class Database implements AutoCloseable {
   /** Holds RocksDB's own lock meanwhile, since the check may cut a log short. */
   private void checkFiles() throws IOException, RocksDBException {
     try (FileChannel lock =
-        FileChannel.open(folder.resolve("LOCK"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        FileChannel.open(
+            folder.resolve("LOCK"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       if (lock.tryLock() == null) {
         throw new IOException("another process holds its LOCK");
       }
@@ -140,7 +141,8 @@ public final class Database implements AutoCloseable {
           try {
             ManifestSeal.renew(folder);
           } catch (NoSuchFileException _) {
-            // A merge has just replaced it again. A seal counts only for the manifest that it names.
+            // A merge has just replaced it again. A seal counts only for the manifest that it
+            // names.
           } catch (IOException e) {
             throw health.stop(e);
           }

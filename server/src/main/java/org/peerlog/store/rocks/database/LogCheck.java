@@ -1,6 +1,5 @@
 package org.peerlog.store.rocks.database;
 
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.peerlog.store.StoreFailedException;
 import org.rocksdb.RocksDB;
@@ -111,7 +111,8 @@ final class LogCheck {
     try (var reader = new LogReader(log)) {
       for (long expected = 0; reader.next(); ) {
         ByteBuffer head = reader.head();
-        if (head.limit() < (reader.isPredecessor() ? PREDECESSOR_BYTES : AtomicWrite.FIRST_RECORD)) {
+        if (head.limit()
+            < (reader.isPredecessor() ? PREDECESSOR_BYTES : AtomicWrite.FIRST_RECORD)) {
           throw damaged(log, reader);
         }
         if (reader.isPredecessor()) {

@@ -35,13 +35,13 @@ public final class TableCheck {
   }
 
   private static void check(Database database, Path table) {
-      try (var options = new Options();
-          var reader = new SstFileReader(options)) {
-        reader.open(table.toString());
-        reader.verifyChecksum();
-      } catch (RocksDBException e) {
-        database.call(db -> rethrowIfInUse(db, table, e));
-      }
+    try (var options = new Options();
+        var reader = new SstFileReader(options)) {
+      reader.open(table.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException e) {
+      database.call(db -> rethrowIfInUse(db, table, e));
+    }
   }
 
   /** A merge may have deleted the table. Other errors, such as too many open files, may pass. */

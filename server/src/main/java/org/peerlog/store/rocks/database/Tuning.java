@@ -1,6 +1,5 @@
 package org.peerlog.store.rocks.database;
 
-import org.rocksdb.MutableDBOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +19,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableDBOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.StringAppendOperator;
@@ -142,7 +142,8 @@ public final class Tuning implements AutoCloseable {
       String.valueOf(isReached ? 0 : MANIFEST_GROWTH_PERCENT)
     };
     try {
-      var constructor = MutableDBOptions.class.getDeclaredConstructor(String[].class, String[].class);
+      var constructor =
+          MutableDBOptions.class.getDeclaredConstructor(String[].class, String[].class);
       constructor.setAccessible(true);
       return constructor.newInstance(names, values);
     } catch (ReflectiveOperationException e) {
