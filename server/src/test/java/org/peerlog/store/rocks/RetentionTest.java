@@ -47,7 +47,7 @@ class RetentionTest {
   void removedFactsStayRemovedWhenTheirHistoryIsSwept() {
     var rows =
         IntStream.range(0, 10_000)
-            .mapToObj(i -> row("assembly " + i % 100, "line %04d of the whole bill".formatted(i)))
+            .mapToObj(i -> row(i % 100 + " is an assembly", "line %04d of the bill".formatted(i)))
             .toList();
     write(store, add("e", rows.subList(0, 5000)));
     write(store, add("e", rows.subList(5000, 10_000)));

@@ -26,7 +26,7 @@ import org.peerlog.value.Value;
 
 /**
  * Sweeps against a model that keeps a set of facts for every version. Unlike {@link ModelTest}, it
- * has few keys, whose facts are near the size at which a slot spills, and it reads every fact of
+ * has keys whose facts are near the size at which a slot spills, and it reads every fact of
  * every index. Even seeds sweep rarely, since frequent sweeps tidy the buckets and so hide faults.
  */
 class SweepModelTest {
@@ -108,16 +108,17 @@ class SweepModelTest {
         new LinkedHashSet<>(versions.getLast().getOrDefault(relation, Set.of()));
     List<List<Value>> removed = new ArrayList<>();
     List<List<Value>> added = new ArrayList<>();
-    for (int keys = 1 + random.nextInt(8); keys > 0; keys--) {
-      int number = random.nextInt(60);
-      String key = "key " + number + (number % 10 == 0 ? "x".repeat(number * 5) : "");
+    for (int keys = 1 + random.nextInt(16); keys > 0; keys--) {
+      int number = random.nextInt(120);
+      // Keys that differ only in their last digit share a bucket. The others have one each.
+      String key = "key " + number + (number < 10 ? "" : "x".repeat(number % 20 == 0 ? 300 : 1));
       if (random.nextInt(3) == 0) {
         Value leading = Value.of(key);
         facts.stream()
             .filter(fact -> fact.getFirst().equals(leading) && random.nextInt(20) > 0)
             .forEach(removed::add);
       } else {
-        for (int count = random.nextInt(80); count > 0; count--) {
+        for (int count = 20 + random.nextInt(50); count > 0; count--) {
           added.add(Fixtures.fact(key, random.nextInt(400) + " is an item of this key"));
         }
       }
