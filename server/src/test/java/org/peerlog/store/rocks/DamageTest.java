@@ -1,5 +1,7 @@
 package org.peerlog.store.rocks;
 
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -227,5 +229,15 @@ class DamageTest {
             () -> new StoreFolder(folder, new StoreHealth(folder)).recover(killedBeforeItsFirstLog))
         .hasMessage("killed");
     assertThat(install(stores.open(folder), ".decl e(x: int).")).isEqualTo(1);
+  }
+
+  /** The messages are those that RocksDB gives for EIO. */
+  @Test
+  void aSectorThatCannotBeReadIsDamageAndAFailedSyncIsNot() {
+    var status = new Status(Status.Code.IOError, Status.SubCode.None, "");
+    var read = new RocksDBException("While pread offset 0 len 9: 000009.sst: Input/output error", status);
+    var sync = new RocksDBException("While fdatasync: 000004.log: Input/output error", status);
+    assertThat(new StoreHealth(root).stop(read)).isInstanceOf(StoreDamagedException.class);
+    assertThat(new StoreHealth(root).stop(sync)).isNotInstanceOf(StoreDamagedException.class);
   }
 }

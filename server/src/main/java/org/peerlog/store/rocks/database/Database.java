@@ -102,9 +102,6 @@ public final class Database implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw new IOException("another process holds its LOCK");
       }
-      if (ManifestSeal.isBroken(folder)) {
-        throw health.stopAsDamaged("the manifest has changed", null);
-      }
       LogCheck.run(folder, tuning, health);
     }
   }

@@ -65,10 +65,20 @@ final class LogCheck {
 
   private static LogCheck read(Path folder, StoreHealth health) throws IOException {
     var check = new LogCheck(folder, health);
-    check.readManifest();
     List<Path> logs = check.logs();
-    for (Path log : logs) {
-      check.readLog(log, log.equals(logs.getLast()));
+    try {
+      if (ManifestSeal.isBroken(folder)) {
+        throw health.stopAsDamaged("the manifest has changed", null);
+      }
+      check.readManifest();
+      for (Path log : logs) {
+        check.readLog(log, log.equals(logs.getLast()));
+      }
+    } catch (IOException e) {
+      if (StoreHealth.isBadSector(e)) {
+        throw health.stopAsDamaged("a log or the manifest can't be read", e);
+      }
+      throw e;
     }
     return check;
   }

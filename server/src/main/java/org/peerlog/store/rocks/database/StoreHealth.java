@@ -68,12 +68,21 @@ public final class StoreHealth {
     return new StoreFailedException("the store in " + folder + " was closed or replaced", null);
   }
 
-  /** A flipped bit in a table's footer makes it seem to be in a format that is not supported. */
+  /**
+   * A flipped bit in a table's footer makes it seem to be in a format that is not supported. A
+   * sector that can't be read is lost as surely as one that reads wrongly, whereas a write or a sync
+   * that fails says that the disk is no place to rebuild on.
+   */
   static boolean isDamage(RocksDBException error) {
     Status.Code code = error.getStatus() == null ? null : error.getStatus().getCode();
     return code == Status.Code.Corruption
         || code == Status.Code.NotSupported
-        || String.valueOf(error.getMessage()).contains("No such file");
+        || String.valueOf(error.getMessage()).contains("No such file")
+        || (String.valueOf(error.getMessage()).contains("While pread") && isBadSector(error));
+  }
+
+  static boolean isBadSector(Exception failedRead) {
+    return String.valueOf(failedRead.getMessage()).contains("Input/output error");
   }
 
   private static String advice(Exception cause) {
