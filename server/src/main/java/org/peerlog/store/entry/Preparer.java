@@ -1,5 +1,7 @@
 package org.peerlog.store.entry;
 
+import java.util.function.Predicate;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -182,7 +184,7 @@ public final class Preparer {
       Declaration old = relation.declaration();
       Declaration replacement = FactRows.declaration(next, relation.name());
       String conflict = conflict(old, replacement);
-      if (old != null && conflict != null && hasFacts(relation.name(), old, synced)) {
+      if (old != null && conflict != null && hasFact(relation.name(), old, synced, _ -> true)) {
         throw invalid(
             "relation_has_facts",
             replacement == null ? null : replacement.span(),
@@ -190,7 +192,45 @@ public final class Preparer {
             "keep .decl %s, or remove its facts first".formatted(signature(relation.name(), old)));
       }
     }
+    for (Relation relation : next.relations()) {
+      Declaration declaration = relation.declaration();
+      if (declaration != null) {
+        checkDefaults(relation.name(), declaration, FactRows.declaration(program, relation.name()), synced);
+      }
+    }
     return new Change.Rules(next);
+  }
+
+  /** Defaults become part of facts, so they count towards the limit on one. */
+  private void checkDefaults(String name, Declaration next, @Nullable Declaration old, Snapshot synced) {
+    if (old != null && old.columns().equals(next.columns())) {
+      return;
+    }
+    boolean isTooLong = defaultBytes(next, 0) > SizeLimits.ROW_TEXT_BYTES;
+    if (!isTooLong && old != null && conflict(old, next) == null) {
+      int added = defaultBytes(next, old.columns().size());
+      isTooLong =
+          added > 0
+              && hasFact(name, old, synced,
+                  fact -> SizeLimits.textBytes(fact, fact.length) + added > SizeLimits.ROW_TEXT_BYTES);
+    }
+    if (isTooLong) {
+      throw invalid(
+          "too_large",
+          next.span(),
+          "with these defaults, a fact of %s would be too long".formatted(name),
+          SizeLimits.LONG_ROW);
+    }
+  }
+
+  private static int defaultBytes(Declaration declaration, int fromColumn) {
+    Value[] defaults =
+        declaration.columns().stream()
+            .skip(fromColumn)
+            .map(Declaration.Column::byDefault)
+            .filter(Objects::nonNull)
+            .toArray(Value[]::new);
+    return SizeLimits.textBytes(defaults, defaults.length);
   }
 
   /** Why a relation's facts can't outlast a change of its declaration, or null if they can. */
@@ -199,7 +239,7 @@ public final class Preparer {
   }
 
   /** Facts are compared in their latest shape, since a pending entry may have added a column. */
-  private boolean hasFacts(String name, Declaration latest, Snapshot synced) {
+  private boolean hasFact(String name, Declaration latest, Snapshot synced, Predicate<Value[]> test) {
     Declaration stored = FactRows.declaration(synced.program(), name);
     Declaration before = stored;
     // Each fact that a pending entry names, and whether it holds after the last of them.
@@ -221,7 +261,7 @@ public final class Preparer {
         }
       }
     }
-    if (unsynced.containsValue(true)) {
+    if (unsynced.entrySet().stream().anyMatch(fact -> fact.getValue() && test.test(fact.getKey().toArray(Value[]::new)))) {
       return true;
     }
     if (stored == null) {
@@ -231,8 +271,8 @@ public final class Preparer {
     Page page = synced.read(stored.indexes().getFirst(), Value.NONE);
     while (true) {
       for (int row = 0; row < page.rows(); row++) {
-        Value[] fact = Arrays.copyOfRange(page.cells(), row * arity, (row + 1) * arity);
-        if (!unsynced.containsKey(List.of(latest.withDefaults(fact)))) {
+        Value[] fact = latest.withDefaults(Arrays.copyOfRange(page.cells(), row * arity, (row + 1) * arity));
+        if (test.test(fact) && !unsynced.containsKey(List.of(fact))) {
           return true;
         }
       }

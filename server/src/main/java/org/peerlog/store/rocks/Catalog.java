@@ -104,22 +104,29 @@ final class Catalog {
     int arity = source.arity();
     List<Declaration.Column> added = shape.columns().subList(arity, target.arity());
     long seed = 0;
+    int count = 0;
     for (byte[] from = prefix; from != null; ) {
-      cells.clear();
-      int count = 0;
-      while (from != null && cells.size() < BUILD_BYTES) {
-        Scan scan = Scan.of(database, source, prefix, from, version, version);
-        List<Value> page = Arrays.asList(scan.cells(source));
-        for (int row = 0; row < scan.events().size(); row++) {
-          page.subList(row * arity, (row + 1) * arity).forEach(cells::putValue);
-          added.forEach(column -> cells.putValue(requireNonNull(column.byDefault())));
+      Scan scan = Scan.of(database, source, prefix, from, version, version);
+      List<Value> page = Arrays.asList(scan.cells(source));
+      for (int row = 0; row < scan.events().size(); row++) {
+        // For each row, since defaults can make a page thousands of times larger.
+        if (cells.size() >= BUILD_BYTES) {
+          save(target, FactRows.of(target.relation(), true, count, cells), version, seed++);
+          cells.clear();
+          count = 0;
         }
-        count += scan.events().size();
-        from = scan.resume();
+        page.subList(row * arity, (row + 1) * arity).forEach(cells::putValue);
+        added.forEach(column -> cells.putValue(requireNonNull(column.byDefault())));
+        count++;
       }
-      var writer = new FactWriter(database, 0, seed++);
-      writer.add(target, FactRows.of(target.relation(), true, count, cells), version);
-      database.writeUnsynced(writer::writeTo);
+      from = scan.resume();
     }
+    save(target, FactRows.of(target.relation(), true, count, cells), version, seed);
+  }
+
+  private void save(StoredIndex index, FactRows rows, long version, long seed) {
+    var writer = new FactWriter(database, 0, seed);
+    writer.add(index, rows, version);
+    database.writeUnsynced(writer::writeTo);
   }
 }

@@ -54,6 +54,32 @@ class ColumnDefaultsTest {
   }
 
   @Test
+  void aDefaultMayNotMakeAFactTooLongWhetherItIsSavedOrOnlyPrepared() {
+    String columns = "a: text, b: text, c: text, d: text";
+    var wider = new Write.Rules(".decl g(" + columns + ", state: text = \"not yet checked\").");
+    String text = "x".repeat(8190);
+    Value[] longFact = row(text, text, text, text);
+    install(store, ".decl g(" + columns + ").");
+    write(store, add("g", row("a", "b", "c", "d")));
+    var prepared = store.prepare(add("g", longFact), 1);
+    assertThatThrownBy(() -> store.prepare(wider, 1)).hasMessageContaining("too long");
+    store.append(List.of(prepared));
+    assertThatThrownBy(() -> store.prepare(wider, 1)).hasMessageContaining("too long");
+
+    store.append(List.of(store.prepare(remove("g", longFact), 1), store.prepare(wider, 1)));
+    assertThat(read(latest(store), "g")).hasSize(1);
+  }
+
+  @Test
+  void defaultsThatAreTooLongTogetherAreRefused() {
+    var rules = new StringBuilder(".decl f(x: text");
+    for (int column = 0; column < 5; column++) {
+      rules.append(", c%d: text = \"%s\"".formatted(column, "d".repeat(8000)));
+    }
+    assertThatThrownBy(() -> install(store, rules + ").")).hasMessageContaining("too long");
+  }
+
+  @Test
   void oldFactsGainTheDefaultInEveryIndexAndEarlierVersionsStayAsTheyWere() {
     install(store, NARROW);
     write(store, add("f", IntStream.range(0, FACTS).mapToObj(i -> row("p" + i, i)).toList()));
