@@ -1,12 +1,12 @@
 package org.peerlog.replication;
 
-import static org.peerlog.value.Invariants.check;
 
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Store;
+import org.peerlog.value.MalformedException;
 
 /**
  * The sending side of a catch-up: the entries that the partner lacks if the log still has them, or
@@ -44,7 +44,11 @@ final class CatchUpSender implements AutoCloseable {
 
   private ReplicationMessage nextEntries() {
     List<Entry> entries = store.readLog(nextVersion, limits.frameBytes());
-    check(!entries.isEmpty(), "the log lost version %d during a catch-up", nextVersion);
+    if (entries.isEmpty()) {
+      // The store has dropped a damaged log. This ends the reconciliation, and the next sends a
+      // checkpoint.
+      throw new MalformedException("the log lost version " + nextVersion + " during a catch-up");
+    }
     nextVersion += entries.size();
     finished = nextVersion > store.lastVersion();
     return new ReplicationMessage.Entries(entries);

@@ -92,10 +92,11 @@ class BackupTest {
     try (Backup backup = rack.copy(0, ACME).backUp();
         Stream<Path> files =
             Files.list(Copies.folderOf(folder.resolve("n0"), "acme").resolve("db"))) {
-      Path table = files.filter(each -> each.toString().endsWith(".sst")).findAny().orElseThrow();
-      byte[] bytes = Files.readAllBytes(table);
-      bytes[10] ^= 1;
-      Files.write(table, bytes, StandardOpenOption.WRITE);
+      for (Path table : files.filter(each -> each.toString().endsWith(".sst")).toList()) {
+        byte[] bytes = Files.readAllBytes(table);
+        bytes[10] ^= 1;
+        Files.write(table, bytes, StandardOpenOption.WRITE);
+      }
       var sent = new ByteArrayOutputStream();
       assertThatThrownBy(() -> backup.writeTo(sent)).hasMessageContaining("is corrupt");
       assertThat(sent.size()).isZero();

@@ -1,7 +1,5 @@
 package org.peerlog.store.entry;
 
-import java.util.function.Predicate;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -11,6 +9,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
@@ -195,14 +195,16 @@ public final class Preparer {
     for (Relation relation : next.relations()) {
       Declaration declaration = relation.declaration();
       if (declaration != null) {
-        checkDefaults(relation.name(), declaration, FactRows.declaration(program, relation.name()), synced);
+        checkDefaults(
+            relation.name(), declaration, FactRows.declaration(program, relation.name()), synced);
       }
     }
     return new Change.Rules(next);
   }
 
   /** Defaults become part of facts, so they count towards the limit on one. */
-  private void checkDefaults(String name, Declaration next, @Nullable Declaration old, Snapshot synced) {
+  private void checkDefaults(
+      String name, Declaration next, @Nullable Declaration old, Snapshot synced) {
     if (old != null && old.columns().equals(next.columns())) {
       return;
     }
@@ -211,8 +213,12 @@ public final class Preparer {
       int added = defaultBytes(next, old.columns().size());
       isTooLong =
           added > 0
-              && hasFact(name, old, synced,
-                  fact -> SizeLimits.textBytes(fact, fact.length) + added > SizeLimits.ROW_TEXT_BYTES);
+              && hasFact(
+                  name,
+                  old,
+                  synced,
+                  fact ->
+                      SizeLimits.textBytes(fact, fact.length) + added > SizeLimits.ROW_TEXT_BYTES);
     }
     if (isTooLong) {
       throw invalid(
@@ -239,7 +245,8 @@ public final class Preparer {
   }
 
   /** Facts are compared in their latest shape, since a pending entry may have added a column. */
-  private boolean hasFact(String name, Declaration latest, Snapshot synced, Predicate<Value[]> test) {
+  private boolean hasFact(
+      String name, Declaration latest, Snapshot synced, Predicate<Value[]> test) {
     Declaration stored = FactRows.declaration(synced.program(), name);
     Declaration before = stored;
     // Each fact that a pending entry names, and whether it holds after the last of them.
@@ -261,7 +268,8 @@ public final class Preparer {
         }
       }
     }
-    if (unsynced.entrySet().stream().anyMatch(fact -> fact.getValue() && test.test(fact.getKey().toArray(Value[]::new)))) {
+    if (unsynced.entrySet().stream()
+        .anyMatch(fact -> fact.getValue() && test.test(fact.getKey().toArray(Value[]::new)))) {
       return true;
     }
     if (stored == null) {
@@ -271,7 +279,8 @@ public final class Preparer {
     Page page = synced.read(stored.indexes().getFirst(), Value.NONE);
     while (true) {
       for (int row = 0; row < page.rows(); row++) {
-        Value[] fact = latest.withDefaults(Arrays.copyOfRange(page.cells(), row * arity, (row + 1) * arity));
+        Value[] fact =
+            latest.withDefaults(Arrays.copyOfRange(page.cells(), row * arity, (row + 1) * arity));
         if (test.test(fact) && !unsynced.containsKey(List.of(fact))) {
           return true;
         }

@@ -11,19 +11,16 @@ import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.SizeLimits;
-import org.rocksdb.RocksIterator;
 
 /** The recent entries, for a partner that is behind; and the epoch of every version there was. */
 final class Log {
   private final Database database;
-  private final int familyId;
 
   /** By the version of each one's first entry. */
   private final ConcurrentNavigableMap<Long, Long> epochs = new ConcurrentSkipListMap<>();
 
   Log(Database database) {
     this.database = database;
-    this.familyId = database.logFamily().getID();
     epochs.putAll(database.numbers(MetadataKeys.EPOCH));
   }
 
@@ -34,7 +31,7 @@ final class Log {
 
   /** If the batch is not written the store stops, so the epochs need no undoing. */
   void append(AtomicWrite batch, Entry entry) {
-    batch.putIn(familyId, keyOf(entry), entry.payload());
+    batch.putIn(database.logFamily().getID(), keyOf(entry), entry.payload());
     if (entry.epoch() != epochAt(entry.version())) {
       batch.put(MetadataKeys.EPOCH.at(entry.version()), Database.number(entry.epoch()));
       epochs.put(entry.version(), entry.epoch());
@@ -57,27 +54,27 @@ final class Log {
   void trim(AtomicWrite batch, long fromVersion, long untilVersion) {
     if (fromVersion < untilVersion) {
       batch.deleteRangeIn(
-          familyId, MetadataKeys.ENTRY.at(fromVersion), MetadataKeys.ENTRY.at(untilVersion));
+          database.logFamily().getID(),
+          MetadataKeys.ENTRY.at(fromVersion),
+          MetadataKeys.ENTRY.at(untilVersion));
     }
   }
 
   List<Entry> read(long fromVersion, long lastVersion, int maxBytes) {
-    return database.call(
-        db -> {
+    return database.iterateLog(
+        iterator -> {
           List<Entry> entries = new ArrayList<>();
-          try (RocksIterator iterator = db.newIterator(database.logFamily())) {
-            iterator.seek(MetadataKeys.ENTRY.at(fromVersion));
-            long bytes = 0;
-            for (long version = fromVersion;
-                version <= lastVersion
-                    && bytes <= maxBytes
-                    && entries.size() < SizeLimits.LIST_ITEMS
-                    && Database.isAt(iterator, MetadataKeys.ENTRY.at(version));
-                version++, iterator.next()) {
-              entries.add(
-                  new Entry(version, epochAt(version), iterator.value(), macIn(iterator.key())));
-              bytes += entries.getLast().payload().length;
-            }
+          iterator.seek(MetadataKeys.ENTRY.at(fromVersion));
+          long bytes = 0;
+          for (long version = fromVersion;
+              version <= lastVersion
+                  && bytes <= maxBytes
+                  && entries.size() < SizeLimits.LIST_ITEMS
+                  && Database.isAt(iterator, MetadataKeys.ENTRY.at(version));
+              version++, iterator.next()) {
+            entries.add(
+                new Entry(version, epochAt(version), iterator.value(), macIn(iterator.key())));
+            bytes += entries.getLast().payload().length;
           }
           return entries;
         });

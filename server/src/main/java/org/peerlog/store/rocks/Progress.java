@@ -57,6 +57,10 @@ record Progress(
             last, oldestVersion, Math.max(firstLogged, newerHalf), lastVersion + 1, bytes, mac);
   }
 
+  Progress withEmptyLog() {
+    return new Progress(lastVersion, oldestVersion, lastVersion + 1, lastVersion + 1, 0, lastMac);
+  }
+
   Progress retaining(long version) {
     return new Progress(lastVersion, version, firstLogged, newerHalf, newerHalfBytes, lastMac);
   }

@@ -21,6 +21,7 @@ import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Preparer;
 import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.LogDamagedException;
 import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.TableCheck;
@@ -157,7 +158,12 @@ final class RocksStore implements Store {
   @Override
   public List<Entry> readLog(long fromVersion, int maxBytes) {
     StoreState current = state;
-    return current.log().read(fromVersion, current.progress().lastVersion(), maxBytes);
+    try {
+      return current.log().read(fromVersion, current.progress().lastVersion(), maxBytes);
+    } catch (LogDamagedException e) {
+      inTurn(() -> current.dropLog(e));
+      return List.of();
+    }
   }
 
   @Override
@@ -188,7 +194,15 @@ final class RocksStore implements Store {
   @Override
   public Checkpoint checkpoint() {
     var made = new Checkpoint[1];
-    inTurn(() -> made[0] = CheckpointFiles.of(state, folder.newScratch()));
+    inTurn(
+        () -> {
+          try {
+            TableCheck.runOnLog(state.database());
+          } catch (LogDamagedException e) {
+            state.dropLog(e);
+          }
+          made[0] = CheckpointFiles.of(state, folder.newScratch());
+        });
     return made[0];
   }
 
@@ -272,7 +286,12 @@ final class RocksStore implements Store {
 
   void checkTables() {
     try {
-      TableCheck.run(state.database());
+      StoreState current = state;
+      try {
+        TableCheck.run(current.database());
+      } catch (LogDamagedException e) {
+        inTurn(() -> current.dropLog(e));
+      }
     } catch (StoreFailedException _) {
       // It was closed or replaced meanwhile; or it stopped, and the listener has been told.
     } catch (InterruptedException _) {

@@ -16,6 +16,7 @@ import org.peerlog.store.entry.Change;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.LogDamagedException;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.FactWriter;
 import org.peerlog.store.rocks.facts.StoredIndex;
@@ -23,6 +24,8 @@ import org.peerlog.store.rocks.read.ChangeFeed;
 import org.peerlog.store.rocks.read.HashIndexes;
 import org.peerlog.store.rocks.read.ReadResources;
 import org.peerlog.store.rocks.read.ScanCache;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What one database holds: a log, and what it adds up to. Installing a checkpoint replaces a
@@ -32,6 +35,8 @@ import org.peerlog.store.rocks.read.ScanCache;
  * write, and its version is shown only once the entry is durable and the change feed has it.
  */
 final class StoreState {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreState.class);
+
   /** About what the log spends on an entry, besides its payload. */
   private static final int ENTRY_OVERHEAD = 24;
 
@@ -73,6 +78,9 @@ final class StoreState {
       files = openHashIndexes(node, hashIndexFolder, oldestReplayable);
     } catch (InvalidException _) {
       // A file is older than the replacement of rules that this release refuses.
+      files = openHashIndexes(node, hashIndexFolder, progress.lastVersion());
+    } catch (LogDamagedException e) {
+      dropLog(e);
       files = openHashIndexes(node, hashIndexFolder, progress.lastVersion());
     }
     this.hashIndexes = files;
@@ -253,6 +261,16 @@ final class StoreState {
     long elapsed = Math.max(0, nowMillis - lastPassMillis.orElse(nowMillis));
     lastPassMillis = OptionalLong.of(nowMillis);
     return elapsed;
+  }
+
+  /** The facts are whole without the log. A partner that is behind will get a checkpoint. */
+  void dropLog(LogDamagedException damage) {
+    LOG.warn(
+        "a replication log is corrupt, and is dropped; no fact is lost: {}", damage.getMessage());
+    Progress next = progress.withEmptyLog();
+    database.write(batch -> batch.put(MetadataKeys.PROGRESS.prefix(), next.encode()));
+    progress = next;
+    database.emptyLog();
   }
 
   /** Gives up the versions before one. Only after this may their events be dropped. */

@@ -1,7 +1,5 @@
 package org.peerlog.store.rocks;
 
-import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -14,6 +12,7 @@ import static org.peerlog.store.rocks.Fixtures.write;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -39,6 +38,8 @@ import org.peerlog.store.UnreadableException;
 import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.value.MalformedException;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /** Bad disks, bad checkpoints and interruptions give an error or the right facts, never others. */
 class DamageTest {
@@ -235,9 +236,42 @@ class DamageTest {
   @Test
   void aSectorThatCannotBeReadIsDamageAndAFailedSyncIsNot() {
     var status = new Status(Status.Code.IOError, Status.SubCode.None, "");
-    var read = new RocksDBException("While pread offset 0 len 9: 000009.sst: Input/output error", status);
+    var read =
+        new RocksDBException("While pread offset 0 len 9: 000009.sst: Input/output error", status);
     var sync = new RocksDBException("While fdatasync: 000004.log: Input/output error", status);
     assertThat(new StoreHealth(root).stop(read)).isInstanceOf(StoreDamagedException.class);
     assertThat(new StoreHealth(root).stop(sync)).isNotInstanceOf(StoreDamagedException.class);
+  }
+
+  @Test
+  void aDamagedTableOfTheLogCostsOnlyTheLog() throws IOException {
+    damageTablesOfTheLog();
+    assertThat(source.readLog(2, 1 << 20)).isEmpty();
+    assertThat(source.firstLoggedVersion()).isEqualTo(3);
+    write(source, add("e", row("later")));
+    assertThat(source.readLog(3, 1 << 20)).hasSize(1);
+
+    damageTablesOfTheLog();
+    Store partner = other();
+    Fixtures.replace(partner, source);
+    assertThat(read(latest(partner), "e")).hasSize(FACTS + 1);
+
+    write(source, add("e", row("last")));
+    source.close();
+    Store reopened = stores.open(root.resolve("a"));
+    assertThat(read(latest(reopened), "e")).hasSize(FACTS + 2);
+    assertThat(reopened.readLog(4, 1 << 20)).hasSize(1);
+  }
+
+  private void damageTablesOfTheLog() throws IOException {
+    source.checkpoint().close();
+    for (var table : ((RocksStore) source).database().call(db -> db.getLiveFilesMetaData())) {
+      if (new String(table.columnFamilyName(), StandardCharsets.UTF_8).equals("log")) {
+        Path file = Path.of(table.path(), table.fileName());
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[10] ^= 1;
+        Files.write(file, bytes, StandardOpenOption.WRITE);
+      }
+    }
   }
 }

@@ -26,8 +26,8 @@ import org.peerlog.value.Value;
 
 /**
  * Sweeps against a model that keeps a set of facts for every version. Unlike {@link ModelTest}, it
- * has keys whose facts are near the size at which a slot spills, and it reads every fact of
- * every index. Even seeds sweep rarely, since frequent sweeps tidy the buckets and so hide faults.
+ * has keys whose facts are near the size at which a slot spills, and it reads every fact of every
+ * index. Even seeds sweep rarely, since frequent sweeps tidy the buckets and so hide faults.
  */
 class SweepModelTest {
   private static final String RULES =

@@ -13,12 +13,15 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.StoreFailedException;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -56,7 +59,11 @@ public final class Database implements AutoCloseable {
   private final Tuning tuning;
   private final StoreHealth health;
   private final RocksDB db;
-  private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  private final List<ColumnFamilyHandle> families = new CopyOnWriteArrayList<>();
+
+  /** Closed only with the database, since a reader may still be using one. */
+  private final List<ColumnFamilyHandle> droppedFamilies = new CopyOnWriteArrayList<>();
+
   private final Set<Integer> spacesWithLongKeys = ConcurrentHashMap.newKeySet();
   private final Compactions compactions;
   private final StampedLock inUse = new StampedLock();
@@ -107,11 +114,11 @@ public final class Database implements AutoCloseable {
   }
 
   /** Looks into a database that is not open, and changes none of its files. */
-  static <R> R readClosed(Path folder, Tuning tuning, Call<RocksDB, R> call)
+  static <R> R readClosed(
+      Path folder, DBOptions options, List<ColumnFamilyDescriptor> wanted, Call<RocksDB, R> call)
       throws RocksDBException {
     List<ColumnFamilyHandle> families = new ArrayList<>();
-    try (RocksDB db =
-        RocksDB.openReadOnly(tuning.database(), folder.toString(), tuning.families(), families)) {
+    try (RocksDB db = RocksDB.openReadOnly(options, folder.toString(), wanted, families)) {
       try {
         return call.on(db);
       } finally {
@@ -159,13 +166,14 @@ public final class Database implements AutoCloseable {
       LogCheck.runOnWhole(checkpoint, itsHealth);
       readClosed(
           checkpoint,
-          tuning,
+          tuning.database(),
+          tuning.families(),
           copy -> {
             copy.verifyChecksum();
             return copy;
           });
     } catch (RocksDBException e) {
-      TableCheck.runAtOnce(this);
+      TableCheck.runOnFacts(this);
       throw itsHealth.stop(e);
     }
   }
@@ -204,9 +212,43 @@ public final class Database implements AutoCloseable {
     return families.getLast();
   }
 
+  /**
+   * Reads the log's column family.
+   *
+   * @throws LogDamagedException where {@link #call} would stop the store as damaged
+   */
+  public <R> R iterateLog(Call<RocksIterator, R> call) {
+    return call(
+        db -> {
+          try (RocksIterator iterator = db.newIterator(logFamily())) {
+            return call.on(iterator);
+          } catch (RocksDBException e) {
+            if (StoreHealth.isDamage(e)) {
+              throw new LogDamagedException(e);
+            }
+            throw e;
+          }
+        });
+  }
+
+  /**
+   * Replaces the log's column family by an empty one, unread. No entry may be written meanwhile.
+   */
+  public void emptyLog() {
+    call(
+        db -> {
+          synchronized (families) {
+            db.dropColumnFamily(logFamily());
+            ColumnFamilyHandle empty = db.createColumnFamily(tuning.families().getLast());
+            droppedFamilies.add(families.set(families.size() - 1, empty));
+          }
+          return db;
+        });
+  }
+
   /** The column family of short keys, and that of long ones. */
   List<ColumnFamilyHandle> factFamilies() {
-    return families.subList(0, 2);
+    return List.of(families.get(0), families.get(1));
   }
 
   private ColumnFamilyHandle longFamily() {
@@ -387,7 +429,9 @@ public final class Database implements AutoCloseable {
       return call(
           db -> {
             try {
-              db.flush(options, families);
+              synchronized (families) { // RocksDB refuses to flush a family that has been dropped.
+                db.flush(options, families);
+              }
               compactions.flushed(bytes);
               return bytes;
             } catch (RocksDBException e) {
@@ -412,6 +456,7 @@ public final class Database implements AutoCloseable {
     try {
       if (db.isOwningHandle()) {
         families.forEach(ColumnFamilyHandle::close);
+        droppedFamilies.forEach(ColumnFamilyHandle::close);
         db.close();
         compactions.close();
         OPEN_FOLDERS.remove(folder);

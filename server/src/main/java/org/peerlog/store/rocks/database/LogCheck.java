@@ -186,7 +186,13 @@ final class LogCheck {
     if (syncedSequence == 0) {
       return;
     }
-    long recovered = Database.readClosed(folder, tuning, RocksDB::getLatestSequenceNumber);
+    // Without the log's family, which a crash may have caught in the midst of being replaced.
+    long recovered =
+        Database.readClosed(
+            folder,
+            tuning.database(),
+            tuning.families().subList(0, 2),
+            RocksDB::getLatestSequenceNumber);
     if (recovered < syncedSequence) {
       throw health.stopAsDamaged(
           "its files reach record %d, and it had synced %d".formatted(recovered, syncedSequence),

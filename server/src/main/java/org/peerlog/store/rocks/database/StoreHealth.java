@@ -70,8 +70,8 @@ public final class StoreHealth {
 
   /**
    * A flipped bit in a table's footer makes it seem to be in a format that is not supported. A
-   * sector that can't be read is lost as surely as one that reads wrongly, whereas a write or a sync
-   * that fails says that the disk is no place to rebuild on.
+   * sector that can't be read is lost as surely as one that reads wrongly, whereas a write or a
+   * sync that fails says that the disk is no place to rebuild on.
    */
   static boolean isDamage(RocksDBException error) {
     Status.Code code = error.getStatus() == null ? null : error.getStatus().getCode();

@@ -1,10 +1,11 @@
 package org.peerlog.store.rocks.database;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
@@ -20,42 +21,63 @@ public final class TableCheck {
 
   private TableCheck() {}
 
-  /** Stops the store if a table is damaged or missing. */
+  /**
+   * Stops the store if a table of facts is damaged or missing.
+   *
+   * @throws LogDamagedException if those are sound, and one of the log is not
+   */
   public static void run(Database database) throws InterruptedException {
-    for (Path table : database.call(TableCheck::tablesOf)) {
+    for (Path table : tablesOf(database, /* ofLog= */ false)) {
       long start = System.nanoTime();
-      check(database, table);
+      stopIfDamaged(database, table);
       TimeUnit.NANOSECONDS.sleep(REST_PER_WORK * (System.nanoTime() - start));
+    }
+    runOnLog(database);
+  }
+
+  /** The first part of {@link #run}, with no rest. */
+  static void runOnFacts(Database database) {
+    tablesOf(database, /* ofLog= */ false).forEach(table -> stopIfDamaged(database, table));
+  }
+
+  /** The second part of {@link #run}, which is short, since the log has a budget. */
+  public static void runOnLog(Database database) {
+    for (Path table : tablesOf(database, /* ofLog= */ true)) {
+      if (damageOf(database, table, /* ofLog= */ true) instanceof RocksDBException damage) {
+        throw new LogDamagedException(damage);
+      }
     }
   }
 
-  /** As {@link #run}, with no rest. */
-  static void runAtOnce(Database database) {
-    database.call(TableCheck::tablesOf).forEach(table -> check(database, table));
-  }
-
-  private static void check(Database database, Path table) {
-    try (var options = new Options();
-        var reader = new SstFileReader(options)) {
-      reader.open(table.toString());
-      reader.verifyChecksum();
-    } catch (RocksDBException e) {
-      database.call(db -> rethrowIfInUse(db, table, e));
+  private static void stopIfDamaged(Database database, Path table) {
+    if (damageOf(database, table, /* ofLog= */ false) instanceof RocksDBException damage) {
+      database.call(
+          _ -> {
+            throw damage;
+          });
     }
   }
 
   /** A merge may have deleted the table. Other errors, such as too many open files, may pass. */
-  private static RocksDB rethrowIfInUse(RocksDB db, Path table, RocksDBException error)
-      throws RocksDBException {
-    if (StoreHealth.isDamage(error) && tablesOf(db).contains(table)) {
-      throw error;
+  private static @Nullable RocksDBException damageOf(Database database, Path table, boolean ofLog) {
+    try (var options = new Options();
+        var reader = new SstFileReader(options)) {
+      reader.open(table.toString());
+      reader.verifyChecksum();
+      return null;
+    } catch (RocksDBException e) {
+      return StoreHealth.isDamage(e) && tablesOf(database, ofLog).contains(table) ? e : null;
     }
-    return db;
   }
 
-  private static List<Path> tablesOf(RocksDB db) {
-    return db.getLiveFilesMetaData().stream()
-        .map(file -> Path.of(file.path(), file.fileName()))
-        .toList();
+  private static List<Path> tablesOf(Database database, boolean ofLog) {
+    return database.call(
+        db -> {
+          byte[] log = database.logFamily().getName();
+          return db.getLiveFilesMetaData().stream()
+              .filter(file -> Arrays.equals(file.columnFamilyName(), log) == ofLog)
+              .map(file -> Path.of(file.path(), file.fileName()))
+              .toList();
+        });
   }
 }
