@@ -59,7 +59,8 @@ final class Retention {
     Progress progress = state.progress();
     boolean isUnmarked =
         servedVersion > progress.oldestVersion() && !marks.containsKey(servedVersion);
-    if (marks.isEmpty() && !isUnmarked) {
+    // A copy that has not met its partner can't know which version the partner still serves.
+    if (servedVersion == 0 || (marks.isEmpty() && !isUnmarked)) {
       return;
     }
     long nowMillis = lastPassMillis(marks) + elapsedMillis;

@@ -276,9 +276,15 @@ final class RocksStore implements Store {
     }
   }
 
-  void renewManifest() {
+  /** Writes nothing unless it must, since that would stop an idle copy whose disk is full. */
+  void mendManifest() {
     try {
-      inTurn(() -> state.database().renewManifest());
+      inTurn(
+          () -> {
+            if (!state.database().hasSoundManifest()) {
+              state.database().renewManifest();
+            }
+          });
     } catch (StoreFailedException _) {
       // It was closed meanwhile; or it stopped, and the listener has been told.
     }
@@ -321,6 +327,7 @@ final class RocksStore implements Store {
   public void close() {
     writing.lock();
     try {
+      mendManifest(); // The last chance, since the next start will read it.
       state.close();
     } finally {
       writing.unlock();

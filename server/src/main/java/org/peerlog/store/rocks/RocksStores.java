@@ -34,7 +34,7 @@ public final class RocksStores implements Stores {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-upkeep").daemon().factory());
 
-  /** Checks each store's tables when it opens, and then once a day, with a new manifest. */
+  /** Checks each store's tables when it opens, and then those and its manifest once a day. */
   private final ScheduledExecutorService checker =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-checker").daemon().factory());
@@ -50,7 +50,7 @@ public final class RocksStores implements Stores {
     var _ =
         checker.scheduleWithFixedDelay(
             () -> {
-              open.forEach(RocksStore::renewManifest);
+              open.forEach(RocksStore::mendManifest);
               open.forEach(RocksStore::checkTables);
             },
             1,

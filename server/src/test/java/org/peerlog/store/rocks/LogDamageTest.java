@@ -250,6 +250,15 @@ class LogDamageTest {
   }
 
   @Test
+  void aManifestThatIsDamagedWhileTheStoreRunsIsWrittenAgainBeforeItStops() throws IOException {
+    grow(3);
+    Path manifest = newest("MANIFEST");
+    Files.write(manifest, flipped(Files.readAllBytes(manifest), 20, 1), StandardOpenOption.WRITE);
+    store.close();
+    assertOpensAt(4);
+  }
+
+  @Test
   void theLogsOfAStoreThatIsInUseAreLeftAlone() throws IOException {
     Files.write(newest(".log"), new byte[] {1, 2, 3}, StandardOpenOption.APPEND);
     int length = logBytes();

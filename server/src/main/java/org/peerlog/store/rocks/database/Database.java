@@ -178,6 +178,10 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  public boolean hasSoundManifest() {
+    return LogCheck.hasSoundManifest(folder);
+  }
+
   public Compactions compactions() {
     return compactions;
   }

@@ -63,6 +63,19 @@ final class LogCheck {
     }
   }
 
+  /** For a database that is running. A change that is half written makes it seem unsound. */
+  static boolean hasSoundManifest(Path folder) {
+    var check = new LogCheck(folder, new StoreHealth(folder));
+    try {
+      check.readManifest();
+      return check.soundBytesOfTornFiles.isEmpty()
+          && Files.exists(folder.resolve("CURRENT"))
+          && !ManifestSeal.isBroken(folder);
+    } catch (IOException | StoreFailedException _) {
+      return false;
+    }
+  }
+
   private static LogCheck read(Path folder, StoreHealth health) throws IOException {
     var check = new LogCheck(folder, health);
     List<Path> logs = check.logs();
