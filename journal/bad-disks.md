@@ -69,7 +69,7 @@ Queries read mostly from hash index files, so a damaged table could have stayed 
 
 ## What is left
 
-- Damage in the middle of a log looks like a torn end, so the copy goes back in time and does not stop. That is safe while the other disk is sound. If both logs lose writes of the
+- Damage in the middle of a log is [now found](bugs/B2-zeroed-page-left-a-hole.md). Damage to its last write looks like a torn end, so the copy goes back in time and does not stop. That is safe while the other disk is sound. If both logs lose writes of the
   current epoch, nothing shows it.
 - A disk that acknowledges a sync and then loses it is an old disk. Two of those at once lose data.
 - A primary that knows that it is damaged believes its replica's log, as an empty one does.

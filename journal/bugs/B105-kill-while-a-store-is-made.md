@@ -1,19 +1,23 @@
 # B105: one kill while a store is first made leaves it "corrupt"
 
-Status: open
+Status: mended
 
 ## How it showed
 
-A new peer then stopped in `conflict`, and a killed `restore` could not be run again. Nothing was lost. This breaks P38 of [the promises](../../docs/promise-list.md).
+After a kill between `CURRENT` and the first write-ahead log, a new peer stopped in `conflict`, and a killed `restore` could not be run again.
 
 ## Cause
 
-`Database` makes the store in place, and RocksDB refuses one that has `CURRENT` but no log.
+The database was made in place, and RocksDB refuses one that has no log.
 
 ## Fix
 
-None has been made. The next thing to try: make it in `scratch/`, and bring it in as a checkpoint is.
+A new database is made in `scratch/`, and comes in through `next` by one rename, as a checkpoint does.
 
 ## Test
 
-`acceptance/cases/run.py B105` runs `versions/kill_while_a_store_is_made.py`, which CI expects to fail.
+`DamageTest.aCrashWhileAStoreIsFirstMadeLeavesNothingThatLooksDamaged` fails when the database is made in place. The case `versions/kill_while_a_store_is_made.py` passes.
+
+## Cost
+
+One more opening for each new store.

@@ -1,0 +1,25 @@
+# B3: a flipped bit in the middle of a log silently deletes the later writes
+
+Status: mended
+
+## How it showed
+
+After one bit flipped at the primary, beside an empty replica, both served 20 of 200 facts. Nothing was logged, and the 179 sound later records were deleted.
+
+## Cause
+
+RocksDB's point-in-time recovery takes the first bad checksum for the end of the log.
+
+## Fix
+
+As for [B2](B2-zeroed-page-left-a-hole.md). The store is set aside with its log unchanged, and beside an empty partner both copies stop in `conflict`.
+
+## Test
+
+`LogDamageTest.aFlippedBitInAnyByteOfAWriteThatAnotherFollowsIsDamage` opened the store without the fix. `aLastWriteThatAPowerCutToreIsDropped` holds the other side. The case `storage/damaged_log_beside_empty_disk.py` passes.
+
+`CrashTest.aHoleBetweenTwoLogsGivesTheStateBeforeIt` required this bug's behaviour for a log that has lost its end while a later log has synced writes. It is now `aHoleBetweenTwoLogsIsDamage`, and requires a refusal with both logs kept.
+
+## Cost
+
+A copy with such damage is rebuilt whole, where it used to fetch only the later writes.

@@ -1,0 +1,28 @@
+# B9: a copy with a damaged manifest has every fact, but can't rebuild its partner
+
+Status: mended
+
+## How it showed
+
+A bit flipped in the running primary's manifest, and later the replica's disk was replaced. Every checkpoint was refused, and the runbook's remedy lost all 60,000 facts. With the bit in a table of the replication log, the only copy was set aside whole.
+
+## Cause
+
+RocksDB never reads its manifest while it runs, but copies it into each checkpoint. And any damage gave up the whole store, even in a table that holds no facts.
+
+## Fix
+
+RocksDB writes a new manifest from memory before each checkpoint. The manifest is also checked once a day and at a clean stop, and written again if it is unsound. RocksDB's Java builder lacks the two options that this needs, so `Tuning.manifestLimit` sets them by reflection, and the tests below would show a release that breaks that.
+
+Damage in a table of the log, whether a catch-up, a checkpoint or the daily check finds it, now drops only the log. The partner then gets a checkpoint.
+
+If a start or one of RocksDB's own merges meets the damage first, the store is still set aside, and is rebuilt from its partner. Only if the partner's disk is lost too does that need an operator.
+
+## Test
+
+Without the fix, `LogDamageTest.aRunningStoreWhoseManifestIsDamagedStillFillsItsPartner` had its checkpoint refused, and `aManifestThatIsDamagedWhileTheStoreRunsIsWrittenAgainBeforeItStops` and `DamageTest.aDamagedTableOfTheLogCostsOnlyTheLog` found the store corrupt.
+The case `storage/unchecked_manifest.py` passes. So does the new `storage/damaged_log_table_of_the_only_copy.py`, which left both copies in `conflict` at 534a749.
+
+## Cost
+
+A checkpoint takes a small flush, a few more syncs and a read of the log's tables, and writes wait for those.
