@@ -23,6 +23,9 @@ If a start or one of RocksDB's own merges meets the damage first, the store is s
 Without the fix, `LogDamageTest.aRunningStoreWhoseManifestIsDamagedStillFillsItsPartner` had its checkpoint refused, and `aManifestThatIsDamagedWhileTheStoreRunsIsWrittenAgainBeforeItStops` and `DamageTest.aDamagedTableOfTheLogCostsOnlyTheLog` found the store corrupt.
 The case `storage/unchecked_manifest.py` passes. So does the new `storage/damaged_log_table_of_the_only_copy.py`, which left both copies in `conflict` at 534a749.
 
+`BadDiskIT.aCopyWithADamagedTableIsRebuiltWithNoOperator` failed once after this change, because it asked for the status as soon as the log said "is corrupt". In six starts of six, that line came 0.2 to 0.3 s before the node listened.
+The test now also waits for a complete answer from that copy. Its limits and assertions are unchanged.
+
 ## Cost
 
 A checkpoint takes a small flush, a few more syncs and a read of the log's tables, and writes wait for those.

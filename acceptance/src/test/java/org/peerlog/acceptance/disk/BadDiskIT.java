@@ -124,9 +124,10 @@ class BadDiskIT {
 
     await(
         () -> {
-          ledger.check(copy(0));
+          // The node may log the damage before it listens, so its status is asked only after this.
+          boolean answers = ledger.check(copy(0));
           assertThat(ledger.check(copy(1))).isTrue();
-          return node.log().contains("is corrupt") && copy(0).status().isServing();
+          return answers && node.log().contains("is corrupt") && copy(0).status().isServing();
         });
     assertThat(ledger.check(copy(0))).isTrue();
     assertThat(node.data().resolve("peers").resolve(PEER).resolve("damaged")).isNotEmptyDirectory();
@@ -135,7 +136,7 @@ class BadDiskIT {
     recover(ledger);
   }
 
-  /** Damage to a log can't be told from a write that power loss tore. The partner makes it good. */
+  /** Whether the store is set aside or only loses its end, the partner makes it good. */
   @Test
   @Tag("long")
   void damagedLogsLookLikeAnOldDisk() throws Exception {
