@@ -1,19 +1,25 @@
 # B54: defaults escape the limit on a fact
 
-Status: open
+Status: mended
 
 ## How it showed
 
-Rules that added 40 columns with long defaults to 2,000 facts ended the node with OutOfMemoryError. A default of 15 bytes took one fact over 32 KiB, and it could then be neither read nor removed. This breaks P54, P66, P67 of [the promises](../../docs/promise-list.md).
+Rules that added 40 columns with long defaults ran the node out of memory. A short default took a stored fact over 32 KiB, after which it could be neither read nor removed.
 
 ## Cause
 
-`Preparer` does not check defaults against the limit, and `Catalog` widens a whole page at once.
+Nothing compared defaults with the limit, and an index was built from a whole page of widened facts at once.
 
 ## Fix
 
-None has been made. The next thing to try: refuse a declaration whose defaults would take a fact over the limit.
+`Preparer` refuses, with `too_large`, a new or changed declaration whose defaults pass the limit together, or would take any saved or prepared fact over it. Stored rules are parsed as before. `Catalog` saves widened facts as soon as it has 2 MiB of them.
+
+A fact that 534a749 has already made too long stays so.
 
 ## Test
 
-`acceptance/cases/run.py B54` runs `storage/default_kills_the_node.py` and `storage/default_makes_facts_too_long.py`, which CI expects to fail.
+Two tests of `ColumnDefaultsTest` had their rules accepted without the fix: `aDefaultMayNotMakeAFactTooLongWhetherItIsSavedOrOnlyPrepared` and `defaultsThatAreTooLongTogetherAreRefused`. Both cases pass.
+
+## Cost
+
+Adding a text column with a default reads the relation once more, and that peer's writes wait meanwhile.

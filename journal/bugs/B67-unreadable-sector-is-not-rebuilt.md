@@ -1,19 +1,23 @@
 # B67: an unreadable sector stops a copy, which is never rebuilt
 
-Status: open
+Status: mended
 
 ## How it showed
 
-With EIO on one sector of one table, the first query stopped the copy, and a restart led to the same. This breaks P39 of [the promises](../../docs/promise-list.md).
+With EIO on one sector of a table, the first query that met it stopped the copy, and so it did after each restart.
 
 ## Cause
 
-`TableCheck` ignores the error, and `StoreHealth` does not count it as damage.
+Only bad checksums and missing files counted as damage.
 
 ## Fix
 
-None has been made. The next thing to try: count a failed read of a table as damage, with a limit on rebuilds.
+EIO on reading a table, or on reading a log or the manifest at a start, is damage too. A failed write or sync still stops the copy.
 
 ## Test
 
-`acceptance/cases/run.py B67` runs `storage/unreadable_sector_is_not_rebuilt.py`, which CI expects to fail.
+`DamageTest.aSectorThatCannotBeReadIsDamageAndAFailedSyncIsNot` fails without the fix. It uses RocksDB's message, and the case `storage/unreadable_sector_is_not_rebuilt.py`, which passes, gives a real EIO. EIO in a log or a manifest was not tried.
+
+## Cost
+
+A passing EIO now costs a rebuild. If it strikes both disks at once, while both can still be written, both stores are set aside, and an operator must put them back as the runbook says.
