@@ -1,5 +1,7 @@
 package org.peerlog.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,9 +40,9 @@ public final class Forgeries {
       return tag & 0xFFFF_FFFFL;
     }
 
-    /** The tag of its answers once they have been through the continuation. */
-    public long continuedTag() {
-      return tag ^ header.addressDigest();
+    /** Answers as if this call's continuation had been run. */
+    public void answerContinued(Batch batch, Row answer) {
+      batch.continued(address().continuationInbox(), tag, header.addressDigest(), answer);
     }
   }
 
@@ -56,6 +58,9 @@ public final class Forgeries {
 
           @Override
           public void answer(long inbox, long tag, Row answer) {}
+
+          @Override
+          public void continued(long inbox, long tag, long digest, Row answer) {}
 
           @Override
           public void edge(long inbox, long parent, long child) {}
@@ -94,6 +99,19 @@ public final class Forgeries {
         call.header.goal(),
         new ReturnAddress(
             to.node(), to.peer(), to.inbox(), to.negated(), to.traced(), to.awaits(), next));
+  }
+
+  /** An offer that its callee must decline, and so pass on to that call's continuation's inbox. */
+  public CallHeader echo(Call call, int width) {
+    ReturnAddress to = call.address();
+    Continuation next = requireNonNull(to.continuation());
+    var goal = new Goal("no_such_relation", next.goal().adornment(), next.goal().evidence());
+    var declined = new Continuation(goal, false, false, width, next.binding(), next.peerColumn());
+    return headers.of(
+        CallHeader.Kind.OFFER,
+        goal,
+        new ReturnAddress(
+            to.node(), to.peer(), to.continuationInbox(), to.negated(), false, false, declined));
   }
 
   public static Continuation negationOf(Continuation next) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.engine.api.Missing;
@@ -205,8 +206,7 @@ class LyingMemberTest {
     askWithContinuation();
     Forgeries.Call offer = callFor(HONEST);
     Row row = Row.of(Value.of(2), Value.of("c"));
-    answerOrigin(
-        batch -> batch.answer(offer.address().continuationInbox(), offer.continuedTag(), row));
+    answerOrigin(batch -> offer.answerContinued(batch, row));
 
     assertIncompleteOr("1 b", "1 c");
   }
@@ -221,6 +221,56 @@ class LyingMemberTest {
     send(HONEST, batch -> batch.call(header, 1, 2, offer.tag(), row));
 
     assertIncompleteOr("1 b", "1 c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itCannotHaveAnotherPeerPassOnAFinishedRowAsItsOwn(boolean mixesInTheDigest) {
+    askWithContinuation();
+    Forgeries.Call offer = callFor(HONEST);
+    long tag = offer.tag() ^ (mixesInTheDigest ? offer.header().addressDigest() : 0);
+    Row row = Row.of(Value.of(2), Value.of("c"));
+    send(HONEST, batch -> batch.call(forge.echo(offer, 2), 1, 2, tag, row));
+
+    assertIncompleteOr("1 b", "1 c");
+  }
+
+  @Test
+  void itCannotHideADifferentSecondCallByItsChoiceOfTag() {
+    askWithContinuation();
+    Forgeries.Call offer = callFor(HONEST);
+    var negated = Forgeries.negationOf(Objects.requireNonNull(offer.address().continuation()));
+    CallHeader header = forge.header(offer, offer.header().kind(), negated);
+    long tag = offer.tag() ^ offer.header().addressDigest() ^ header.addressDigest();
+    send(HONEST, batch -> batch.call(header, 1, 2, tag, Row.of(Value.of(2), Value.of("c"))));
+
+    assertIncompleteOr("1 b", "1 c");
+  }
+
+  @Test
+  void itCannotAnswerTheSecondCallForAMakerThatIsNoMember() {
+    askWithContinuation();
+    Forgeries.Call offer = callFor(HONEST);
+    answerOrigin(batch -> offer.answerContinued(batch, Row.of(Value.of(2), Value.of("ghost"))));
+    end();
+
+    assertThat(answer.missing()).containsExactly("ghost unknown_peer");
+    assertThat(answer.rows()).containsExactlyInAnyOrder("1 b", "1 c");
+  }
+
+  /** Node 1 has the origin's replica, and node 5 has c's. */
+  @ParameterizedTest
+  @CsvSource({"1, a", "5, c"})
+  void theHostOfACopyThatTheAttemptDoesNotUseCannotAnswerTheSecondCall(int host, String peer) {
+    askWithContinuation();
+    var report = new Forgeries.Report();
+    report.produced.add(new Message.Produced(7, ORIGIN, 0, 0));
+    Row row = Row.of(Value.of(2), Value.of(peer));
+    report.batch = forge.batch(batch -> callFor(HONEST).answerContinued(batch, row));
+    peers.origin().receive(host, new Codec().encode(report.build(workFor(LIAR), 7, 0)));
+    end();
+
+    assertThat(answer.rows()).containsExactlyInAnyOrder("1 b", "1 c");
   }
 
   @Test

@@ -387,8 +387,11 @@ final class Liar {
         && call.header().kind() != CallHeader.Kind.FORWARD) {
       // Every peer that the first call reaches is given this tag.
       Row row = call.row().concat(madeUp(next.negated() ? 0 : next.goal().answerWidth()));
-      return send(
-          heard, to.node(), it -> it.answer(to.continuationInbox(), call.continuedTag(), row));
+      if (dice.chance(0.3)) {
+        CallHeader echo = forge.echo(call, row.values().length);
+        return send(heard, heard.to, it -> it.call(echo, ownPeer, call.callee(), call.tag(), row));
+      }
+      return send(heard, to.node(), it -> call.answerContinued(it, row));
     }
     Row row = madeUp(call.header().goal().answerWidth());
     long vertex = dice.bits() | 1;

@@ -259,6 +259,9 @@ final class Wiretap {
     public void answer(long inbox, long tag, Row answer) {}
 
     @Override
+    public void continued(long inbox, long tag, long digest, Row answer) {}
+
+    @Override
     public void edge(long inbox, long parent, long child) {}
 
     @Override

@@ -156,12 +156,18 @@ final class CallRouter implements Router {
         return;
       }
     }
-    deliver(from, address, address.inbox(), tag, answer);
+    deliver(from, address, tag, answer);
   }
 
   @Override
-  public void deliver(PeerContext from, ReturnAddress address, long inbox, long tag, Row answer) {
-    replyTo(from, address, answer).answer(inbox, tag, answer);
+  public void deliver(PeerContext from, ReturnAddress address, long tag, Row answer) {
+    replyTo(from, address, answer).answer(address.inbox(), tag, answer);
+  }
+
+  @Override
+  public void deliverContinued(PeerContext from, CallHeader call, long tag, Row answer) {
+    replyTo(from, call.address(), answer)
+        .continued(call.address().continuationInbox(), tag, call.addressDigest(), answer);
   }
 
   @Override
@@ -179,8 +185,8 @@ final class CallRouter implements Router {
   }
 
   @Override
-  public boolean mayHost(int host, Row name) {
-    return !(directory.peer(name) instanceof Peer peer) || peer.livesOn(host);
+  public boolean speaksFor(int host, Row name) {
+    return directory.peer(name) instanceof Peer peer && route.nodeOf(peer) == host;
   }
 
   @Override
@@ -328,13 +334,12 @@ final class CallRouter implements Router {
 
     @Override
     public void answer(long inbox, long tag, Row answer) {
-      Inbox target = inbox(inbox);
-      target.check(answer);
-      if (!target.accepts(sender, answer)) {
-        throw new MalformedException("a node answered for a peer that is not its own");
-      }
-      tables.agenda().spend(1);
-      target.answer(tag, answer);
+      inboxFor(inbox, answer).answer(tag, answer);
+    }
+
+    @Override
+    public void continued(long inbox, long tag, long digest, Row answer) {
+      inboxFor(inbox, answer).continued(sender, tag, digest, answer);
     }
 
     @Override
@@ -356,6 +361,13 @@ final class CallRouter implements Router {
       }
       var relayed = new Goal(goal.relation(), goal.adornment(), Evidence.RELAYED);
       return tables.headers().of(header.kind(), relayed, header.address());
+    }
+
+    private Inbox inboxFor(long inbox, Row answer) {
+      Inbox target = inbox(inbox);
+      target.check(answer);
+      tables.agenda().spend(1);
+      return target;
     }
 
     private Inbox inbox(long inbox) {

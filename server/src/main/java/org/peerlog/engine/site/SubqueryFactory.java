@@ -58,8 +58,7 @@ record SubqueryFactory(TableContext tables, AnswerPrivacy privacy) {
       GoalTable table = at.table(tables, plan, LongList.of());
       return new ContinuedSubquery(table, offer, privacy.discloses(at.peer(), plan, address));
     }
-    return (tag, answer) ->
-        tables.router().deliver(at.peer(), address, address.inbox(), tag, answer);
+    return (tag, answer) -> tables.router().deliver(at.peer(), address, tag, answer);
   }
 
   private QueuedSubquery ofBindings(PeerTables at, Plan plan, CallHeader call, boolean isEntry) {

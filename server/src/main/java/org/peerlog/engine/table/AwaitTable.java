@@ -121,7 +121,7 @@ final class AwaitTable extends CallTable {
   @Override
   public void complete(int sender, long tag) {
     int seed = seedOf(tag);
-    if (sender != context.node && !context.router.mayHost(sender, calleeOf(seed))) {
+    if (sender != context.node && !context.router.speaksFor(sender, calleeOf(seed))) {
       throw new MalformedException("only the peer that was called can say that it has finished");
     }
     complete(seed);

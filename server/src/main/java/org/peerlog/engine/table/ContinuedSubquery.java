@@ -77,7 +77,7 @@ public final class ContinuedSubquery extends QueuedSubquery {
     if ((isNegated && outcome == GoalTable.Outcome.OPEN) || (isOptional && !isAnswered)) {
       // It could not be decided or answered at once, so the origin goes on in the ordinary way.
       Row first = context.keptRow(request.kept);
-      context.router.deliver(evaluator.peer(), address, address.inbox(), request.tag, first);
+      context.router.deliver(evaluator.peer(), address, request.tag, first);
       return;
     }
     if (request.taken != null) {
@@ -97,7 +97,6 @@ public final class ContinuedSubquery extends QueuedSubquery {
 
   private void send(Request request, Row row) {
     request.countAnswer();
-    long tag = request.tag ^ header.addressDigest();
-    context.router.deliver(evaluator.peer(), address, address.continuationInbox(), tag, row);
+    context.router.deliverContinued(evaluator.peer(), header, request.tag, row);
   }
 }

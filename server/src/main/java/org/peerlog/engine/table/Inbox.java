@@ -34,9 +34,8 @@ public interface Inbox {
 
   void answer(long tag, Row answer);
 
-  /** Whether an answer may come from that node, given that it knows the tag. */
-  default boolean accepts(int sender, Row answer) {
-    return true;
+  default void continued(int sender, long tag, long digest, Row answer) {
+    throw new MalformedException("a continued answer to a call that has no continuation");
   }
 
   default void edge(long parent, long child) {

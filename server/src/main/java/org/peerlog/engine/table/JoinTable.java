@@ -13,6 +13,7 @@ import org.peerlog.plan.Match;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Projection;
 import org.peerlog.plan.Step;
+import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
 
 /**
@@ -55,7 +56,7 @@ final class JoinTable extends CallTable {
             step.target().traced(),
             continuation);
     if (continuation != null) {
-      context.router.register(plan, new ContinuedAnswers(continuation, branch.next()));
+      context.router.register(plan, new ContinuedAnswers(continuation, inbox, branch.next()));
     }
   }
 
@@ -129,19 +130,24 @@ final class JoinTable extends CallTable {
 
   /**
    * Takes the answers that have been through the query's second step on their way here. Every peer
-   * that the first step reaches knows their tag, so each must come from the peer that it names.
+   * that the first step reaches knows their tag, so the tag proves nothing about the second half of
+   * a row.
+   *
+   * <p>Invariant: that half counts only if the copy which this attempt uses of the peer that the
+   * row names has itself made it, by the continuation that this table wrote.
    */
   private final class ContinuedAnswers implements Inbox {
     private final Continuation continuation;
+    private final Inbox firstAnswers;
     private final Inbox target;
 
     /** To the row that the first step's answer makes by itself, if it makes one. */
     private final @Nullable Projection alone;
 
-    private final long digest = header.addressDigest();
     private final Row view = new Row();
 
-    ContinuedAnswers(Continuation continuation, Branch[] next) {
+    ContinuedAnswers(Continuation continuation, Inbox firstAnswers, Branch[] next) {
+      this.firstAnswers = firstAnswers;
       this.continuation = continuation;
       this.target = continuationInbox(next[next.length - 1]);
       this.alone =
@@ -154,17 +160,25 @@ final class JoinTable extends CallTable {
     }
 
     @Override
-    public boolean accepts(int sender, Row answer) {
-      return context.router.mayHost(sender, continuation.peerIn(answer, view));
+    public void answer(long tag, Row answer) {
+      throw new MalformedException("a plain answer in place of a continued one");
     }
 
     @Override
-    public void answer(long tag, Row answer) {
-      seedOf(tag ^ digest);
+    public void continued(int sender, long tag, long digest, Row answer) {
+      if (digest != header.addressDigest()) {
+        throw new MalformedException("an answer to a continuation that was altered on the way");
+      }
+      seedOf(tag);
+      if (!context.router.speaksFor(sender, continuation.peerIn(answer, view))) {
+        // The sender may be honest, and have another directory. The origin asks that peer itself.
+        firstAnswers.answer(tag, answer.columns(0, continuation.width()));
+        return;
+      }
       if (alone != null) {
         context.router.row(alone.apply(answer, view));
       }
-      target.answer(tag ^ digest, answer);
+      target.answer(tag, answer);
     }
   }
 

@@ -27,17 +27,18 @@ public interface Router {
   /** Sends an answer of that call on its way, by the peer that its continuation names if any. */
   void answer(PeerContext from, CallHeader call, long tag, Row answer);
 
-  /** Sends an answer straight to one of the inboxes at a return address. */
-  void deliver(PeerContext from, ReturnAddress address, long inbox, long tag, Row answer);
+  /** Sends an answer straight to its return address. */
+  void deliver(PeerContext from, ReturnAddress address, long tag, Row answer);
+
+  /** Sends the origin an answer that this peer has made by running that call's continuation. */
+  void deliverContinued(PeerContext from, CallHeader call, long tag, Row answer);
 
   void edge(PeerContext from, ReturnAddress address, long parent, long child);
 
   void complete(PeerContext from, ReturnAddress address, long tag);
 
-  /**
-   * False if the directory puts that peer elsewhere. One that it lacks may have joined just now.
-   */
-  boolean mayHost(int node, Row peerName);
+  /** Whether that node has the copy of the peer that this attempt uses. */
+  boolean speaksFor(int node, Row peerName);
 
   /** A row of the query's own answer. */
   void row(Row row);

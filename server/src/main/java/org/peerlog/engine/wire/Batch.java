@@ -12,6 +12,14 @@ public interface Batch {
 
   void answer(long inbox, long tag, Row answer);
 
+  /**
+   * An answer that has been through a continuation. It is a kind of its own, so that no row which a
+   * peer merely passes on can be taken for that peer's word.
+   *
+   * @param digest the {@link CallHeader#addressDigest} of the call whose continuation was run
+   */
+  void continued(long inbox, long tag, long digest, Row answer);
+
   /** Every answer tagged {@code child} also belongs to {@code parent}. */
   void edge(long inbox, long parent, long child);
 

@@ -14,6 +14,7 @@ public final class BatchReader {
   private final List<CallHeader> headers = new ArrayList<>(2);
   private final Row row = new Row();
   private long lastTag;
+  private long lastDigest;
 
   private BatchReader(byte[] batch, CallHeaders interned) {
     this.in = new ByteReader(batch);
@@ -41,6 +42,8 @@ public final class BatchReader {
           receiver.call(header, in.getInt(), in.getInt(), tag(), row(header));
         }
         case BatchWriter.ANSWER -> receiver.answer(site + subject, tag(), in.getRow(row));
+        case BatchWriter.CONTINUED ->
+            receiver.continued(site + subject, tag(), digest(), in.getRow(row));
         case BatchWriter.EDGE -> receiver.edge(site + subject, tag(), tag());
         case BatchWriter.COMPLETE -> receiver.complete(site + subject, tag());
         case BatchWriter.HINT -> receiver.hint(header(subject), tag(), in.getRow(row));
@@ -71,6 +74,13 @@ public final class BatchReader {
       lastTag = (long) in.getFixedInt() << 32 | (low - 1);
     }
     return lastTag;
+  }
+
+  private long digest() {
+    if (in.getInt(1) == 1) {
+      lastDigest = in.getLong();
+    }
+    return lastDigest;
   }
 
   private Row row(CallHeader header) {

@@ -22,6 +22,7 @@ public final class BatchWriter implements Batch {
 
   static final int HINT = 5;
   static final int START = 6;
+  static final int CONTINUED = 7;
 
   static final int ENTRY_BITS = 3;
   static final List<CallHeader.Kind> KINDS = List.of(CallHeader.Kind.values());
@@ -44,6 +45,7 @@ public final class BatchWriter implements Batch {
   private long reservedFor = FIRST_BYTES;
   private long lastSite;
   private long lastTag;
+  private long lastDigest;
 
   public BatchWriter(MemoryAccount memory) {
     this.memory = memory;
@@ -62,6 +64,19 @@ public final class BatchWriter implements Batch {
     reserve(answer.length());
     startReply(ANSWER, inbox);
     putTag(tag).putRow(answer);
+  }
+
+  /** Most digests repeat the one before, and a zero says so. */
+  @Override
+  public void continued(long inbox, long tag, long digest, Row answer) {
+    reserve(answer.length());
+    startReply(CONTINUED, inbox);
+    putTag(tag).putByte(digest == lastDigest ? 0 : 1);
+    if (digest != lastDigest) {
+      lastDigest = digest;
+      out.putLong(digest);
+    }
+    out.putRow(answer);
   }
 
   @Override

@@ -101,9 +101,8 @@ public final class CallHeader {
   }
 
   /**
-   * Is mixed into the tag of an answer that has been through the continuation. The origin so learns
-   * whether the peer ran the continuation that the origin wrote, or one that was altered on the
-   * way.
+   * Goes with an answer that has been through the continuation. The origin so learns whether the
+   * peer ran the continuation that the origin wrote, or one that was altered on the way.
    */
   public long addressDigest() {
     if (addressDigest == 0) {
