@@ -1,5 +1,7 @@
 # Sharing an origin's work with its other copy
 
+This mechanism has been removed, because it let the replica's host falsify audits: see [B25](bugs/B25-replica-host-falsifies-audit.md). What follows is its history.
+
 **The problem.** An origin is one end of nearly every frame of its audits: it receives each report, and relays each small batch. On 100 one-core machines at 100 audits a second,
 the busiest origin was full while the median machine was 41% busy. Clients ask a peer's primary, so its replica did none of that work.
 

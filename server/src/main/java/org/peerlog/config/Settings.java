@@ -152,15 +152,6 @@ public final class Settings {
               "Memory for remembering, across queries, what subgoals expand to. 0: a fifth of the"
                   + " heap, up to 2 GiB."));
 
-  public static final Setting<Boolean> QUERY_DELEGATE =
-      add(
-          flag(
-              "query.delegate",
-              true,
-              "Whether this node, when busy, may have a peer's other copy coordinate an auditor's"
-                  + " query. That copy's host then sees the query, and is trusted with its"
-                  + " answer."));
-
   public static final Setting<Integer> QUERY_SORT_ABOVE =
       add(
           number(

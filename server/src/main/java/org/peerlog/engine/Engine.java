@@ -50,7 +50,6 @@ public final class Engine {
   private final SiteScheduler scheduler;
   private final Sites sites;
   private final IdleWalks walks;
-  private final DelegatedQueries delegated;
   private final PiggybackBuffer piggybackBuffer;
   private final NodeHealth health = new NodeHealth();
   private final TimerQueue timers = new TimerQueue();
@@ -65,12 +64,8 @@ public final class Engine {
   /** What to do for each memory account that was revoked. Any thread may add to it. */
   private final Queue<Runnable> revocations = new ConcurrentLinkedQueue<>();
 
-  /**
-   * A query that was asked at this node, or passed here by the copy at which it was.
-   *
-   * @param results where the partner's rows wait for their turn, if it is passed on
-   */
-  private record OwnQuery(QueryCoordinator coordinator, TimerQueue.Timer timer, SiteSlot results) {}
+  /** A query that was asked at this node. */
+  private record OwnQuery(QueryCoordinator coordinator, TimerQueue.Timer timer, long deadline) {}
 
   public Engine(SiteContext context, EngineHost host) {
     this.context = context;
@@ -81,27 +76,17 @@ public final class Engine {
     this.sites =
         new Sites(context, host, coordinatorContext, health, timers, scheduler, this::openAccount);
     this.walks = new IdleWalks(context, coordinatorContext);
-    this.delegated = new DelegatedQueries(this, coordinatorContext, timers);
   }
 
   /**
    * @param query fresh and random
    */
   public void ask(long query, Question question, AnswerListener listener) {
-    start(query, question, listener);
-    drainLoopback();
-  }
-
-  QueryCoordinator start(long query, Question question, AnswerListener listener) {
     var coordinator = new QueryCoordinator(coordinatorContext, query, question, listener);
     long deadline = host.nowMillis() + question.timeLeft().toMillis();
-    var results =
-        new SiteSlot(query, Message.DELEGATED, context.node(), question.asker(), deadline);
-    results.openedAt = host.nowMillis();
-    results.memory = coordinator.memory;
-    ownQueries.put(query, new OwnQuery(coordinator, timers.newTimer(() -> wake(query)), results));
+    ownQueries.put(query, new OwnQuery(coordinator, timers.newTimer(() -> wake(query)), deadline));
     advance(query, QueryCoordinator::start);
-    return coordinator;
+    drainLoopback();
   }
 
   public void cancel(long query) {
@@ -130,7 +115,6 @@ public final class Engine {
       health.lost(node);
     }
     sites.lost(node);
-    delegated.lost(node);
     advanceAll(coordinator -> coordinator.lost(node));
   }
 
@@ -223,20 +207,6 @@ public final class Engine {
         }
       }
       case Message.Check check -> sites.check(node, check);
-      case Message.Delegate request -> {
-        if (!ownQueries.containsKey(request.query())) {
-          delegated.receive(node, request);
-        }
-      }
-      case Message.Results results -> {
-        Runnable apply = () -> toCoordinator(node, results, origin -> origin.receive(results));
-        toCoordinator(
-            node,
-            results,
-            _ -> scheduler.defer(ownQueries.get(results.query()).results, node, bytes, apply));
-      }
-      case Message.Finish finish when finish.attempt() == Message.DELEGATED ->
-          delegated.cancel(node, finish.query());
       case Message.Finish finish -> sites.finish(node, finish);
       case Message.Poll poll -> answer(node, poll);
       case Message.Serving serving ->
@@ -263,19 +233,13 @@ public final class Engine {
     }
   }
 
-  /** The two copies of an origin may each be a site for the other's attempt at one query. */
   private boolean isCoordinatedHere(Message message) {
     return ownQueries.get(message.query()) instanceof OwnQuery own
         && own.coordinator.isRunning(message.attempt());
   }
 
   private void toCoordinator(int node, Message message, Consumer<QueryCoordinator> action) {
-    boolean isFromDelegate =
-        message.attempt() == Message.DELEGATED
-            && !(message instanceof Message.Report)
-            && ownQueries.get(message.query()) instanceof OwnQuery own
-            && own.coordinator.isDelegatedTo(node);
-    if (isFromDelegate || isCoordinatedHere(message)) {
+    if (isCoordinatedHere(message)) {
       advance(message.query(), action);
     } else {
       // That attempt is over, and the sender may not have been told.
@@ -286,9 +250,8 @@ public final class Engine {
   /** While reports wait, a round would be part empty and a stall is no fault. A verdict is due. */
   private void wake(long query) {
     if (ownQueries.get(query) instanceof OwnQuery own
-        && host.nowMillis() < own.results.deadline
-        && (!own.results.reports.isEmpty()
-            || sites.hasDeferredReports(own.coordinator.attemptId()))) {
+        && host.nowMillis() < own.deadline
+        && sites.hasDeferredReports(own.coordinator.attemptId())) {
       own.timer.runNoLaterThan(host.nowMillis() + DEFERRED_WAKE_MILLIS);
     } else {
       advance(query, QueryCoordinator::wake);
@@ -296,7 +259,7 @@ public final class Engine {
   }
 
   /** Gives a coordinator one event, and then sets its timer, or forgets it if it is done. */
-  void advance(long query, Consumer<QueryCoordinator> event) {
+  private void advance(long query, Consumer<QueryCoordinator> event) {
     if (!(ownQueries.get(query) instanceof OwnQuery own)) {
       return;
     }
@@ -304,11 +267,7 @@ public final class Engine {
     long attempt = own.coordinator.attemptId();
     try {
       event.accept(own.coordinator);
-      if (attempt == 0) {
-        scheduler.countWork(own.results, host.workMillis() - began);
-      } else {
-        sites.countWork(attempt, host.workMillis() - began);
-      }
+      sites.countWork(attempt, host.workMillis() - began);
     } catch (MemoryLimitException e) {
       own.coordinator.shed(e);
     } catch (RuntimeException e) {
@@ -318,8 +277,6 @@ public final class Engine {
       if (own.coordinator.isDone()) {
         own.timer.cancel();
         ownQueries.remove(query);
-        own.results.reports.clear();
-        scheduler.closed(own.results);
       } else {
         own.timer.runNoLaterThan(Math.max(host.nowMillis(), own.coordinator.wakesAt()));
       }

@@ -72,8 +72,7 @@ final class Budget {
         requests,
         bytes(Settings.QUERY_CACHE, Math.min(heapBytes / 5, MOST_FOR_CACHE_BYTES)),
         folder.get(Settings.QUERY_SORT_ABOVE),
-        hints,
-        folder.get(Settings.QUERY_DELEGATE));
+        hints);
   }
 
   HttpLimits http() {

@@ -199,15 +199,14 @@ final class Peers {
   Answer start(String text, boolean isOwner, boolean wantsProof) {
     var question =
         new Question(
-                directory.peers().getFirst(),
-                "tester",
-                isOwner,
-                Query.parse(text, programs.getFirst(), isOwner),
-                Map.of(),
-                Dates.TODAY,
-                Duration.ofMinutes(1),
-                wantsProof)
-            .withSource(Question.Source.of(text, Map.of()));
+            directory.peers().getFirst(),
+            "tester",
+            isOwner,
+            Query.parse(text, programs.getFirst(), isOwner),
+            Map.of(),
+            Dates.TODAY,
+            Duration.ofMinutes(1),
+            wantsProof);
     var answer = new Answer();
     answer.query = random.nextLong();
     origin().ask(answer.query, question, answer);
@@ -316,6 +315,10 @@ final class Peers {
   void release(int to) {
     held.stream().filter(each -> each.to == to).forEach(each -> network.add(each.action));
     held.removeIf(each -> each.to == to);
+  }
+
+  long heldFor(int node) {
+    return held.stream().filter(each -> each.to == node).count();
   }
 
   void installAtOrigin(String rules) {

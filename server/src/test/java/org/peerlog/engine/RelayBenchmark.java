@@ -227,9 +227,7 @@ public final class RelayBenchmark implements Snapshots {
   }
 
   private void ask(Ask ask) {
-    Question question =
-        EngineBenchmark.read(directory, ask)
-            .withSource(Question.Source.of(ask.text(WORLD), Map.of()));
+    Question question = EngineBenchmark.read(directory, ask);
     long askedAt = micros;
     long query = random.nextLong();
     Machine origin = machines.get(question.origin().primary());

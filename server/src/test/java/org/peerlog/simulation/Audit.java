@@ -35,9 +35,6 @@ final class Audit implements AnswerListener {
   /** It was cancelled, or its node crashed, so no verdict is owed. */
   boolean abandoned;
 
-  /** Whether its verdict came after it had been passed to a partner and taken back. */
-  boolean wasTakenBack;
-
   private final Consumer<Audit> onVerdict;
 
   Audit(

@@ -55,26 +55,6 @@ record Coverage(SortedMap<String, Long> counts, long fingerprint) {
     return run;
   }
 
-  static Coverage ofDelegations(List<Audit> audits, Wiretap wiretap) {
-    var run = new Coverage(new TreeMap<>(), 0);
-    for (Audit audit : audits) {
-      if (wiretap.delegatedTo.containsKey(audit.id)) {
-        String end =
-            audit.verdict == null
-                ? "abandoned"
-                : audit.verdict.isComplete() ? "complete" : "incomplete";
-        run.count(
-            "delegated: %s%s%s"
-                .formatted(
-                    end,
-                    audit.wasTakenBack ? ", taken back" : "",
-                    wiretap.forwarded.contains(audit.id) ? ", with rows from the partner" : ""),
-            1);
-      }
-    }
-    return run;
-  }
-
   private void add(Audit audit) {
     count("queries", 1);
     count("rows", audit.rows.size());

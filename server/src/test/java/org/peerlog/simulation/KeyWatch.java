@@ -2,9 +2,7 @@ package org.peerlog.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.wire.Codec;
@@ -22,11 +20,6 @@ final class KeyWatch {
   private final LongChains chains;
   private long sightings;
 
-  /** Both copies of an origin know the keys in the text of a query that one has passed on. */
-  private final Set<Shown> passedOn = new HashSet<>();
-
-  private record Shown(int node, String key) {}
-
   KeyWatch(Consortium consortium, LongChains chains) {
     this.consortium = consortium;
     this.chains = chains;
@@ -43,13 +36,6 @@ final class KeyWatch {
   void onFrame(int node, byte[] frame) {
     String readable = new String(frame, ISO_8859_1);
     Message message = Codec.decode(frame);
-    if (message instanceof Message.Delegate request
-        && consortium.directory.peer(request.peer()) instanceof Peer origin) {
-      for (var found : LongChains.KEY.matcher(request.source().text()).results().toList()) {
-        passedOn.add(new Shown(origin.primary(), found.group()));
-        passedOn.add(new Shown(origin.replica(), found.group()));
-      }
-    }
     if (message instanceof Message.Report report) {
       for (Message.SealedBatch each : report.sealedBatches()) {
         readable = readable.replace(new String(each.sealed(), ISO_8859_1), "");
@@ -62,9 +48,8 @@ final class KeyWatch {
     for (var found : LongChains.KEY.matcher(readable).results().toList()) {
       String key = found.group();
       sightings++;
-      if (!passedOn.contains(new Shown(node, key))
-          && consortium.directory.peers().stream()
-              .noneMatch(peer -> peer.livesOn(node) && knows(peer, key))) {
+      if (consortium.directory.peers().stream()
+          .noneMatch(peer -> peer.livesOn(node) && knows(peer, key))) {
         throw new AssertionError("n" + node + " was shown " + key + ", which is not for its peers");
       }
     }

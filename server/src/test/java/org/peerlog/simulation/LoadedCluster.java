@@ -77,9 +77,6 @@ final class LoadedCluster {
   /** How many tokens ask at each origin. */
   int tokens = 5;
 
-  /** Whether a busy origin may pass queries to its partner. */
-  boolean delegates = true;
-
   /** Null if no node is ever suspected. */
   @Nullable LoadedProbes probes;
 
@@ -166,7 +163,6 @@ final class LoadedCluster {
         _ -> {
           var cluster = new LoadedCluster(seed, nodes);
           cluster.slowness = 0.1;
-          cluster.delegates = false;
           for (Subject subject : cluster.dice.shuffled(cluster.mix.subjects())) {
             cluster.ask(cluster.mix.anyOrigin(), "auditor", subject);
             cluster.pass(0.005);
@@ -199,9 +195,7 @@ final class LoadedCluster {
     Peer peer = directory.peers().get(origin);
     Query query =
         parsed.computeIfAbsent(subject.query(), text -> Query.parse(text, program, false));
-    var question =
-        new Question(peer, token, false, query, Map.of(), Dates.TODAY, DEADLINE)
-            .withSource(delegates ? Question.Source.of(subject.query(), Map.of()) : null);
+    var question = new Question(peer, token, false, query, Map.of(), Dates.TODAY, DEADLINE);
     audits.add(
         new LoadedAudit(nodes.get(peer.primary()), question, subject.rows(), scheduler.now()));
     return audits.getLast();

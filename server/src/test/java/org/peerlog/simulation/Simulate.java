@@ -50,10 +50,8 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--paths", description = "Have nodes learn paths; goes with --modes and --liar.")
   boolean paths;
 
-  @Option(
-      names = "--delegation",
-      description = "Have nodes pass queries to their partners; goes with --paths.")
-  boolean delegation;
+  @Option(names = "--busy", description = "Have nodes be busy at random; goes with --paths.")
+  boolean busy;
 
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
@@ -101,8 +99,8 @@ final class Simulate implements Callable<Integer> {
   }
 
   private Coverage run(long seed) {
-    if (delegation) {
-      return Simulation.runWithDelegation(seed, paths, trace);
+    if (busy) {
+      return Simulation.runWithBusyNodes(seed, paths, trace);
     }
     if (paths) {
       return Simulation.runWithPaths(seed, modes, liar, trace);
@@ -129,7 +127,7 @@ final class Simulate implements Callable<Integer> {
         seed,
         failure,
         (paths ? " --paths" : "")
-            + (delegation ? " --delegation" : "")
+            + (busy ? " --busy" : "")
             + (modes ? " --modes" : "")
             + (liar ? " --liar" : "")
             + (proofs ? " --proofs" : ""));

@@ -110,8 +110,8 @@ final class Simulation {
         .run();
   }
 
-  /** Nodes are busy at random, and so pass queries to their partners. */
-  static Coverage runWithDelegation(long seed, boolean hasPaths, boolean tracing) {
+  /** Nodes are busy at random, so that origins hold their bundles back. */
+  static Coverage runWithBusyNodes(long seed, boolean hasPaths, boolean tracing) {
     Simulation run =
         hasPaths
             ? toLearnPaths(seed, Workload::drawForPaths, tracing)
@@ -121,10 +121,10 @@ final class Simulation {
     }
     var loads = new Dice(seed + (1L << 41));
     for (SimulatedNode node : run.network.nodes) {
-      // A node looks busy as it is asked, and mostly idle when it is offered a query.
+      // A node looks busy as it is asked, and mostly idle at other times.
       node.busyPercent = () -> node.isBeingAsked || loads.chance(0.1) ? loads.between(40, 100) : 0;
     }
-    return run.run().plus(Coverage.ofDelegations(run.audits, run.wiretap));
+    return run.run();
   }
 
   /** One node breaks the protocol. */
@@ -321,15 +321,7 @@ final class Simulation {
   private Audit send(String text, Question question, SimulatedNode node) {
     var audit =
         new Audit(
-            dice.bits(),
-            text,
-            question.wantsProof()
-                ? question
-                : question.withSource(Question.Source.of(text, Map.of())),
-            node,
-            scheduler.now(),
-            acknowledged(),
-            this::conclude);
+            dice.bits(), text, question, node, scheduler.now(), acknowledged(), this::conclude);
     audits.add(audit);
     scheduler.trace(() -> "ASKED " + audit);
     node.ask(audit);
@@ -338,7 +330,6 @@ final class Simulation {
 
   private void conclude(Audit audit) {
     judge.judge(audit);
-    audit.wasTakenBack = wiretap.takenBack.contains(audit.id);
     Verdict verdict = requireNonNull(audit.verdict);
     if (!proving || audit.question.wantsProof() || !verdict.isComplete() || audit.rows.isEmpty()) {
       return;

@@ -57,18 +57,14 @@ class SimulationTest {
   }
 
   @Test
-  void everyPromiseHoldsWhenQueriesArePassedToThePartner() {
+  void everyPromiseHoldsWhenNodesAreBusy() {
     Coverage coverage =
         LongStream.range(0, 200)
             .parallel()
-            .mapToObj(seed -> Simulation.runWithDelegation(seed, false, false))
+            .mapToObj(seed -> Simulation.runWithBusyNodes(seed, false, false))
             .reduce(Coverage.NONE, Coverage::plus);
 
-    assertThat(coverage.counts().get("delegated: complete, with rows from the partner"))
-        .isGreaterThan(200);
-    assertThat(coverage.counts().get("delegated: complete, taken back")).isGreaterThan(20);
-    assertThat(coverage.counts())
-        .containsKey("delegated: complete, taken back, with rows from the partner");
+    assertThat(coverage.counts().get("queries")).isGreaterThan(200);
   }
 
   /** A third of the seeds have a liar, and a sixth have more modes. */

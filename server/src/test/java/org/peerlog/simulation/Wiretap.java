@@ -106,14 +106,6 @@ final class Wiretap {
   /** Pairs of an attempt and a node that it has sent checks to. */
   private final Set<List<Long>> checkedNodes = new HashSet<>();
 
-  /** The queries that were passed to a partner, and which node that was. */
-  final Map<Long, Integer> delegatedTo = new HashMap<>();
-
-  /** Those of them for which the partner has sent rows, and those that have been taken back. */
-  final Set<Long> forwarded = new HashSet<>();
-
-  final Set<Long> takenBack = new HashSet<>();
-
   private final Offers offers = new Offers();
   private long frames;
   private long sealed;
@@ -144,13 +136,6 @@ final class Wiretap {
       if (from == terms.route().originNode()) {
         ids.put(new Numbered(message.query(), from, terms.nonce() & 0xFF), message.attempt());
       }
-    }
-    switch (message) {
-      case Message.Delegate _ -> delegatedTo.put(message.query(), to);
-      case Message.Results results when !results.rows().isEmpty() -> forwarded.add(message.query());
-      case Message.Finish finish when finish.attempt() == Message.DELEGATED ->
-          takenBack.add(message.query());
-      default -> {}
     }
     if (message instanceof Message.Work work) {
       offers.read(work, to);
@@ -211,8 +196,7 @@ final class Wiretap {
    * Subqueries, answers, releases and reports that were sent and have not arrived, or never will.
    */
   List<Passage> inFlight(long query, int askedAt, int attempt) {
-    int origin = takenBack.contains(query) ? askedAt : delegatedTo.getOrDefault(query, askedAt);
-    return ids.get(new Numbered(query, origin, attempt & 0xFF)) instanceof Long id
+    return ids.get(new Numbered(query, askedAt, attempt & 0xFF)) instanceof Long id
         ? List.copyOf(underway(query, id))
         : List.of();
   }

@@ -116,7 +116,7 @@ public final class FaultsCommand {
     return exitCode(result.findings());
   }
 
-  @Command(description = "Random faults, while half the nodes are busy and pass queries on.")
+  @Command(description = "Random faults, while half the nodes are busy.")
   int delegation(
       @Option(names = "--seed", required = true) long seed,
       @Option(names = "--faults", defaultValue = "20") int faults,
@@ -158,7 +158,6 @@ public final class FaultsCommand {
         (hasLoop ? trial.withLongLoop() : trial).run(Files.createDirectory(scratch), script);
     new Timings(result.history()).judgeVerdicts(result.findings());
     System.out.print(result);
-    requireUse(result.history(), Mechanism.BY_PARTNER);
     requireUse(result.history(), hasLoop ? Mechanism.PATH_STARTS : Mechanism.BUNDLES);
     return exitCode(result.findings());
   }

@@ -83,7 +83,7 @@ record Trial(
 
   /**
    * Like {@link #wide}, but each node has one worker and is nearly idle. So askers who press on
-   * every other node make those nodes pass queries to their partners.
+   * every other node make those nodes much busier than their partners.
    */
   static Trial quiet(long seed, int nodes) {
     var pace = new Pace(1, 1, Duration.ofMillis(200), DEADLINE);

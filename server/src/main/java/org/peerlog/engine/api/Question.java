@@ -1,15 +1,12 @@
 package org.peerlog.engine.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.fairness.Asker;
 import org.peerlog.language.Query;
 import org.peerlog.value.Date;
-import org.peerlog.value.Value;
 
 /**
  * A query as a client asked it.
@@ -23,7 +20,6 @@ import org.peerlog.value.Value;
  * @param timeLeft until the deadline
  * @param waited since it was asked
  * @param wantsProof whether each row is to be a {@link org.peerlog.proof.Proof} of the body
- * @param source null unless the peer's other copy may coordinate it
  */
 public record Question(
     Peer origin,
@@ -34,23 +30,7 @@ public record Question(
     Date today,
     Duration timeLeft,
     Duration waited,
-    boolean wantsProof,
-    @Nullable Source source) {
-  /** What the query was read from. It is short, since the other copy reads it on a worker. */
-  public record Source(String text, Map<String, Value> parameters) {
-    public static final int MOST_BYTES = 2048;
-    public static final int MOST_PARAMETERS = 32;
-
-    /** Null if it is not short. A parameter that the text does not use may have any name. */
-    public static @Nullable Source of(String text, Map<String, Value> parameters) {
-      boolean isShort =
-          text.length() <= MOST_BYTES
-              && text.getBytes(UTF_8).length <= MOST_BYTES
-              && parameters.size() <= MOST_PARAMETERS
-              && parameters.keySet().stream().allMatch(text::contains);
-      return isShort ? new Source(text, parameters) : null;
-    }
-  }
+    boolean wantsProof) {
 
   public Question(
       Peer origin,
@@ -61,7 +41,7 @@ public record Question(
       Date today,
       Duration timeLeft,
       boolean wantsProof) {
-    this(origin, token, isOwner, query, asOf, today, timeLeft, Duration.ZERO, wantsProof, null);
+    this(origin, token, isOwner, query, asOf, today, timeLeft, Duration.ZERO, wantsProof);
   }
 
   public Question(
@@ -94,13 +74,7 @@ public record Question(
         today,
         spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
         waited.plus(spent),
-        wantsProof,
-        source);
-  }
-
-  public Question withSource(@Nullable Source given) {
-    return new Question(
-        origin, token, isOwner, query, asOf, today, timeLeft, waited, wantsProof, given);
+        wantsProof);
   }
 
   /** Another question from the same asker. */

@@ -97,17 +97,6 @@ final class Blame {
     return missing.isEmpty() ? List.of(late(originPeer)) : missing;
   }
 
-  /** For a query that is still with the origin's other copy, which last waited for these. */
-  List<Missing> atDeadline(List<Wait> waits) {
-    List<Missing> missing = new ArrayList<>();
-    for (Wait wait : waits) {
-      if (context.directory().peer(Value.of(wait.peer())) instanceof Peer peer) {
-        missing.add(late(peer.id()));
-      }
-    }
-    return missing.isEmpty() ? List.of(late(originPeer)) : missing;
-  }
-
   /** The peers that the attempt lacks so far, and that may still answer. */
   List<Wait> waits(Attempt attempt) {
     return unanswered(attempt).stream()

@@ -4,9 +4,7 @@ package org.peerlog.engine.origin;
  * The states of a {@link QueryCoordinator}.
  *
  * <pre>
- * Retrying      to Running, when its pause is over. A query begins here, with no pause;
- *               to Delegated, in place of its first attempt.
- * Delegated     to Retrying, when the partner returns it or falls silent.
+ * Retrying      to Running, when its pause is over. A query begins here, with no pause.
  * Running       to Retrying, after a fault;
  *               to AwaitingPeer, when the attempt has ended but lacked a peer that may come back.
  * AwaitingPeer  to Running, when a copy of such a peer says that it is serving.
@@ -20,17 +18,13 @@ sealed interface CoordinatorState {
 
   record AwaitingPeer(long pollAt) implements CoordinatorState {}
 
-  record Delegated(Delegation delegation) implements CoordinatorState {}
-
   record Done() implements CoordinatorState {}
 
   default boolean mayBecome(CoordinatorState next) {
     return switch (this) {
-      case Retrying _ ->
-          next instanceof Running || next instanceof Delegated || next instanceof Done;
-      case Delegated _ -> next instanceof Retrying || next instanceof Done;
-      case Running _ -> !(next instanceof Running || next instanceof Delegated);
-      case AwaitingPeer _ -> !(next instanceof Retrying || next instanceof Delegated);
+      case Retrying _ -> next instanceof Running || next instanceof Done;
+      case Running _ -> !(next instanceof Running);
+      case AwaitingPeer _ -> !(next instanceof Retrying);
       case Done _ -> false;
     };
   }

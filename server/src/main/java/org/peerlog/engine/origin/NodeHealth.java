@@ -21,15 +21,12 @@ public final class NodeHealth {
   /** So a peer with two silent copies is known in about a second, however patient links are. */
   private static final long LASTING_MILLIS = 750;
 
-  private static final long STUCK_MILLIS = 10_000;
-
   /** What a node says of its load is believed for this long. Later it is simply tried. */
   private static final long LOAD_LAPSE_MILLIS = 400;
 
   private final IntSet lost = new IntLinkedOpenHashSet();
   private final Int2LongMap suspectedAt = new Int2LongLinkedOpenHashMap();
   private final Int2LongMap shunnedUntil = new Int2LongLinkedOpenHashMap();
-  private final Int2LongMap stuckUntil = new Int2LongLinkedOpenHashMap(0);
   private final Int2ObjectMap<HeardLoad> loads = new Int2ObjectOpenHashMap<>(0);
 
   private record HeardLoad(int load, long at) {}
@@ -95,15 +92,6 @@ public final class NodeHealth {
     return loads.get(node) instanceof HeardLoad heard && now - heard.at < LOAD_LAPSE_MILLIS
         ? heard.load
         : 0;
-  }
-
-  /** That partner left a query unanswered that was passed to it. */
-  void stuck(int partner, long now) {
-    stuckUntil.put(partner, now + STUCK_MILLIS);
-  }
-
-  boolean isStuck(int partner, long now) {
-    return now < stuckUntil.getOrDefault(partner, now);
   }
 
   void shun(int node, long now) {

@@ -11,7 +11,6 @@ import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.origin.CoordinatorState.AwaitingPeer;
-import org.peerlog.engine.origin.CoordinatorState.Delegated;
 import org.peerlog.engine.origin.CoordinatorState.Done;
 import org.peerlog.engine.origin.CoordinatorState.Retrying;
 import org.peerlog.engine.origin.CoordinatorState.Running;
@@ -20,7 +19,6 @@ import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
-import org.peerlog.store.Snapshot;
 import org.peerlog.value.Value;
 
 /**
@@ -29,7 +27,7 @@ import org.peerlog.value.Value;
  * the states. After each event, the engine asks {@link #wakesAt} when to call {@link #wake}.
  *
  * <p>Invariant: the verdict is complete only when one attempt's ledger is settled with nothing
- * missing, here or at the partner that the query was {@linkplain Delegation passed to}.
+ * missing.
  */
 public final class QueryCoordinator {
   /** Attempts after these wait a little, so that a lasting fault is not hammered. */
@@ -103,14 +101,7 @@ public final class QueryCoordinator {
   }
 
   public void start() {
-    if (Delegation.isWorthwhile(context, question)
-        && context.latest(question.origin()) instanceof Snapshot latest) {
-      var delegation = new Delegation(context, question);
-      become(new Delegated(delegation));
-      context.send(delegation.partner, delegation.request(query, latest.version()));
-    } else {
-      startAttempt();
-    }
+    startAttempt();
   }
 
   private void startAttempt() {
@@ -142,14 +133,6 @@ public final class QueryCoordinator {
 
   public boolean isRunning(long id) {
     return state instanceof Running(Attempt attempt) && attempt.id == id;
-  }
-
-  public boolean isDelegatedTo(int node) {
-    return state instanceof Delegated(Delegation delegation) && delegation.partner == node;
-  }
-
-  public Message.Totals totals() {
-    return results.totals(attempts);
   }
 
   /** 0 if none is running. */
@@ -188,28 +171,7 @@ public final class QueryCoordinator {
     }
   }
 
-  public void receive(Message.Results forwarded) {
-    if (!(state instanceof Delegated(Delegation delegation))) {
-      throw new IllegalStateException("a query that is " + state + " is not with a partner");
-    }
-    attempts = Math.max(attempts, forwarded.totals().attempts());
-    if (!delegation.accept(forwarded, results)) {
-      retry(/* atOnce= */ true);
-      return;
-    }
-    results.deliver(forwarded.rows(), listener);
-    listener.progress(delegation.partner, forwarded.totals().criticalPath().load());
-    notices.waitFor(forwarded.waits());
-    if (delegation.isComplete(results)) {
-      end(List.of());
-    }
-  }
-
   public void receive(int node, Message.Fault fault) {
-    if (state instanceof Delegated) { // The partner passes on no other kind.
-      listener.busy(node, fault.subject(), fault.cause() == Message.Fault.Cause.OVER_SHARE);
-      return;
-    }
     Attempt attempt = runningAttempt();
     if (!attempt.hasOnlyChecked(node)) {
       attempt.involve(node);
@@ -256,9 +218,7 @@ public final class QueryCoordinator {
   }
 
   public void lost(int node) {
-    if (isDelegatedTo(node)) {
-      takeBack();
-    } else if (state instanceof Running(Attempt attempt) && attempt.involves(node)) {
+    if (state instanceof Running(Attempt attempt) && attempt.involves(node)) {
       retry();
     }
   }
@@ -272,7 +232,6 @@ public final class QueryCoordinator {
               Math.min(
                   attempt.wakesAt(), attempt.involvesSuspect() ? reviewHedgeAt : Long.MAX_VALUE);
           case AwaitingPeer(long pollAt) -> pollAt;
-          case Delegated(Delegation delegation) -> delegation.wakesAt();
           case Done _ -> Long.MAX_VALUE;
         };
     // The clock rounds down, so the deadline has surely passed only a millisecond later.
@@ -287,10 +246,7 @@ public final class QueryCoordinator {
       return;
     }
     if (now > deadline) {
-      end(
-          state instanceof Delegated
-              ? blame.atDeadline(notices.told())
-              : blame.atDeadline(state instanceof Running(Attempt attempt) ? attempt : null));
+      end(blame.atDeadline(state instanceof Running(Attempt attempt) ? attempt : null));
       return;
     }
     switch (state) {
@@ -300,8 +256,7 @@ public final class QueryCoordinator {
         blame.absent().forEach(this::poll);
         become(new AwaitingPeer(now + POLL_MILLIS));
       }
-      case Delegated(Delegation delegation) when delegation.isOverdue(now) -> takeBack();
-      case Retrying _, AwaitingPeer _, Delegated _, Done _ -> {}
+      case Retrying _, AwaitingPeer _, Done _ -> {}
     }
   }
 
@@ -335,9 +290,6 @@ public final class QueryCoordinator {
       attempt.finish();
       memory.release(attemptBytes);
       attemptBytes = 0;
-    }
-    if (previous instanceof Delegated(Delegation delegation) && !delegation.isComplete(results)) {
-      context.send(delegation.partner, new Message.Finish(query, Message.DELEGATED));
     }
     if (next instanceof Done) {
       memory.close();
@@ -450,12 +402,6 @@ public final class QueryCoordinator {
     }
   }
 
-  /** A partner that has failed counts as an attempt, even if it never said that it began one. */
-  private void takeBack() {
-    attempts = Math.max(1, attempts);
-    retry(/* atOnce= */ true);
-  }
-
   private void hedge() {
     hedging.made();
     retry();
@@ -490,10 +436,7 @@ public final class QueryCoordinator {
 
   private void end(List<Missing> missing) {
     check(
-        !missing.isEmpty()
-            || (state instanceof Delegated(Delegation delegation)
-                ? delegation.isComplete(results)
-                : runningAttempt().isComplete()),
+        !missing.isEmpty() || runningAttempt().isComplete(),
         "a query was about to be called complete with work outstanding");
     become(new Done());
     listener.verdict(

@@ -76,37 +76,6 @@ final class ResultCollector {
     return share.version == checked.version() && share.epoch == checked.epoch();
   }
 
-  /** Takes in a partner's totals, of which older ones may come later. Returns as {@link #add}. */
-  boolean adopt(Message.Totals totals) {
-    for (Message.PeerWork work : totals.peers()) {
-      Share share = shareOf(work.peer(), work.version(), work.epoch());
-      if (share.version != work.version() || share.epoch != work.epoch()) {
-        return false;
-      }
-      share.factsRead = Math.max(share.factsRead, work.factsRead());
-      share.tuplesShipped = Math.max(share.tuplesShipped, work.tuplesShipped());
-    }
-    messages = Math.max(messages, totals.messages());
-    bytes = Math.max(bytes, totals.bytes());
-    criticalPath = criticalPath.longest(totals.criticalPath());
-    return true;
-  }
-
-  Message.Totals totals(int attempts) {
-    List<Message.PeerWork> peers = new ArrayList<>(shares.size());
-    for (Int2ObjectMap.Entry<Share> entry : shares.int2ObjectEntrySet()) {
-      Share share = entry.getValue();
-      peers.add(
-          new Message.PeerWork(
-              entry.getIntKey(), share.version, share.epoch, share.factsRead, share.tuplesShipped));
-    }
-    return new Message.Totals(rowsDelivered, attempts, messages, bytes, criticalPath, peers);
-  }
-
-  long rowCount() {
-    return rowsDelivered;
-  }
-
   private Share shareOf(int peer, long version, long epoch) {
     Share share = shares.get(peer);
     if (share == null) {

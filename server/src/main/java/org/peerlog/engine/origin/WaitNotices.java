@@ -14,10 +14,6 @@ final class WaitNotices {
     this.listener = listener;
   }
 
-  List<Wait> told() {
-    return told;
-  }
-
   boolean isWaiting() {
     return !told.isEmpty();
   }

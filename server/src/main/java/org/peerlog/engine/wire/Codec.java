@@ -1,20 +1,13 @@
 package org.peerlog.engine.wire;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.peerlog.engine.api.Load;
 import org.peerlog.engine.api.Missing;
-import org.peerlog.engine.api.Question;
-import org.peerlog.engine.api.Wait;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
-import org.peerlog.value.Row;
-import org.peerlog.value.SizeLimits;
-import org.peerlog.value.Value;
 
 /**
  * Messages to frames and back. Every frame starts with its query's id, by which a node picks the
@@ -41,13 +34,9 @@ public final class Codec {
   private static final int BRIEFING = 10;
   private static final int START = 11;
   private static final int WALK = 12;
-  private static final int DELEGATE = 13;
-  private static final int RESULTS = 14;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
   private static final List<Message.Fault.Cause> CAUSES = List.of(Message.Fault.Cause.values());
-  private static final List<Message.Results.Status> STATUSES =
-      List.of(Message.Results.Status.values());
 
   private final ByteWriter out = new ByteWriter(4096);
 
@@ -58,17 +47,6 @@ public final class Codec {
   /** For a frame that is known to be well formed. */
   public static boolean isBundle(byte[] frame) {
     return frame[KIND_OFFSET] == BUNDLE;
-  }
-
-  /** For a frame that is known to be well formed. */
-  public static boolean isDelegate(byte[] frame) {
-    return frame[KIND_OFFSET] == DELEGATE;
-  }
-
-  /** For a frame that is known to be well formed: whether it ends a partner's whole answer. */
-  public static boolean isCompleteResults(byte[] frame) {
-    return frame[KIND_OFFSET] == RESULTS
-        && frame[KIND_OFFSET + 1] == STATUSES.indexOf(Message.Results.Status.COMPLETE);
   }
 
   public byte[] encode(Message message) {
@@ -110,8 +88,6 @@ public final class Codec {
       case Message.Finish _ -> out.putByte(FINISH);
       case Message.Poll poll -> out.putByte(POLL).putVarint(poll.peer());
       case Message.Serving _ -> out.putByte(SERVING);
-      case Message.Delegate delegate -> encodeDelegate(delegate);
-      case Message.Results results -> encodeResults(results);
     }
     return out.toArray();
   }
@@ -161,8 +137,6 @@ public final class Codec {
       case FINISH -> new Message.Finish(query, attempt);
       case POLL -> new Message.Poll(query, attempt, in.getInt());
       case SERVING -> new Message.Serving(query, attempt);
-      case DELEGATE -> decodeDelegate(query, in);
-      case RESULTS -> decodeResults(query, in);
       default -> throw new MalformedException("unknown kind of message");
     };
   }
@@ -197,67 +171,6 @@ public final class Codec {
     out.putVarint(report.messages()).putVarint(report.bytes()).putBytes(report.batch());
     encodeSealedBatches(report.sealedBatches());
     encodePathNotes(report.paths());
-  }
-
-  private void encodeDelegate(Message.Delegate delegate) {
-    out.putByte(DELEGATE).putVarint(delegate.peer());
-    out.putString(delegate.token()).putString(delegate.source().text());
-    out.putVarint(delegate.source().parameters().size());
-    delegate.source().parameters().forEach((name, value) -> out.putString(name).putValue(value));
-    encodeVersions(delegate.asOf());
-    out.putValue(delegate.today());
-    out.putVarint(delegate.millisLeft()).putVarint(delegate.waitedMillis());
-  }
-
-  private static Message.Delegate decodeDelegate(long query, ByteReader in) {
-    return new Message.Delegate(
-        query,
-        in.getInt(),
-        in.getName(),
-        new Question.Source(in.getString(Question.Source.MOST_BYTES), parameters(in)),
-        versions(in),
-        Terms.readDate(in),
-        in.getInt(),
-        in.getInt());
-  }
-
-  private static Map<String, Value> parameters(ByteReader in) {
-    Map<String, Value> parameters = new HashMap<>();
-    for (int left = in.getInt(Question.Source.MOST_PARAMETERS); left > 0; left--) {
-      parameters.put(in.getString(), in.getValue());
-    }
-    if (!parameters.values().stream().allMatch(SizeLimits::fits)) {
-      throw new MalformedException(SizeLimits.LONG_TEXT);
-    }
-    return parameters;
-  }
-
-  private void encodeResults(Message.Results results) {
-    Message.Totals totals = results.totals();
-    out.putByte(RESULTS).putVarint(STATUSES.indexOf(results.status()));
-    out.putVarint(totals.rows()).putVarint(totals.attempts());
-    out.putVarint(totals.messages()).putVarint(totals.bytes());
-    put(totals.criticalPath());
-    encodePeerWork(totals.peers());
-    out.putVarint(results.waits().size());
-    results.waits().forEach(wait -> out.putString(wait.peer()));
-    out.putVarint(results.rows().size());
-    results.rows().forEach(out::putRow);
-  }
-
-  private static Message.Results decodeResults(long query, ByteReader in) {
-    return new Message.Results(
-        query,
-        STATUSES.get(in.getInt(STATUSES.size() - 1)),
-        new Message.Totals(
-            in.getVarint(),
-            in.getInt(Integer.MAX_VALUE / 2),
-            in.getVarint(),
-            in.getVarint(),
-            criticalPath(in),
-            peerWork(in)),
-        list(in, () -> new Wait(in.getName(), Wait.Reason.SLOW)),
-        list(in, () -> in.getRow(new Row())));
   }
 
   private void encodeVersions(List<Message.Version> versions) {

@@ -2,18 +2,12 @@ package org.peerlog.engine.wire;
 
 import java.util.List;
 import org.peerlog.engine.api.Missing;
-import org.peerlog.engine.api.Question;
-import org.peerlog.engine.api.Wait;
-import org.peerlog.value.Date;
 import org.peerlog.value.Row;
 
 /** One frame between two nodes. All of a node's peers share its frames. */
 public sealed interface Message {
   /** About what the heap spends on a small record, and on its place in a collection. */
   int ENTRY_BYTES = 64;
-
-  /** Stands for the attempt in all that two copies say about a query that one has passed on. */
-  long DELEGATED = 0;
 
   long query();
 
@@ -216,69 +210,6 @@ public sealed interface Message {
 
   /** To the origin, in reply to a {@link Poll}: it is. */
   record Serving(long query, long attempt) implements Message {}
-
-  /**
-   * From the copy that was asked, to its partner: coordinate this query for me.
-   *
-   * @param token only its name
-   */
-  record Delegate(
-      long query,
-      int peer,
-      String token,
-      Question.Source source,
-      List<Version> asOf,
-      Date today,
-      long millisLeft,
-      long waitedMillis)
-      implements Message {
-    /** A partner keeps the rest of its time for other members, who need one of the two copies. */
-    private static final int MOST_LOAD = 70;
-
-    /** The first copy still writes out the rows, so between equals passing only adds work. */
-    private static final int LOAD_MARGIN = 25;
-
-    /** Whether a copy with the first load may pass a query to one with the second. */
-    public static boolean mayPass(int load, int partnerLoad) {
-      return partnerLoad <= Math.min(load - LOAD_MARGIN, MOST_LOAD);
-    }
-
-    @Override
-    public long attempt() {
-      return DELEGATED;
-    }
-  }
-
-  /** In reply to a {@link Delegate}: some more rows, and all that is known besides. */
-  record Results(long query, Status status, Totals totals, List<Wait> waits, List<Row> rows)
-      implements Message {
-    public enum Status {
-      RUNNING,
-      COMPLETE,
-      /** The sender has not taken the query, or can't complete it. */
-      RETURNED
-    }
-
-    public static Results returned(long query, Totals totals) {
-      return new Results(query, Status.RETURNED, totals, List.of(), List.of());
-    }
-
-    @Override
-    public long attempt() {
-      return DELEGATED;
-    }
-  }
-
-  /** What a query has come to so far, over all its attempts. */
-  record Totals(
-      long rows,
-      int attempts,
-      long messages,
-      long bytes,
-      CriticalPath criticalPath,
-      List<PeerWork> peers) {
-    public static final Totals NONE = new Totals(0, 0, 0, 0, CriticalPath.START, List.of());
-  }
 
   /**
    * A message that a site has sent. Work left over counts as one to itself.

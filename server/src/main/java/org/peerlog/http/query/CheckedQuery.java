@@ -45,7 +45,6 @@ sealed interface CheckedQuery {
               request.asOf(),
               request.today(),
               request.deadline())
-          .withSource(Question.Source.of(request.query(), request.parameters()))
           .after(call.exchange().sinceArrival());
     }
 

@@ -47,25 +47,16 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private final FrameQuota quota;
   private final Counter malformed;
   private final Counter bundles;
-  private final Counter delegated;
-  private final Counter partnerAnswers;
 
   private final Admissions admissions;
-  private final boolean mayDelegate;
 
   /**
    * @param memory shared with the rest of the node
    * @param cacheBytes for the {@link ExpansionCache}
    * @param fewNodes see {@link EngineLimits#fewNodes}
-   * @param mayDelegate whether a query may be passed to its peer's other copy
    */
   public record Settings(
-      int threads,
-      MemoryBudget memory,
-      long cacheBytes,
-      int fewNodes,
-      Hints hints,
-      boolean mayDelegate) {}
+      int threads, MemoryBudget memory, long cacheBytes, int fewNodes, Hints hints) {}
 
   public Workers(
       int node,
@@ -83,7 +74,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
         .register(metrics);
     FunctionCounter.builder("peerlog.query.cache.misses", cache.misses, LongAdder::sum)
         .register(metrics);
-    mayDelegate = settings.mayDelegate();
     var context =
         new SiteContext(
             node,
@@ -121,14 +111,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
         Counter.builder("peerlog.query.bundles")
             .description("Frames of sealed batches that an origin has sorted for this node")
             .register(metrics);
-    delegated =
-        Counter.builder("peerlog.query.delegated")
-            .description("Queries that a busy partner has offered to this node")
-            .register(metrics);
-    partnerAnswers =
-        Counter.builder("peerlog.query.partner.answers")
-            .description("Queries that this node passed to a partner, which completed them")
-            .register(metrics);
     Gauge.builder("peerlog.query.running", () -> total(Engine.Footprint::coordinators))
         .description("Queries asked at this node")
         .register(metrics);
@@ -155,8 +137,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public CompletionStage<Admission> admit(Question question) {
-    CompletionStage<Admission> admission =
-        admissions.admit(mayDelegate ? question : question.withSource(null));
+    CompletionStage<Admission> admission = admissions.admit(question);
     workers.getFirst().resumeTicks();
     return admission;
   }
@@ -174,10 +155,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             worker.monitor().received(node, frame, worker.nowMillis());
             if (Codec.isBundle(frame)) {
               bundles.increment();
-            } else if (Codec.isDelegate(frame)) {
-              delegated.increment();
-            } else if (Codec.isCompleteResults(frame)) {
-              partnerAnswers.increment();
             }
           } catch (MalformedException e) {
             drop(node, e);

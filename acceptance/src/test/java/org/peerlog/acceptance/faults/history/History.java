@@ -52,8 +52,6 @@ public final class History {
     SUSPICIONS("peerlog_links_suspicions_total"),
     WITHDRAWN("peerlog_query_withdrawn_total"),
     PATH_STARTS("peerlog_paths_starts_total"),
-    DELEGATED("peerlog_query_delegated_total"),
-    BY_PARTNER("peerlog_query_partner_answers_total"),
     CHECKPOINTS("peerlog_replication_checkpoints_total");
 
     public final String metric;

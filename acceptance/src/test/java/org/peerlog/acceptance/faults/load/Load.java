@@ -175,7 +175,7 @@ public final class Load {
 
   /**
    * Adds askers that take no rest and never leave, at whichever nodes are supplied. Some give an
-   * {@code as_of} that leaves out the origin, since only such a one may be passed to a partner.
+   * {@code as_of} that leaves out the origin.
    */
   public void press(Supplier<List<Cluster.Node>> nodes, int size, List<Duration> deadlines) {
     List<Question.Kind> kinds = List.of(Question.Kind.values());

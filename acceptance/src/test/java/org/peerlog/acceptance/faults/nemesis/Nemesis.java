@@ -272,7 +272,7 @@ public final class Nemesis {
     }
   }
 
-  /** Again and again, every query that is with a partner must be taken back, wherever it stands. */
+  /** Again and again, every query that is under way meets a fault, wherever it stands. */
   public void separatePartners(RandomGenerator random) throws IOException, InterruptedException {
     int last = cluster.nodes().size() - 1;
     Steps reset = () -> network.reset((from, to) -> Set.of(1, last).contains(Math.abs(from - to)));

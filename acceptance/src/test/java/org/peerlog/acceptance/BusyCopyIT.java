@@ -28,10 +28,10 @@ import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 
 /**
- * Clients keep one copy of a peer busy, so that it passes their queries to the other. That one is
- * paused and then killed while it has some, and the clients never turn to it themselves.
+ * Clients keep one copy of a peer busy. It coordinates all their queries itself, so no answer
+ * depends on the other copy, which is paused and then killed.
  */
-class DelegationIT {
+class BusyCopyIT {
   private static final int SIDE = 200;
   private static final int CLIENTS = 3;
   private static final String RULES = ".decl n(x: int). .export pair. pair(X, Y) :- n(X), n(Y).";
@@ -52,28 +52,25 @@ class DelegationIT {
       }
       cluster.owner("p0").write(facts);
       PeerClient primary = cluster.auditor("p0").eachCopy().getFirst();
-      URI metrics = cluster.description().peer("p0").replica().url().resolve("/metrics");
+      URI atPrimary = cluster.description().peer("p0").primary().url().resolve("/metrics");
+      URI atReplica = cluster.description().peer("p0").replica().url().resolve("/metrics");
       LocalNode partner = cluster.replicaOf("p0");
 
       var isOver = new AtomicBoolean();
-      var takenBack = new AtomicBoolean();
       List<Future<Boolean>> clients = new ArrayList<>();
       for (int i = 0; i < CLIENTS; i++) {
-        clients.add(threads.submit(() -> askUntil(isOver, primary, takenBack)));
+        clients.add(threads.submit(() -> askUntil(isOver, primary)));
       }
       try {
-        await(
-            "a query is taken back from the paused partner",
-            clients,
-            () -> {
-              if (isCoordinating(metrics)) {
-                partner.pause();
-                Thread.sleep(1500);
-                partner.resume();
-              }
-              return takenBack.get();
-            });
-        await("the partner is trusted again", clients, () -> isCoordinating(metrics));
+        await("the primary has queries", clients, () -> isCoordinating(atPrimary));
+        for (int look = 0; look < 100; look++) {
+          assertThat(isCoordinating(atReplica)).as("the replica coordinates a query").isFalse();
+          Thread.sleep(20);
+        }
+        partner.pause();
+        Thread.sleep(1500);
+        partner.resume();
+        await("the primary has queries", clients, () -> isCoordinating(atPrimary));
         partner.kill();
       } finally {
         isOver.set(true);
@@ -84,8 +81,7 @@ class DelegationIT {
     }
   }
 
-  private static boolean askUntil(AtomicBoolean isOver, PeerClient copy, AtomicBoolean takenBack)
-      throws IOException {
+  private static boolean askUntil(AtomicBoolean isOver, PeerClient copy) throws IOException {
     boolean wasAnswered = false;
     while (!isOver.get()) {
       Answer answer =
@@ -96,9 +92,7 @@ class DelegationIT {
       if (answer.outcome() instanceof Outcome.Busy) {
         continue;
       }
-      if (answer.requireComplete().stats().attempts() > 1) {
-        takenBack.set(true);
-      }
+      assertThat(answer.requireComplete().stats().attempts()).isEqualTo(1);
       assertThat(answer.rows().size()).isEqualTo(SIDE * SIDE);
       assertThat(new HashSet<>(answer.rows()).size()).isEqualTo(SIDE * SIDE);
       wasAnswered = true;
