@@ -77,6 +77,7 @@ final class Peers {
   private IntPredicate lacksOrigin = _ -> false;
   private boolean othersServe = true;
   private boolean hasSeals;
+private boolean originLacksNewcomer;
   private final Map<Integer, Integer> busyPercents = new HashMap<>();
 
   private record Delivery(int to, Runnable action) {}
@@ -197,13 +198,16 @@ final class Peers {
 
   /** The query is read now, and the origin's version is pinned only when the engines next run. */
   Answer start(String text, boolean isOwner, boolean wantsProof) {
+    return start(text, isOwner, wantsProof, Map.of());
+  }
+
+  Answer start(String text, boolean isOwner, boolean wantsProof, Map<String, Long> asOf) {
     var question =
         new Question(
             directory.peers().getFirst(),
             "tester",
             isOwner,
-            Query.parse(text, programs.getFirst(), isOwner),
-            Map.of(),
+            Query.parse(text, programs.getFirst(), isOwner), asOf,
             Dates.TODAY,
             Duration.ofMinutes(1),
             wantsProof);
@@ -278,7 +282,15 @@ final class Peers {
     lacksOrigin = nodes;
   }
 
+  /** From now on, the origin's directory lacks the last peer, which has only just joined. */
+  void forgetNewcomerAtOrigin() {
+    originLacksNewcomer = true;
+  }
+
   private Directory directoryAt(int node) {
+    if (originLacksNewcomer && node == 0) {
+      return new Directory(0, directory.nodes(), directory.peers().subList(0, programs.size() - 1));
+    }
     return lacksOrigin.test(node)
         ? new Directory(
             0,

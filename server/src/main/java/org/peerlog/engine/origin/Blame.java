@@ -1,5 +1,6 @@
 package org.peerlog.engine.origin;
 
+import java.util.Collection;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -106,6 +107,19 @@ final class Blame {
                 new Wait(
                     each.peer(), each.isUnreachable() ? Wait.Reason.UNREACHABLE : Wait.Reason.SLOW))
         .toList();
+  }
+
+  /** For those of the names in {@code as_of} that the directory lacks. */
+  List<Missing> unknownAmong(Collection<String> names) {
+    var unknown = new MissingPeers();
+    Directory directory = context.directory();
+    for (String name : names) {
+      if (directory.peer(Value.of(name)) == null) {
+        String detail = "as_of names it, but it is not in the directory of " + nameOf(originPeer);
+        unknown.add(new Missing(name, Missing.Reason.UNKNOWN_PEER, detail), directory);
+      }
+    }
+    return unknown.toList();
   }
 
   Missing originStopped() {

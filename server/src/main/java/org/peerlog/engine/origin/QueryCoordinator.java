@@ -105,6 +105,13 @@ public final class QueryCoordinator {
   }
 
   private void startAttempt() {
+    // Other nodes may know such a peer already, and no pin could tell them which version to read.
+    List<Missing> unpinnable = blame.unknownAmong(question.asOf().keySet());
+    if (!unpinnable.isEmpty()) {
+      end(unpinnable);
+      return;
+    }
+
     long now = context.nowMillis();
     Route route = routePlanner.route(now);
     var pinning =
