@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,9 +48,14 @@ class HostileMemberTest {
     var spying = peers.start("?- open@b(X).", false, false);
     peers.pass(5);
     Message.Work second = last(Message.Work.class);
-    long id = Message.SealedBatch.context(toKeeper.attempt(), answer.id()) ^ second.attempt();
-    var sealedBatch = new Message.SealedBatch(4, id, answer.sealed());
-    inject(
+    // As if the origin had found a way to make the seal fit the other attempt.
+    long id = answer.id();
+    byte[] contents =
+        new ClearSeals(2).open(4, Message.SealedBatch.context(toKeeper.attempt(), id), answer.sealed());
+    long context = Message.SealedBatch.context(second.attempt(), id);
+    var sealedBatch =
+        new Message.SealedBatch(4, id, new ClearSeals(4).seal(2, context, requireNonNull(contents)));
+inject(
         peers,
         0,
         2,
@@ -67,6 +73,30 @@ class HostileMemberTest {
     assertThat(all(Message.Report.class))
         .noneMatch(report -> new String(report.batch(), UTF_8).contains("classified"));
     assertThat(peers.finish(spying).rows()).containsExactly("1");
+  }
+
+  @Test
+  void anOriginCannotHaveASealedCallAnsweredInAnotherQuery() {
+    String caller = ".export p. p(X) :- p@c(X). p(X) :- p@d(X). p(X) :- p@e(X).";
+    var peers = new Peers("", caller, ONE, ONE, ONE).withSeals();
+    peers.tamper(this::note);
+    assertThat(peers.asAuditor("?- p@b(X).").rows()).containsExactly("1");
+    Message.Bundle first = all(Message.Bundle.class).getFirst();
+    Message.SealedBatch call = first.sealedBatches().getFirst();
+
+    long query = first.query() + 1;
+    long attempt = Terms.attemptId(query, first.terms());
+    long id = call.id() ^ first.attempt() ^ attempt;
+    List<Message.SealedBatch> replayed = List.of(new Message.SealedBatch(2, id, call.sealed()));
+    var bundle =
+        new Message.Bundle(
+            query, attempt, first.terms(), CriticalPath.START, 1000, false, replayed, List.of());
+    sent.clear();
+    List.of(4, 6, 8).forEach(node -> inject(peers, 0, node, bundle));
+    peers.pass(5);
+
+    assertThat(all(Message.Report.class)).isEmpty();
+    assertThat(all(Message.Fault.class)).isNotEmpty();
   }
 
   @ParameterizedTest

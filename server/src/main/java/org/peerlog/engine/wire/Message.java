@@ -1,5 +1,6 @@
 package org.peerlog.engine.wire;
 
+import org.peerlog.value.ByteWriter;
 import java.util.List;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.value.Row;
@@ -226,11 +227,11 @@ public sealed interface Message {
    */
   record SealedBatch(int node, long id, byte[] sealed) {
     /**
-     * Binds a seal to one message of one attempt. An origin can get round that by its choice of
-     * ids, so replies name their site too: see {@link ReturnAddress#inbox}.
+     * Binds a seal to one message of one attempt. It is a digest, so that no choice of id makes up
+     * for another attempt.
      */
     public static long context(long attempt, long id) {
-      return attempt ^ id;
+      return Digests.of(new ByteWriter(2 * Long.BYTES).putLong(attempt).putLong(id));
     }
 
     public int memoryBytes() {

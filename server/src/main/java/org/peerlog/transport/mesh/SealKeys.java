@@ -1,5 +1,6 @@
 package org.peerlog.transport.mesh;
 
+import java.util.BitSet;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -19,13 +20,17 @@ import org.peerlog.value.MalformedException;
  * nothing sealed can arrive before it, and sends it over each new connection. Keys outlive the
  * connection: a cut between the two ends need not stop what travels by way of a third.
  *
- * <p>Invariant: a key is sent once, so only one counter ever makes nonces for it.
+ * <p>Invariant: a key is sent once, so only one counter ever makes nonces for it. What was
+ * sealed opens at most once, or whoever carries it could have a call answered afresh at any time.
  */
 final class SealKeys {
   private static final int KEY_BYTES = 16;
   private static final int TAG_BYTES = 16;
   private static final int NONCE_BYTES = 12;
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** A batch no longer opens once one that was sealed so many later has been opened. */
+  static final int REPLAY_WINDOW = 1 << 14;
 
   private volatile @Nullable Key sealing;
 
@@ -79,6 +84,11 @@ final class SealKeys {
     /** Not from 0: a hostile end may issue one key twice. */
     private long nextNonce = RANDOM.nextLong();
 
+    /** Which nonces have been opened, of the window that ends at {@link #newestOpened}. */
+    private final BitSet opened = new BitSet(0);
+
+    private long newestOpened;
+
     Key(byte[] bytes) {
       key = new SecretKeySpec(bytes, "AES");
     }
@@ -91,9 +101,28 @@ final class SealKeys {
       return sealed.array();
     }
 
-    synchronized byte[] open(long context, byte[] sealed) throws GeneralSecurityException {
-      return prepare(Cipher.DECRYPT_MODE, ByteBuffer.wrap(sealed).getLong(), context)
-          .doFinal(sealed, Long.BYTES, sealed.length - Long.BYTES);
+    synchronized byte @Nullable [] open(long context, byte[] sealed) throws GeneralSecurityException {
+      long nonce = ByteBuffer.wrap(sealed).getLong();
+      byte[] contents =
+          prepare(Cipher.DECRYPT_MODE, nonce, context)
+              .doFinal(sealed, Long.BYTES, sealed.length - Long.BYTES);
+      return isFirstUse(nonce) ? contents : null;
+    }
+
+    /** Nonces count up from anywhere, and may wrap round, so only their differences matter. */
+    private boolean isFirstUse(long nonce) {
+      long ahead = opened.isEmpty() ? REPLAY_WINDOW : nonce - newestOpened;
+      int place = Math.floorMod(nonce, REPLAY_WINDOW);
+      if (ahead > 0) {
+        for (long back = Math.min(ahead, REPLAY_WINDOW) - 1; back > 0; back--) {
+          opened.clear(Math.floorMod(nonce - back, REPLAY_WINDOW));
+        }
+        newestOpened = nonce;
+      } else if (ahead <= -REPLAY_WINDOW || opened.get(place)) {
+        return false;
+      }
+      opened.set(place);
+      return true;
     }
 
     private Cipher prepare(int mode, long nonce, long context) throws GeneralSecurityException {

@@ -54,13 +54,36 @@ class SealKeysTest {
   @Test
   void aKeyOutlivesOneReconnection() {
     byte[] sealed = sealUnderFreshKey();
+    byte[] another = requireNonNull(sender.seal(1, SECRET));
     addressee.issue();
     assertThat(addressee.open(1, sealed)).isEqualTo(SECRET);
     addressee.issue();
-    assertThat(addressee.open(1, sealed)).isNull();
+    assertThat(addressee.open(1, another)).isNull();
   }
 
-  private byte[] sealUnderFreshKey() {
+  @Test
+  void whatIsSealedOpensOnceAndInAnyOrder() {
+    byte[] first = sealUnderFreshKey();
+    byte[] second = requireNonNull(sender.seal(1, SECRET));
+    assertThat(addressee.open(1, second)).isEqualTo(SECRET);
+    assertThat(addressee.open(1, first)).isEqualTo(SECRET);
+    assertThat(addressee.open(1, first)).isNull();
+    assertThat(addressee.open(1, second)).isNull();
+  }
+
+  @Test
+  void aReplayIsRefusedHoweverMuchHasBeenOpenedSince() {
+    byte[] first = sealUnderFreshKey();
+    assertThat(addressee.open(1, first)).isEqualTo(SECRET);
+    for (int pair = 0; pair < SealKeys.REPLAY_WINDOW; pair++) {
+      byte[] earlier = requireNonNull(sender.seal(1, SECRET));
+      assertThat(addressee.open(1, requireNonNull(sender.seal(1, SECRET)))).isNotNull();
+      assertThat(addressee.open(1, first)).isNull();
+      assertThat(addressee.open(1, earlier)).isNotNull();
+    }
+  }
+
+private byte[] sealUnderFreshKey() {
     sender.accept(addressee.issue());
     return requireNonNull(sender.seal(1, SECRET));
   }
