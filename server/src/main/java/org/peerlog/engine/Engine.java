@@ -74,7 +74,15 @@ public final class Engine {
     this.scheduler =
         new SiteScheduler(host, coordinatorContext, timers, context.limits().heavyMillis());
     this.sites =
-        new Sites(context, host, coordinatorContext, health, timers, scheduler, this::openAccount);
+        new Sites(
+            context,
+            host,
+            coordinatorContext,
+            health,
+            timers,
+            scheduler,
+            this::openAccount,
+            this::finishAt);
     this.walks = new IdleWalks(context, coordinatorContext);
   }
 
@@ -243,8 +251,16 @@ public final class Engine {
       advance(message.query(), action);
     } else {
       // That attempt is over, and the sender may not have been told.
-      coordinatorContext.send(node, new Message.Finish(message.query(), message.attempt()));
+      finishAt(node, message.query(), message.attempt());
     }
+  }
+
+  private void finishAt(int node, long query, long attempt) {
+    OwnQuery own = ownQueries.get(query);
+    if (own != null) {
+      own.coordinator.addKeeper(node);
+    }
+    coordinatorContext.send(node, new Message.Finish(query, attempt, /* mayRetry= */ own != null));
   }
 
   /** While reports wait, a round would be part empty and a stall is no fault. A verdict is due. */

@@ -41,6 +41,9 @@ final class SiteSlot {
   /** For all that the site holds. Null in a tombstone, which never had one. */
   @Nullable MemoryAccount memory;
 
+  /** What it shares with the sites of its query's other attempts, until it closes. */
+  KeptVersions.@Nullable Entry versions;
+
   /** Repeated to the origin at every message, in case it was lost. */
   Message.@Nullable Fault fault;
 

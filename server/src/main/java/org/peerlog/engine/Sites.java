@@ -67,6 +67,8 @@ final class Sites {
   private final NodeHealth health;
   private final TimerQueue timers;
   private final Accounts accounts;
+  private final Finisher finisher;
+  private final KeptVersions keptVersions;
   private final Workspace workspace;
   private final Tags tags;
   private final SiteScheduler scheduler;
@@ -88,6 +90,11 @@ final class Sites {
     MemoryAccount open(long query, Asker asker, Consumer<MemoryLimitException> whenRevoked);
   }
 
+  /** Tells a node that an attempt which was coordinated here is over. */
+  interface Finisher {
+    void finishAt(int node, long query, long attempt);
+  }
+
   Sites(
       SiteContext context,
       EngineHost host,
@@ -95,8 +102,11 @@ final class Sites {
       NodeHealth health,
       TimerQueue timers,
       SiteScheduler scheduler,
-      Accounts accounts) {
+      Accounts accounts,
+      Finisher finisher) {
     this.accounts = accounts;
+    this.finisher = finisher;
+    this.keptVersions = new KeptVersions(accounts, timers);
     this.context = context;
     this.host = host;
     this.sink = sink;
@@ -203,6 +213,9 @@ final class Sites {
   }
 
   void finish(int sender, Message.Finish finish) {
+    if (!finish.mayRetry()) {
+      keptVersions.queryEnded(finish.query(), sender);
+    }
     if (find(sender, finish) instanceof SiteSlot slot) {
       remove(slot);
     }
@@ -262,7 +275,7 @@ final class Sites {
       scheduler.defer(slot, sender, bytes, apply);
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
-      sink.send(sender, new Message.Finish(slot.query, slot.attempt));
+      finisher.finishAt(sender, slot.query, slot.attempt);
     }
     return true;
   }
@@ -333,7 +346,9 @@ final class Sites {
         throw MemoryLimitException.nodeIsFull();
       }
       slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
-      slot.site = new Site(context, workspace, tags, first, terms, slot.memory, host.randomLong());
+      var given = new Site.Given(first, terms, keptVersions.join(slot));
+      slot.memory.reserve(given.versions().memoryBytes());
+      slot.site = new Site(context, workspace, tags, given, slot.memory, host.randomLong());
     } catch (MemoryLimitException e) {
       giveUp(slot, causeOf(e), origin.id());
     }
@@ -374,12 +389,13 @@ final class Sites {
 
   /** The coordinator may not know of a node whose report is still waiting, so it is told here. */
   private void close(SiteSlot slot) {
-    var finish = new Message.Finish(slot.query, slot.attempt);
+
     slot.reports.stream()
         .map(SiteSlot.Deferred::sender)
         .distinct()
-        .forEach(node -> sink.send(node, finish));
+        .forEach(node -> finisher.finishAt(node, slot.query, slot.attempt));
     slot.closeSite();
+    keptVersions.leave(slot, slot.deadline + GRACE_MILLIS, host.nowMillis());
     scheduler.closed(slot);
   }
 

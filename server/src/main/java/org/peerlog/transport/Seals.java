@@ -28,6 +28,9 @@ public interface Seals {
    */
   byte @Nullable [] seal(int node, long context, byte[] contents);
 
-  /** Null unless that node sealed it, for this process and with this context. It may also be null if it has been opened before, or was held back for very long. */
+  /**
+   * Null unless that node sealed it, for this process and with this context. It may also be null if
+   * it has been opened before, or was held back for very long.
+   */
   byte @Nullable [] open(int node, long context, byte[] sealed);
 }

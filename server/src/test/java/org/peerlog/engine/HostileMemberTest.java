@@ -1,7 +1,7 @@
 package org.peerlog.engine;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -51,11 +51,13 @@ class HostileMemberTest {
     // As if the origin had found a way to make the seal fit the other attempt.
     long id = answer.id();
     byte[] contents =
-        new ClearSeals(2).open(4, Message.SealedBatch.context(toKeeper.attempt(), id), answer.sealed());
+        new ClearSeals(2)
+            .open(4, Message.SealedBatch.context(toKeeper.attempt(), id), answer.sealed());
     long context = Message.SealedBatch.context(second.attempt(), id);
     var sealedBatch =
-        new Message.SealedBatch(4, id, new ClearSeals(4).seal(2, context, requireNonNull(contents)));
-inject(
+        new Message.SealedBatch(
+            4, id, new ClearSeals(4).seal(2, context, requireNonNull(contents)));
+    inject(
         peers,
         0,
         2,

@@ -77,7 +77,7 @@ final class Peers {
   private IntPredicate lacksOrigin = _ -> false;
   private boolean othersServe = true;
   private boolean hasSeals;
-private boolean originLacksNewcomer;
+  private boolean originLacksNewcomer;
   private final Map<Integer, Integer> busyPercents = new HashMap<>();
 
   private record Delivery(int to, Runnable action) {}
@@ -207,7 +207,8 @@ private boolean originLacksNewcomer;
             directory.peers().getFirst(),
             "tester",
             isOwner,
-            Query.parse(text, programs.getFirst(), isOwner), asOf,
+            Query.parse(text, programs.getFirst(), isOwner),
+            asOf,
             Dates.TODAY,
             Duration.ofMinutes(1),
             wantsProof);

@@ -53,7 +53,9 @@ class PinningTest {
 
   @Test
   void aVersionPinsThatIsOvertakenCostsAnAttemptAndChangesNoVersion() {
-    peers.hold((from, to) -> to == LAST_NODE || (from == 0 && to == 10));
+    // The first copy of f would remember its version, so the next attempt is to use the other.
+    peers.origin().suspected(10);
+    peers.hold((from, to) -> to == LAST_NODE || (from == 0 && to == 11));
     assertThat(failOver().stats().attempts()).isEqualTo(3);
   }
 

@@ -1,6 +1,5 @@
 package org.peerlog.engine.api;
 
-
 import java.time.Duration;
 import java.util.Map;
 import org.peerlog.directory.Peer;

@@ -41,6 +41,10 @@ public final class QueryContext {
     this.workspace = workspace;
   }
 
+  public MemoryAccount memory() {
+    return memory;
+  }
+
   public Peer origin() {
     return origin;
   }

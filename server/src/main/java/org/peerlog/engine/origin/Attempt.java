@@ -305,10 +305,14 @@ final class Attempt {
     return true;
   }
 
-  /** Tells every node that took part to drop its site. */
-  void finish() {
+  /**
+   * Tells every node that took part to drop its site.
+   *
+   * @return those nodes
+   */
+  IntSet finish(boolean mayRetry) {
     batchRelay.close();
-    var finish = new Message.Finish(query, id);
+    var finish = new Message.Finish(query, id, mayRetry);
     boolean canWait = ledger.isSettled() && nodes.size() > FEW_NODES;
     nodes.addAll(checkedNodes);
     for (int node : nodes) {
@@ -316,6 +320,7 @@ final class Attempt {
         results.addFrame(canWait ? context.sendLater(node, finish) : context.send(node, finish));
       }
     }
+    return nodes;
   }
 
   private void takePathNotes(int sender, Message.PathNotes notes) {

@@ -1,8 +1,8 @@
 package org.peerlog.engine.origin;
 
-import java.util.Collection;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;

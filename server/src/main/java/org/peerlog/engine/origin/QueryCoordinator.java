@@ -2,6 +2,8 @@ package org.peerlog.engine.origin;
 
 import static org.peerlog.value.Invariants.check;
 
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,9 @@ public final class QueryCoordinator {
   private final Blame blame;
   private final WaitNotices notices;
   private final Hedging hedging = new Hedging();
+
+  /** The nodes that keep this query's versions for a later attempt, until told that it is over. */
+  private final IntSet keepers = new IntLinkedOpenHashSet(0);
 
   private CoordinatorState state;
   private int attempts;
@@ -140,6 +145,11 @@ public final class QueryCoordinator {
 
   public boolean isRunning(long id) {
     return state instanceof Running(Attempt attempt) && attempt.id == id;
+  }
+
+  /** That node has had a site for an attempt that is over, and must hear when the query is too. */
+  public void addKeeper(int node) {
+    keepers.add(node);
   }
 
   /** 0 if none is running. */
@@ -294,11 +304,20 @@ public final class QueryCoordinator {
     check(previous.mayBecome(next), "a query can't go from %s to %s", previous, next);
     state = next;
     if (previous instanceof Running(Attempt attempt)) {
-      attempt.finish();
+      if (next instanceof Done) {
+        keepers.removeAll(attempt.finish(/* mayRetry= */ false));
+      } else {
+        keepers.addAll(attempt.finish(/* mayRetry= */ true));
+      }
       memory.release(attemptBytes);
       attemptBytes = 0;
     }
     if (next instanceof Done) {
+      for (int node : keepers) {
+        if (!context.health().isLost(node)) {
+          results.addFrame(context.send(node, new Message.Finish(query, /* attempt= */ 0)));
+        }
+      }
       memory.close();
     }
   }

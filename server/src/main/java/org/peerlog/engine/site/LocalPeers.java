@@ -23,6 +23,7 @@ import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.plan.compiler.Planner;
+import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 
@@ -36,6 +37,7 @@ final class LocalPeers {
   private final SiteContext context;
   private final Directory directory;
   private final Terms terms;
+  private final FirstVersions firstVersions;
   private final QueryContext query;
   private final Outbox outbox;
   private final Int2ObjectMap<PeerTables> peers = new Int2ObjectLinkedOpenHashMap<>(4);
@@ -44,10 +46,15 @@ final class LocalPeers {
   private final Consumer<PeerContext> onUnreportedWork = unreported::add;
 
   LocalPeers(
-      SiteContext context, Directory directory, Terms terms, QueryContext query, Outbox outbox) {
+      SiteContext context,
+      Directory directory,
+      Site.Given given,
+      QueryContext query,
+      Outbox outbox) {
     this.context = context;
     this.directory = directory;
-    this.terms = terms;
+    this.terms = given.terms();
+    this.firstVersions = given.versions();
     this.query = query;
     this.outbox = outbox;
   }
@@ -67,7 +74,7 @@ final class LocalPeers {
     if (!(directory.peer(peerId) instanceof Peer peer && peer.livesOn(context.node()))) {
       throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peerId);
     }
-    return switch (context.snapshots().open(peer, terms.pinOf(peer))) {
+    return switch (read(peer)) {
       case Reading.Ready(Snapshot snapshot) -> add(contextOf(peer, snapshot, onUnreportedWork));
       case Reading.VersionGone(String detail) -> {
         outbox.fail(
@@ -88,10 +95,17 @@ final class LocalPeers {
       checked.put(peerId, called.peer().reportingTo(_ -> {}));
     } else if (directory.peer(peerId) instanceof Peer peer
         && peer.livesOn(context.node())
-        && context.snapshots().open(peer, terms.pinOf(peer)) instanceof Reading.Ready ready) {
+        && read(peer) instanceof Reading.Ready ready) {
       checked.put(peerId, contextOf(peer, ready.snapshot(), _ -> {}));
     }
     return checked.get(peerId);
+  }
+
+  private Reading read(Peer peer) {
+    Pin pin = terms.pinOf(peer);
+    return pin instanceof Pin.Latest
+        ? firstVersions.open(context.snapshots(), peer, query.memory())
+        : context.snapshots().open(peer, pin);
   }
 
   private PeerContext contextOf(Peer peer, Snapshot snapshot, Consumer<PeerContext> listener) {

@@ -70,7 +70,13 @@ public final class Site {
   private record Arrival(int sender, Message.Ledgered message) {}
 
   /**
+   * What a site is opened with.
+   *
    * @param terms of a query whose origin is in the directory
+   */
+  public record Given(Message.Opening first, Terms terms, FirstVersions versions) {}
+
+  /**
    * @param memory for all that the site holds; the caller closes it
    * @param id fresh and random
    */
@@ -78,11 +84,11 @@ public final class Site {
       SiteContext context,
       Workspace workspace,
       Tags tags,
-      Message.Opening first,
-      Terms terms,
+      Given given,
       MemoryAccount memory,
       long id) {
-    this.terms = terms;
+    Message.Opening first = given.first;
+    terms = given.terms;
     this.memory = memory;
     this.workspace = workspace;
     query = first.query();
@@ -99,7 +105,7 @@ public final class Site {
     agenda = new Agenda(workspace, memory);
     outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
-    peers = new LocalPeers(context, directory, terms, evaluation, outbox);
+    peers = new LocalPeers(context, directory, given, evaluation, outbox);
     paths = new SitePaths(context.hints(), directory, memory, terms.today(), (int) id);
     router =
         new CallRouter(

@@ -35,6 +35,9 @@ public final class Codec {
   private static final int START = 11;
   private static final int WALK = 12;
 
+  // 13 and 14 passed a query to the other copy, up to wire version 12.
+  private static final int FINISH_ATTEMPT = 15;
+
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
   private static final List<Message.Fault.Cause> CAUSES = List.of(Message.Fault.Cause.values());
 
@@ -85,7 +88,7 @@ public final class Codec {
               .putVarint(CAUSES.indexOf(trouble.cause()))
               .putVarint(trouble.subject());
       case Message.Check _ -> out.putByte(CHECK);
-      case Message.Finish _ -> out.putByte(FINISH);
+      case Message.Finish finish -> out.putByte(finish.mayRetry() ? FINISH_ATTEMPT : FINISH);
       case Message.Poll poll -> out.putByte(POLL).putVarint(poll.peer());
       case Message.Serving _ -> out.putByte(SERVING);
     }
@@ -135,6 +138,7 @@ public final class Codec {
       }
       case CHECK -> new Message.Check(query, attempt);
       case FINISH -> new Message.Finish(query, attempt);
+      case FINISH_ATTEMPT -> new Message.Finish(query, attempt, /* mayRetry= */ true);
       case POLL -> new Message.Poll(query, attempt, in.getInt());
       case SERVING -> new Message.Serving(query, attempt);
       default -> throw new MalformedException("unknown kind of message");

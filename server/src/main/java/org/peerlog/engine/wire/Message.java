@@ -1,8 +1,8 @@
 package org.peerlog.engine.wire;
 
-import org.peerlog.value.ByteWriter;
 import java.util.List;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Row;
 
 /** One frame between two nodes. All of a node's peers share its frames. */
@@ -199,8 +199,17 @@ public sealed interface Message {
   /** From the origin, when nothing has moved for a while: probe the links that you have used. */
   record Check(long query, long attempt) implements Message {}
 
-  /** From the origin: drop this attempt's state. */
-  record Finish(long query, long attempt) implements Message {}
+  /**
+   * From the origin: drop this attempt's state.
+   *
+   * @param mayRetry whether the query goes on, so that the versions it has read must be kept
+   */
+  record Finish(long query, long attempt, boolean mayRetry) implements Message {
+    /** The whole query is over. */
+    public Finish(long query, long attempt) {
+      this(query, attempt, false);
+    }
+  }
 
   /**
    * From the origin, between attempts: is your copy of this peer serving? Silence means no.

@@ -1,9 +1,9 @@
 package org.peerlog.transport.mesh;
 
-import java.util.BitSet;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.crypto.AEADBadTagException;
@@ -20,8 +20,8 @@ import org.peerlog.value.MalformedException;
  * nothing sealed can arrive before it, and sends it over each new connection. Keys outlive the
  * connection: a cut between the two ends need not stop what travels by way of a third.
  *
- * <p>Invariant: a key is sent once, so only one counter ever makes nonces for it. What was
- * sealed opens at most once, or whoever carries it could have a call answered afresh at any time.
+ * <p>Invariant: a key is sent once, so only one counter ever makes nonces for it. What was sealed
+ * opens at most once, or whoever carries it could have a call answered afresh at any time.
  */
 final class SealKeys {
   private static final int KEY_BYTES = 16;
@@ -101,7 +101,8 @@ final class SealKeys {
       return sealed.array();
     }
 
-    synchronized byte @Nullable [] open(long context, byte[] sealed) throws GeneralSecurityException {
+    synchronized byte @Nullable [] open(long context, byte[] sealed)
+        throws GeneralSecurityException {
       long nonce = ByteBuffer.wrap(sealed).getLong();
       byte[] contents =
           prepare(Cipher.DECRYPT_MODE, nonce, context)

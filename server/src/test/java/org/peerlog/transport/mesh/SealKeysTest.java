@@ -83,7 +83,7 @@ class SealKeysTest {
     }
   }
 
-private byte[] sealUnderFreshKey() {
+  private byte[] sealUnderFreshKey() {
     sender.accept(addressee.issue());
     return requireNonNull(sender.seal(1, SECRET));
   }

@@ -1,0 +1,110 @@
+package org.peerlog.engine;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.site.FirstVersions;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryLimitException;
+
+/**
+ * Carries each query's {@link FirstVersions} from one attempt's site to the next.
+ *
+ * <p>Invariant: they are kept while the query has a site here, and after that until its origin says
+ * that it is over, or its deadline has passed. The asker pays for them all the while, so they are
+ * lost sooner only if a full node takes their memory.
+ */
+final class KeptVersions {
+  /** An entry, its account and its timer. */
+  private static final int ENTRY_BYTES = 512;
+
+  private final Sites.Accounts accounts;
+  private final TimerQueue timers;
+  private final Map<Key, Entry> entries = new HashMap<>();
+
+  /** Only the origin's node can end a query, so a member that names itself gets another entry. */
+  private record Key(long query, int originNode) {}
+
+  static final class Entry {
+    private final Key key;
+    private final FirstVersions versions = new FirstVersions();
+    private int sites;
+
+    /** The latest that any of its sites has asked for, since a member may give one no time. */
+    private long expiresAt = Long.MIN_VALUE;
+
+    // Both are set only while it has no site.
+    private @Nullable MemoryAccount memory;
+    private TimerQueue.@Nullable Timer expiry;
+
+    private Entry(Key key) {
+      this.key = key;
+    }
+  }
+
+  KeptVersions(Sites.Accounts accounts, TimerQueue timers) {
+    this.accounts = accounts;
+    this.timers = timers;
+  }
+
+  /** For a site that is opening, and that pays for the versions until it {@link #leave}s. */
+  FirstVersions join(SiteSlot slot) {
+    Entry entry = entries.computeIfAbsent(new Key(slot.query, slot.originNode), Entry::new);
+    entry.sites++;
+    slot.versions = entry;
+    stopWaiting(entry);
+    return entry.versions;
+  }
+
+  /** For a site that has closed, and has given its memory back. It may be called more than once. */
+  void leave(SiteSlot slot, long expiresAt, long now) {
+    if (!(slot.versions instanceof Entry entry)) {
+      return;
+    }
+    slot.versions = null;
+    entry.expiresAt = Math.max(entry.expiresAt, expiresAt);
+    if (--entry.sites > 0 || entries.get(entry.key) != entry) {
+      return;
+    }
+    if (entry.versions.memoryBytes() == 0 || entry.expiresAt <= now) {
+      drop(entry);
+      return;
+    }
+    entry.expiry = timers.newTimer(() -> drop(entry));
+    entry.expiry.runNoLaterThan(entry.expiresAt);
+    entry.memory = accounts.open(slot.query, slot.asker, _ -> dropUnlessJoined(entry));
+    try {
+      entry.memory.reserve(ENTRY_BYTES + entry.versions.memoryBytes());
+    } catch (MemoryLimitException _) {
+      drop(entry);
+    }
+  }
+
+  void queryEnded(long query, int originNode) {
+    if (entries.get(new Key(query, originNode)) instanceof Entry entry) {
+      drop(entry);
+    }
+  }
+
+  private void dropUnlessJoined(Entry entry) {
+    if (entry.memory != null && entry.memory.isRevoked()) {
+      drop(entry);
+    }
+  }
+
+  private void drop(Entry entry) {
+    entries.remove(entry.key, entry);
+    stopWaiting(entry);
+  }
+
+  private static void stopWaiting(Entry entry) {
+    if (entry.memory != null) {
+      entry.memory.close();
+      entry.memory = null;
+    }
+    if (entry.expiry != null) {
+      entry.expiry.cancel();
+      entry.expiry = null;
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.store.Pin;
+
+/**
+ * A query reads a peer as it was when the query first reached it. Here b is on nodes 2 and 3, and
+ * its report does not reach the origin. Then c's first node is lost, so the query starts over.
+ */
+class FirstVersionTest {
+  private static final String ONE = ".export p. p(1).";
+  private static final String BOTH = "r(X) :- p@b(X). r(X) :- p@c(X). ?- r(X).";
+
+  private final Peers peers = new Peers("", ONE, ONE);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyKeepsItsFirstVersionForALaterAttempt(boolean hasLostItsLink) {
+    Peers.Answer answer = askUnheard();
+    if (hasLostItsLink) {
+      peers.node(2).lost(0);
+    }
+    peers.write();
+    peers.origin().lost(4);
+    peers.release();
+
+    assertThat(peers.finish(answer).verdict().versions()).containsEntry("b", 1L);
+    assertThat(answer.verdict().isComplete()).isTrue();
+    assertThat(peers.memory(2).heldBytes()).isZero();
+  }
+
+  @Test
+  void aKeptVersionIsNotReadFromAnotherHistory() {
+    Peers.Answer answer = askUnheard();
+    peers.restore('b', ".export p. p(2).");
+    peers.origin().lost(4);
+    peers.release();
+
+    assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
+  }
+
+  @Test
+  void aCopyThatTheLastAttemptDoesNotUseIsToldWhenTheQueryIsOver() {
+    Peers.Answer answer = askUnheard();
+    peers.origin().suspected(2);
+    peers.finish(answer);
+
+    assertThat(answer.verdict().stats().attempts()).isEqualTo(2);
+    assertThat(peers.memory(2).heldBytes()).isZero();
+  }
+
+  @Test
+  void versionsArePaidForUntilTheDeadlineIfTheOriginSaysNoMore() {
+    askUnheard();
+    peers.hold((from, to) -> from == 0 || to == 0);
+    peers.node(2).lost(0);
+    peers.pass(59_000);
+    assertThat(peers.memory(2).heldBytes()).isPositive();
+
+    peers.pass(4000);
+    assertThat(peers.memory(2).heldBytes()).isZero();
+  }
+
+  @Test
+  void aMemberCannotPlantAnOldVersionUnderTheQuerysId() {
+    List<Message.Work> sent = new ArrayList<>();
+    peers.tamper(
+        message -> {
+          if (message instanceof Message.Work work) {
+            sent.add(work);
+          }
+          return message;
+        });
+    peers.write();
+    peers.hold((_, to) -> to == 2);
+    Peers.Answer answer = peers.start("?- p@b(X).", true, false);
+    peers.pass(5);
+
+    Message.Work honest = sent.getFirst();
+    Terms terms = Terms.decode(honest.terms());
+    terms.pins().put(1, new Pin.Served(1));
+    long attempt = Terms.attemptId(honest.query(), terms.encode());
+    var early =
+        new Message.Work(
+            honest.query(), attempt, 7, terms.encode(), CriticalPath.START, 60_000, honest.batch());
+    peers.node(2).receive(0, new Codec().encode(early));
+    peers.pass(5);
+    peers.release();
+
+    assertThat(peers.finish(answer).verdict().versions()).containsEntry("b", 2L);
+  }
+
+  private Peers.Answer askUnheard() {
+    peers.hold((from, to) -> from == 2 && to == 0);
+    Peers.Answer answer = peers.start(BOTH, true, false);
+    peers.pass(5);
+    return answer;
+  }
+}
