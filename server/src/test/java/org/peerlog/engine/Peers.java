@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -47,6 +48,7 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.UnreadableException;
 import org.peerlog.transport.Seals;
 import org.peerlog.value.Dates;
 import org.peerlog.value.Row;
@@ -65,9 +67,11 @@ final class Peers {
   private final ArrayDeque<Runnable> network = new ArrayDeque<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final Directory directory;
+  private final EngineLimits limits;
   private UnaryOperator<Message> tamper = UnaryOperator.identity();
   private long nowMillis;
   private long latestVersion = 1;
+  private long oldestVersion = 1;
   private final Map<Integer, Long> epochs = new HashMap<>();
   private final Set<List<Integer>> probes = new HashSet<>();
   private BiPredicate<Integer, Integer> isHeld = (_, _) -> false;
@@ -153,6 +157,7 @@ final class Peers {
 
   /** Peer K has its copies on nodes 2K and 2K + 1. */
   private Peers(EngineLimits limits, long memoryBytes, String... rules) {
+    this.limits = limits;
     Arrays.stream(rules).map(Program::parse).forEach(programs::add);
     directory =
         new Directory(
@@ -165,21 +170,31 @@ final class Peers {
                 .toList());
     programs.forEach(_ -> heard.add(new StringBuilder()));
     for (int node = 0; node < 2 * rules.length; node++) {
-      int id = node;
       memories.add(new MemoryBudget(memoryBytes));
-      var context =
-          new SiteContext(
-              node,
-              () -> directoryAt(id),
-              this::open,
-              Planner::new,
-              disclosed::add,
-              limits,
-              memories.getLast(),
-              new ExpansionCache(1 << 16, node),
-              new Hints(PathSettings.OFF, 0));
-      engines.add(new Engine(context, new Machine(node)));
+      engines.add(newEngine(node));
     }
+  }
+
+  private Engine newEngine(int node) {
+    var context =
+        new SiteContext(
+            node,
+            () -> directoryAt(node),
+            this::open,
+            Planner::new,
+            disclosed::add,
+            limits,
+            memories.get(node),
+            new ExpansionCache(1 << 16, node),
+            new Hints(PathSettings.OFF, 0));
+    return new Engine(context, new Machine(node));
+  }
+
+  /** The node comes back with no memory of any query, and the origin sees its link break. */
+  void restart(int node) {
+    engines.set(node, newEngine(node));
+    origin().lost(node);
+    origin().restored(node);
   }
 
   /** Small batches may then travel by way of the origin. */
@@ -371,21 +386,38 @@ final class Peers {
     othersServe = false;
   }
 
+  /** The versions before the latest are removed, also from under the queries that read them. */
+  void sweep() {
+    oldestVersion = latestVersion;
+  }
+
   private Reading open(Peer peer, Pin pin) {
     if (!othersServe && peer.id() != 0) {
       return new Reading.Unavailable();
     }
     long version = pin instanceof Pin.Served(long served) ? served : latestVersion;
+    if (version < oldestVersion) {
+      return new Reading.VersionGone("it is no longer kept");
+    }
     Program program = programs.get(peer.id());
     long epoch = epochs.getOrDefault(peer.id(), 1L);
     return new Reading.Ready(
-        new RulesOnly(program, newerPrograms.getOrDefault(peer.id(), program), version, epoch));
+        new RulesOnly(
+            program,
+            newerPrograms.getOrDefault(peer.id(), program),
+            version,
+            epoch,
+            () -> version < oldestVersion));
   }
 
-  private record RulesOnly(Program program, Program currentProgram, long version, long epoch)
+  private record RulesOnly(
+      Program program, Program currentProgram, long version, long epoch, BooleanSupplier isSwept)
       implements Snapshot {
     @Override
     public Page read(Index index, Value[] key) {
+      if (isSwept.getAsBoolean()) {
+        throw new UnreadableException("its version has been swept", null);
+      }
       return Page.EMPTY;
     }
 

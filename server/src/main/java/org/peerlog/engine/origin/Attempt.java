@@ -159,7 +159,9 @@ final class Attempt {
     }
     for (BatchRelay.Outgoing each : batchRelay.takeDue(now, context.links()::isCongested)) {
       (each.sealedBatches.isEmpty() ? checkedNodes : nodes).add(each.node);
-      byte[] needed = ledger.hasHeardFrom(each.node) ? Terms.KNOWN : terms;
+      // The loss of a node that was only checked ends no attempt, so it may have restarted since.
+      boolean hasTerms = ledger.hasHeardFrom(each.node) && !checkedNodes.contains(each.node);
+      byte[] needed = hasTerms ? Terms.KNOWN : terms;
       send(
           each.node,
           new Message.Bundle(
