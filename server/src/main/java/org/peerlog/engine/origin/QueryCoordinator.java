@@ -211,10 +211,12 @@ public final class QueryCoordinator {
         retry();
       }
       case COPY_UNAVAILABLE -> {
-        if (subject == question.origin().id() && node == context.node()) {
-          end(List.of(blame.originStopped()));
-        } else {
+        if (subject != question.origin().id() || node != context.node()) {
           retry(routePlanner.copyUnavailable(subject, node, now));
+        } else if (context.latest(question.origin()) != null) {
+          retry(); // Only the query's version has gone, and the next attempt will say so.
+        } else {
+          end(List.of(blame.originStopped()));
         }
       }
       case ORIGIN_UNKNOWN -> retry(routePlanner.lacksOrigin(subject, node));
