@@ -22,6 +22,7 @@ from cluster import Refused, alive, running  # noqa: E402,F401
 
 HELLO, REFUSAL, DIRECTORY, SERIAL, OFFER, ACCEPT, PING, PONG, READING, DATA = range(10)
 WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS, START, WALK, DELEGATE, RESULTS = range(1, 15)
+FINISH_ATTEMPT = 15  # No node sends or takes DELEGATE and RESULTS since wire version 13.
 CALL, FORWARD = 0, 1
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
@@ -145,7 +146,7 @@ class Reader:
 
 def entries(batch):
     """A batch's entries, as (kind, …)."""
-    r, headers, site, last = Reader(batch), [], 0, 0
+    r, headers, site, last, digest = Reader(batch), [], 0, 0, 0
 
     def read_tag():
         nonlocal last
@@ -174,8 +175,17 @@ def entries(batch):
         elif kind == 5:
             its_header, its_tag, path = header(subject), read_tag(), Reader(r.blob())
             yield "hint", its_header, its_tag, path.list(lambda: (path.varint(), path.long()))
-        else:
+        elif kind == 6:
             yield "start", header(subject), read_tag(), (r.varint(), r.long())
+        else:
+            its_tag, digest = read_tag(), r.long() if r.varint() else digest
+            yield "continued", site + subject, its_tag, r.row(), digest
+
+
+def continued(inbox, its_tag, digest, answer):
+    """A batch of one answer that has been through a continuation."""
+    site = inbox >> 20 << 20
+    return varint(4) + long(site) + varint((inbox - site) * 8 + 7) + tag(its_tag) + b"\1" + long(digest) + blob(answer)
 
 
 class Message:
@@ -202,7 +212,7 @@ class Message:
             self.batch = r.blob()
 
     def answers(self):
-        return [entry[3] for entry in entries(self.batch) if entry[0] == "answer"]
+        return [entry[3] for entry in entries(self.batch) if entry[0] in ("answer", "continued")]
 
 
 @dataclass
