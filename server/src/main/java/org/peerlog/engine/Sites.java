@@ -17,6 +17,7 @@ import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.engine.origin.NodeHealth;
 import org.peerlog.engine.site.Site;
 import org.peerlog.engine.site.SiteContext;
+import org.peerlog.engine.site.SiteOpening;
 import org.peerlog.engine.table.Tags;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
@@ -346,9 +347,9 @@ final class Sites {
         throw MemoryLimitException.nodeIsFull();
       }
       slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
-      var given = new Site.Given(first, terms, keptVersions.join(slot));
-      slot.memory.reserve(given.versions().memoryBytes());
-      slot.site = new Site(context, workspace, tags, given, slot.memory, host.randomLong());
+      var opening = new SiteOpening(first, terms, keptVersions.join(slot));
+      slot.memory.reserve(opening.versions().memoryBytes());
+      slot.site = new Site(context, workspace, tags, opening, slot.memory, host.randomLong());
     } catch (MemoryLimitException e) {
       giveUp(slot, causeOf(e), origin.id());
     }

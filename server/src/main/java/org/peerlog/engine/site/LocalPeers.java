@@ -48,13 +48,13 @@ final class LocalPeers {
   LocalPeers(
       SiteContext context,
       Directory directory,
-      Site.Given given,
+      SiteOpening opening,
       QueryContext query,
       Outbox outbox) {
     this.context = context;
     this.directory = directory;
-    this.terms = given.terms();
-    this.firstVersions = given.versions();
+    this.terms = opening.terms();
+    this.firstVersions = opening.versions();
     this.query = query;
     this.outbox = outbox;
   }

@@ -70,13 +70,6 @@ public final class Site {
   private record Arrival(int sender, Message.Ledgered message) {}
 
   /**
-   * What a site is opened with.
-   *
-   * @param terms of a query whose origin is in the directory
-   */
-  public record Given(Message.Opening first, Terms terms, FirstVersions versions) {}
-
-  /**
    * @param memory for all that the site holds; the caller closes it
    * @param id fresh and random
    */
@@ -84,11 +77,11 @@ public final class Site {
       SiteContext context,
       Workspace workspace,
       Tags tags,
-      Given given,
+      SiteOpening opening,
       MemoryAccount memory,
       long id) {
-    Message.Opening first = given.first;
-    terms = given.terms;
+    Message.Opening first = opening.first();
+    terms = opening.terms();
     this.memory = memory;
     this.workspace = workspace;
     query = first.query();
@@ -105,7 +98,7 @@ public final class Site {
     agenda = new Agenda(workspace, memory);
     outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
-    peers = new LocalPeers(context, directory, given, evaluation, outbox);
+    peers = new LocalPeers(context, directory, opening, evaluation, outbox);
     paths = new SitePaths(context.hints(), directory, memory, terms.today(), (int) id);
     router =
         new CallRouter(
