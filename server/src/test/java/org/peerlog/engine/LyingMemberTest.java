@@ -233,6 +233,7 @@ class LyingMemberTest {
     send(HONEST, batch -> batch.call(forge.echo(offer, 2), 1, 2, tag, row));
 
     assertIncompleteOr("1 b", "1 c");
+    assertThat(answer.verdict().stats().attempts()).as("no link is blamed").isOne();
   }
 
   @Test
@@ -245,6 +246,7 @@ class LyingMemberTest {
     send(HONEST, batch -> batch.call(header, 1, 2, tag, Row.of(Value.of(2), Value.of("c"))));
 
     assertIncompleteOr("1 b", "1 c");
+    assertThat(answer.verdict().stats().attempts()).as("no link is blamed").isOne();
   }
 
   @Test

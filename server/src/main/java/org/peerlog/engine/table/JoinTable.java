@@ -13,7 +13,6 @@ import org.peerlog.plan.Match;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Projection;
 import org.peerlog.plan.Step;
-import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
 
 /**
@@ -135,6 +134,10 @@ final class JoinTable extends CallTable {
    *
    * <p>Invariant: that half counts only if the copy which this attempt uses of the peer that the
    * row names has itself made it, by the continuation that this table wrote.
+   *
+   * <p>What a member has had an honest peer send under a false address is dropped. To end the
+   * attempt would blame that peer. Nothing is lost, since a call with another address never stands
+   * for the true one as its repeat.
    */
   private final class ContinuedAnswers implements Inbox {
     private final Continuation continuation;
@@ -161,13 +164,13 @@ final class JoinTable extends CallTable {
 
     @Override
     public void answer(long tag, Row answer) {
-      throw new MalformedException("a plain answer in place of a continued one");
+      // Passed on under a false address.
     }
 
     @Override
     public void continued(int sender, long tag, long digest, Row answer) {
       if (digest != header.addressDigest()) {
-        throw new MalformedException("an answer to a continuation that was altered on the way");
+        return; // Made under a false address.
       }
       seedOf(tag);
       if (!context.router.speaksFor(sender, continuation.peerIn(answer, view))) {
