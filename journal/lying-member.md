@@ -37,7 +37,7 @@ knows its tag, and such a peer could give any answer anyway by changing its own 
 drop repeats by the tag's low bits alone, and may have run the liar's copy of a call in place of the true one.
 
 Two kinds of reply mean more than "here is an answer", and so the tag is not enough for them. `complete` counts only from the node of the peer that was called, and only a peer's own call can
-cause one. An answer that has been through the continuation counts only from the node of the peer that it names, and its tag is mixed with a hash of the continuation that was run.
+cause one. An answer that has been through the continuation counts only from the node of the peer that it names, and it carries a hash of the continuation that was run. That was at first not enough: see [B24](bugs/B24-supplier-forges-a-makers-pass.md).
 
 Blame is separate. A node's words are kept only for its own peers and for names that are nobody's. Any entry that rests on a third node's word starts `according to node n7, of [forge]`.
 

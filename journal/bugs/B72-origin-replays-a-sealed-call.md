@@ -1,19 +1,27 @@
 # B72: an origin replays a sealed call
 
-Status: open
+Status: mended
 
 ## How it showed
 
-It read a new fact in a new query, and the disclosure log named an honest member as the caller. This breaks P65, P87 of [the promises](../../docs/promise-list.md).
+An origin kept a sealed call that it had relayed, and delivered it in a later query. It read a fact that was written afterwards, and the disclosure log named the honest caller.
 
 ## Cause
 
-The seal's context is the attempt XORed with the id (`Message`), so another pair gives the same.
+The seal was bound to `attempt ^ id`, and the origin chooses the id. Nor did anything stop the origin from opening the very same attempt again once it had been forgotten, for which the seal fits as it is.
 
 ## Fix
 
-None has been made. The next thing to try: authenticate the two side by side.
+The seal is bound to a digest of the attempt and the id. And `SealKeys` opens each batch at most once: it remembers which of a key's last 16,384 nonces it has opened, and refuses older ones.
+
+An origin can still delay a call that was really made, and have it answered once, late. The log is then right about the caller.
 
 ## Test
 
-`acceptance/cases/run.py B72` runs `security/origin_replays_sealed_call.py`, which CI expects to fail.
+`HostileMemberTest.anOriginCannotHaveASealedCallAnsweredInAnotherQuery` and two tests of `SealKeysTest` failed on the old code.
+`security/origin_replays_sealed_call.py` now tries both ways, after it has shown that the call is taken in its own attempt. It passes.
+
+## Cost
+
+**Wire:** the seal's context has changed. Each sealed batch costs one SHA-256 at each end, and each key up to 4 KiB.
+A batch that is overtaken by 16,384 others on its link costs its query an attempt.

@@ -1,0 +1,37 @@
+# B24: a supplier makes an honest maker appear to certify a counterfeit
+
+Status: mended
+
+## How it showed
+
+A supplier that broke the protocol got a complete audit with the row `FAKE, maker, certified`, although the honest maker did not list that part.
+
+## Cause
+
+The origin checked only which node had delivered an answer to the query's second call. There were four ways round that, of which the review had found the first two.
+
+1. A peer that declines an offer sends the row on, unread, to any inbox. So the supplier offered a finished row.
+2. The digest of the second call was mixed into the tag by XOR. So the supplier had the maker answer for another part, and cancelled the digest beforehand.
+3. Any node could answer for a name that the origin's directory lacks. So a maker that is no member certified the part, in an audit that should have been incomplete.
+4. Either copy's node could answer, whichever the attempt used. So the host of the origin's replica could answer for the origin, in an audit that was asked at the primary.
+
+## Fix
+
+A continued answer is a kind of batch entry of its own, which only `ContinuedSubquery` writes, and the digest has its own field.
+`JoinTable.ContinuedAnswers` drops any other kind, and any other digest. It does not end the attempt, which would blame the honest maker's link.
+
+The second half of the row counts only from the copy that the attempt's route uses for the peer that the row names. From any other node the origin takes the first half, and asks that peer itself.
+That a call is complete now also counts only from the copy that was called.
+
+## Test
+
+`LyingMemberTest` has one test for each way, and all four failed on the old engine:
+`itCannotHaveAnotherPeerPassOnAFinishedRowAsItsOwn`, `itCannotHideADifferentSecondCallByItsChoiceOfTag`, `itCannotAnswerTheSecondCallForAMakerThatIsNoMember` and
+`theHostOfACopyThatTheAttemptDoesNotUseCannotAnswerTheSecondCall`. The simulation's liar now tells the first lie too.
+
+`security/supplier_forges_honest_makers_pass.py` speaks the new format. It tries the first two ways with either tag, the third, and a continued answer straight from the supplier.
+As a control, the supplier certifies a part of its own, which shows that its frames are understood. No way gives a pass.
+
+## Cost
+
+**Wire:** one byte for each continued answer, and eight for each batch that has any.
