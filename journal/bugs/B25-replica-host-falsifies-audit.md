@@ -27,4 +27,27 @@ The host had a second way into such an audit, which is the fourth in [B24](B24-s
 
 ## Cost
 
-COST
+**An overloaded one-core origin answers about 30% fewer audits.** These are `LoadTest`'s runs on 40 nodes and a lossy network, and each cell gives seeds 111 and 112.
+
+| at a one-core origin | at 534a749 | now |
+|---|---|---|
+| asked 25 audits a second: admitted, of 500 | 308, 343 | 205, 253 |
+| of those, missed | 0, 0 | 0, 0 |
+| their p99, s | 4.49, 4.73 | 5.63, 6.89 |
+| beside large audits: admitted, of 54 | 54, 54 | 54, 52 |
+| their p99, s | 3.12, 3.55 | 4.91, 3.78 |
+
+**Six of `LoadTest`'s runs now miss their bounds.** They keep their bounds and seeds. With delegation turned off, 534a749 fails the same six with the same figures, so they are the price of this fix alone.
+
+| test | seed | what it misses |
+|---|---|---|
+| `nothingIsRefusedFromColdOnALossyNetwork` | 111 | 4 of 500 are refused |
+| `nothingIsRefusedSoonAfterEveryNodeHasRestarted` | 111 | some are still refused 15 s after the restart |
+| `nothingIsRefusedBesideALargeAuditAtAnOriginWithOneCore` | 112 | 2 of 54 are refused |
+| `andNothingIsRefusedAtOtherOrigins` | 111 | 3 of 986 are refused |
+| `aBurstThatFitsIsServed`, on 12 nodes at 300 a second | 115 | 286 of 2,000 are refused |
+| `aBurstThatCannotFitGetsEveryReplyWithinASecondOfTheDeadline` | 115 or 117 | an audit has no reply a second after its deadline |
+
+One that used to fail now passes: in `evenOnASeedThatWasNotUsedInTuning`, a flood no longer gets a second origin. We did not measure real processes again; [the earlier figures](../sharing-an-origin.md#on-real-processes) have both sides.
+
+**Wire:** two frames are gone.
