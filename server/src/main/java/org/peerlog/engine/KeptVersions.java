@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.site.FirstVersions;
+import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
 
@@ -18,7 +19,7 @@ final class KeptVersions {
   /** An entry, its account and its timer. */
   private static final int ENTRY_BYTES = 512;
 
-  private final Sites.Accounts accounts;
+  private final Accounts accounts;
   private final TimerQueue timers;
   private final Map<Key, Entry> entries = new HashMap<>();
 
@@ -27,7 +28,7 @@ final class KeptVersions {
 
   static final class Entry {
     private final Key key;
-    private final FirstVersions versions = new FirstVersions();
+    final FirstVersions versions = new FirstVersions();
     private int sites;
 
     /** The latest that any of its sites has asked for, since a member may give one no time. */
@@ -42,26 +43,22 @@ final class KeptVersions {
     }
   }
 
-  KeptVersions(Sites.Accounts accounts, TimerQueue timers) {
+  KeptVersions(Accounts accounts, TimerQueue timers) {
     this.accounts = accounts;
     this.timers = timers;
   }
 
   /** For a site that is opening, and that pays for the versions until it {@link #leave}s. */
-  FirstVersions join(SiteSlot slot) {
-    Entry entry = entries.computeIfAbsent(new Key(slot.query, slot.originNode), Entry::new);
+  Entry join(long query, int originNode) {
+    Entry entry = entries.computeIfAbsent(new Key(query, originNode), Entry::new);
     entry.sites++;
-    slot.versions = entry;
+
     stopWaiting(entry);
-    return entry.versions;
+    return entry;
   }
 
-  /** For a site that has closed, and has given its memory back. It may be called more than once. */
-  void leave(SiteSlot slot, long expiresAt, long now) {
-    if (!(slot.versions instanceof Entry entry)) {
-      return;
-    }
-    slot.versions = null;
+  /** For a site that has closed, and has given its memory back. */
+  void leave(Entry entry, Asker asker, long expiresAt, long now) {
     entry.expiresAt = Math.max(entry.expiresAt, expiresAt);
     if (--entry.sites > 0 || entries.get(entry.key) != entry) {
       return;
@@ -72,7 +69,7 @@ final class KeptVersions {
     }
     entry.expiry = timers.newTimer(() -> drop(entry));
     entry.expiry.runNoLaterThan(entry.expiresAt);
-    entry.memory = accounts.open(slot.query, slot.asker, _ -> dropUnlessJoined(entry));
+    entry.memory = accounts.open(entry.key.query, asker, _ -> dropUnlessJoined(entry));
     try {
       entry.memory.reserve(ENTRY_BYTES + entry.versions.memoryBytes());
     } catch (MemoryLimitException _) {

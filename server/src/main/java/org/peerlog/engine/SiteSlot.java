@@ -42,7 +42,7 @@ final class SiteSlot {
   @Nullable MemoryAccount memory;
 
   /** What it shares with the sites of its query's other attempts, until it closes. */
-  KeptVersions.@Nullable Entry versions;
+  KeptVersions.@Nullable Entry kept;
 
   /** Repeated to the origin at every message, in case it was lost. */
   Message.@Nullable Fault fault;

@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Question;
@@ -27,7 +26,6 @@ import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
-import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.MalformedException;
 
@@ -85,11 +83,6 @@ final class Sites {
 
   /** That node has said that the attempt is over, which counts only if it is the origin. */
   private record Tombstone(long attempt, int node) {}
-
-  /** Opens memory accounts. If one is revoked, its action runs later, on the engine's thread. */
-  interface Accounts {
-    MemoryAccount open(long query, Asker asker, Consumer<MemoryLimitException> whenRevoked);
-  }
 
   /** Tells a node that an attempt which was coordinated here is over. */
   interface Finisher {
@@ -347,7 +340,8 @@ final class Sites {
         throw MemoryLimitException.nodeIsFull();
       }
       slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
-      var opening = new SiteOpening(first, terms, keptVersions.join(slot));
+      slot.kept = keptVersions.join(slot.query, slot.originNode);
+      var opening = new SiteOpening(first, terms, slot.kept.versions);
       slot.memory.reserve(opening.versions().memoryBytes());
       slot.site = new Site(context, workspace, tags, opening, slot.memory, host.randomLong());
     } catch (MemoryLimitException e) {
@@ -396,7 +390,10 @@ final class Sites {
         .distinct()
         .forEach(node -> finisher.finishAt(node, slot.query, slot.attempt));
     slot.closeSite();
-    keptVersions.leave(slot, slot.deadline + GRACE_MILLIS, host.nowMillis());
+    if (slot.kept != null) {
+      keptVersions.leave(slot.kept, slot.asker, slot.deadline + GRACE_MILLIS, host.nowMillis());
+      slot.kept = null;
+    }
     scheduler.closed(slot);
   }
 
