@@ -1,19 +1,23 @@
 # B63: a query hangs if a node that it had only checked restarts
 
-Status: open
+Status: mended
 
 ## How it showed
 
-The node answered a check on a stale path, restarted, and was then called. The verdict came at the deadline, and blamed that node's peer, which was serving. This breaks P22, P34 of [the promises](../../docs/promise-list.md).
+A node answered a check on a stale path, restarted, and was first called afterwards. The query waited until its deadline, and blamed that node's peer.
 
 ## Cause
 
-The loss of a checked node ends no attempt. `Attempt` leaves out the terms, and the new process drops the bundle silently.
+The loss of a node that was only checked ends no attempt. The origin had heard from it, and so left the terms out of the next bundle, which the new process dropped.
 
 ## Fix
 
-None has been made. The next thing to try: always send the terms to a node that was only checked.
+Every bundle for a node that has been checked carries the terms. If the node has restarted, its report shows a new site, and the query starts over.
 
 ## Test
 
-`acceptance/cases/run.py B63` runs `engine/restart_of_a_checked_node_hangs_query.py`, which CI expects to fail.
+`CheckedNodeTest` ended with `d deadline` on the old engine. `engine/restart_of_a_checked_node_hangs_query.py` passes unchanged.
+
+## Cost
+
+The terms, usually some tens of bytes, in each such bundle.

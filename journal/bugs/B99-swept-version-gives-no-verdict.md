@@ -1,19 +1,23 @@
 # B99: a query whose own peer's version is swept under it gets no verdict
 
-Status: open
+Status: mended
 
 ## How it showed
 
-The stream ended, or got 503, at a copy that was serving. This breaks P21, P36 of [the promises](../../docs/promise-list.md).
+The stream ended without a verdict, or the client got 503 from a copy that was serving.
 
 ## Cause
 
-`PeerContext` reports `COPY_UNAVAILABLE`, which `QueryCoordinator` takes for a stopped origin.
+A read of a swept version fails as an unavailable copy does, and the coordinator took that to mean that its own copy had stopped.
 
 ## Fix
 
-None has been made. The next thing to try: retry if the origin's copy still serves.
+If the origin's copy still serves, the query starts over. The next attempt asks for the same version, and ends with `version_gone`.
 
 ## Test
 
-`acceptance/cases/run.py B99` runs `versions/version_swept_in_mid_query_gives_no_verdict.py`, which CI expects to fail.
+`SweptVersionTest` failed on the old engine. `versions/version_swept_in_mid_query_gives_no_verdict.py` passes unchanged.
+
+## Cost
+
+None.

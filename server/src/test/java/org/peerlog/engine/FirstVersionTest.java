@@ -7,7 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownMiss;
+import org.peerlog.KnownBug;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
@@ -103,7 +103,9 @@ class FirstVersionTest {
 
   /** A copy that has died, or is cut off, can't tell the other what it read. */
   @Test
-  @KnownMiss("Only the copy that read a version knows of it until its report arrives.")
+  @KnownBug(
+      id = "B22",
+      cause = "Only the copy that read a version knows of it until its report arrives.")
   void theOtherCopyTakesOverAtTheVersionThatTheFirstHadRead() {
     Peers.Answer answer = askUnheard();
     peers.write();

@@ -216,9 +216,6 @@ class LoadTest {
 
   @Test
   @Tag("long")
-  @KnownBug(
-      id = "B118",
-      cause = "Delegation gives the flood a second origin, and the other half of the nodes.")
   void evenOnASeedThatWasNotUsedInTuning() {
     new Setting(40, 100, Conditions.LOSSY, 9016)
         .check(each -> each.elsewhereBesideFlood(1_000_000), LoadTest::assertFewAreMissed);
