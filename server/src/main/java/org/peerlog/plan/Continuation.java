@@ -45,7 +45,7 @@ public record Continuation(
     Target second =
         step instanceof Step.Call call && call.refinement() == null
             ? call.target()
-            : step instanceof Step.Await await ? await.target() : null;
+            : step instanceof Step.Await await && await.fold() == null ? await.target() : null;
     if (second == null
         || !(second.callee() instanceof Callee.Named(Goal goal))
         || !(second.peer() instanceof Operand.Slot(int peerSlot))

@@ -125,6 +125,9 @@ public record Explanation(String plan, List<String> warnings) {
                 + words(call.target())
                 + (call.probes() > 0 ? ", and keep the answers that were asked about" : "");
         case Step.Forward(Target target) -> "forward to " + words(target);
+        case Step.Await await
+            when await.fold() != null && await.target().callee() instanceof Callee.Named ->
+            "count the answers of " + words(await.target()) + ", once it is complete";
         case Step.Await await when await.fold() != null ->
             await.fold().name().toLowerCase(Locale.ROOT) + ", once these are complete:";
         case Step.Await await ->

@@ -83,7 +83,7 @@ final class RuleCompiler {
             lookup(stored, atom, false);
         case Literal.Atom atom when among(atom, false) instanceof Step step -> add(step);
         case Literal.Atom atom when rest.isEmpty() && isTailCall(atom, slots.bound()) -> {
-          add(new Step.Forward(target(atom, placesOfAnswerIn(atom), Set.of(), Evidence.NONE)));
+          add(new Step.Forward(target(atom, placesIn(atom, answer), Set.of(), Evidence.NONE)));
           return steps;
         }
         case Literal.Atom atom -> call(unfolded(atom));
@@ -199,6 +199,40 @@ final class RuleCompiler {
   }
 
   private void aggregate(Literal.Aggregate aggregate) {
+    Target target = directCount(aggregate) instanceof Target direct ? direct : braces(aggregate);
+    Operand.Slot result = slots.allocate(false);
+    add(new Step.Await(target, aggregate.fold(), result.index()));
+    unify(aggregate.result(), result);
+    premises.aggregate(aggregate);
+  }
+
+  /**
+   * The call for a count of one remote atom's answers, or null if the aggregate is anything else.
+   * The callee can then say that it has finished, as it does for a negation, and so the count does
+   * not wait for a peer that has nothing to do with it. The forms rely on that.
+   */
+  private @Nullable Target directCount(Literal.Aggregate aggregate) {
+    if (aggregate.fold() != Literal.Aggregate.Fold.COUNT
+        || aggregate.body().size() != 1
+        || !(aggregate.body().getFirst() instanceof Literal.Atom atom)
+        || !(atom.peer() instanceof Term.Variable peer && slots.isBound(peer))
+        || Scope.isLocal(atom)) {
+      return null;
+    }
+    List<String> groups = Variables.in(aggregate.groups()).toList();
+    List<String> local = Variables.in(atom).filter(name -> !groups.contains(name)).toList();
+    List<String> counted = Variables.in(aggregate.terms()).distinct().toList();
+    if (counted.size() != aggregate.terms().size()
+        || counted.size() > Adornment.MOST_WANTED
+        || !local.containsAll(counted)
+        || Set.copyOf(local).size() != local.size()
+        || local.stream().anyMatch(slots.bound()::contains)) {
+      return null;
+    }
+    return target(atom, placesIn(atom, aggregate.terms()), Set.of(), Evidence.NONE);
+  }
+
+  private Target braces(Literal.Aggregate aggregate) {
     List<Operand> groups = aggregate.groups().stream().map(slots::operand).toList();
     Plan body =
         inline(
@@ -207,18 +241,11 @@ final class RuleCompiler {
             groups.stream().map(this::given).toList(),
             aggregate.terms(),
             aggregate.body());
-    Operand.Slot result = slots.allocate(false);
-    add(
-        new Step.Await(
-            target(
-                new Callee.Inline(body),
-                groups,
-                Operand.Slot.SELF,
-                body.isSelfContained() ? new LocalGoal(body.goal(), _ -> body) : null),
-            aggregate.fold(),
-            result.index()));
-    unify(aggregate.result(), result);
-    premises.aggregate(aggregate);
+    return target(
+        new Callee.Inline(body),
+        groups,
+        Operand.Slot.SELF,
+        body.isSelfContained() ? new LocalGoal(body.goal(), _ -> body) : null);
   }
 
   private void call(Literal.Atom atom) {
@@ -310,12 +337,12 @@ final class RuleCompiler {
         && Set.copyOf(free).size() == free.size();
   }
 
-  private List<Integer> placesOfAnswerIn(Literal.Atom atom) {
+  private static List<Integer> placesIn(Literal.Atom atom, List<Term> variables) {
     List<String> names =
         atom.arguments().stream()
             .map(term -> term instanceof Term.Variable variable ? variable.name() : "")
             .toList();
-    return Variables.in(answer).map(names::indexOf).toList();
+    return Variables.in(variables).map(names::indexOf).toList();
   }
 
   /** A proof shows the whole head, even the columns that the caller ignores. */
