@@ -33,7 +33,8 @@ final class SliceFuel implements Fuel.Payer {
   public void pay(long steps, long bytes) {
     spent += steps;
     if (spent > MOST_STEPS) {
-      throw MemoryLimitException.tooLarge();
+      spent = 0; // The next peer to be called in this slice is not to blame.
+      throw MemoryLimitException.outOfFuel();
     }
     memory.reserve(bytes);
     if (spent > FREE_STEPS) {

@@ -10,6 +10,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.language.ast.Index;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
@@ -34,6 +35,7 @@ public final class PeerContext {
   private final Consumer<PeerContext> onUnreportedWork;
   private final BitSet recipients = new BitSet();
   private boolean isReported = true;
+  private boolean isOutOfFuel;
   private long unreportedEpoch;
   private long factsRead;
   private long tuplesShipped;
@@ -82,6 +84,27 @@ public final class PeerContext {
 
   public Missing missing(Missing.Reason reason, String detail) {
     return new Missing(peer.name().toString(), reason, detail);
+  }
+
+  /**
+   * Gives up on this peer's rules for the rest of the attempt, if they are too costly to plan or to
+   * run. The rows that other peers on its node have found are then not lost with them.
+   *
+   * @throws MemoryLimitException the same one, if the whole site must give up
+   */
+  public void giveUp(MemoryLimitException cause) {
+    if (!cause.isOutOfFuel()) {
+      throw cause;
+    }
+    isOutOfFuel = true;
+  }
+
+  public boolean isOutOfFuel() {
+    return isOutOfFuel;
+  }
+
+  public Missing outOfFuel() {
+    return missing(Missing.Reason.LIMIT, "its rules are too costly to plan or to run");
   }
 
   /** Counts a binding or an answer that this peer sends to another. */

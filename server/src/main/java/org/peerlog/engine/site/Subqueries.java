@@ -14,6 +14,7 @@ import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.table.Subquery;
 import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Callee;
 import org.peerlog.plan.Plan;
 
@@ -61,6 +62,18 @@ final class Subqueries {
     if (!(peers.open(callee, header.level()) instanceof PeerTables at)) {
       return null;
     }
+    if (!at.peer().isOutOfFuel()) {
+      try {
+        return create(key, at, header, caller);
+      } catch (MemoryLimitException e) {
+        at.peer().giveUp(e);
+      }
+    }
+    tables.router().fail(header.level(), at.peer().outOfFuel());
+    return null;
+  }
+
+  private @Nullable Subquery create(long key, PeerTables at, CallHeader header, Peer caller) {
     if (header.kind() == CallHeader.Kind.OFFER) {
       return remember(key, factory.ofOffers(at, header));
     }

@@ -41,7 +41,9 @@ public final class AnswerTable extends GoalTable {
         return contents.subgoals.get(known).subscribe(caller);
       }
     }
-    Expansion expansion = evaluator.expand(binding, hash);
+    if (!(expand(binding, hash) instanceof Expansion expansion)) {
+      return Outcome.OPEN;
+    }
     if (isNotWorthKeeping(expansion)) {
       apply(expansion, caller);
       return Outcome.of(expansion);

@@ -9,6 +9,7 @@ import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.Expansion;
 import org.peerlog.engine.evaluation.Paused;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
@@ -122,9 +123,27 @@ public class GoalTable implements Subgoal.Owner {
    * @param hash see {@link Evaluator#hash}
    */
   Outcome evaluate(Row binding, long hash, Subgoal caller) {
-    Expansion expansion = evaluator.expand(binding, hash);
+    if (!(expand(binding, hash) instanceof Expansion expansion)) {
+      return Outcome.OPEN;
+    }
     apply(expansion, caller);
     return Outcome.of(expansion);
+  }
+
+  /** Null if the peer's rules are too costly, which is then reported. */
+  final @Nullable Expansion expand(Row binding, long hash) {
+    if (evaluator.isQueryText()) {
+      return evaluator.expand(binding, hash);
+    }
+    if (!evaluator.peer().isOutOfFuel()) {
+      try {
+        return evaluator.expand(binding, hash);
+      } catch (MemoryLimitException e) {
+        evaluator.peer().giveUp(e);
+      }
+    }
+    context.router.fail(level, evaluator.peer().outOfFuel());
+    return null;
   }
 
   @Override
