@@ -5,6 +5,13 @@ import { visible } from "../ui/text.js";
 import { evidence } from "./evidence.js";
 import { proofSteps } from "./steps.js";
 
+/** That a maker was out of reach has no proof, but that its part is among the form's has. */
+function provable(request, row) {
+  return request.form && row.slice(2).includes("no evidence from its maker (unreachable)")
+    ? { ...request, form: `${request.form}.query`, row: row.slice(0, 2) }
+    : { ...request, row };
+}
+
 /** Why one row is in an answer, proved at the versions that the answer rests on. */
 export class ProofPanel {
   #abort = new AbortController();
@@ -89,7 +96,7 @@ export class ProofPanel {
       const { proof } = await client.send(
         "POST",
         "/why",
-        { ...answer.repetition, row },
+        provable(answer.repetition, row),
         this.#abort.signal,
       );
       fill(

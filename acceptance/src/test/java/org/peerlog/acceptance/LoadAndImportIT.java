@@ -120,7 +120,9 @@ class LoadAndImportIT {
            "properties": [{"name": "cdx:device:quantity", "value": "5"}]}]
         """;
     Launcher.Result imported = importProduct("door", door);
-    cluster.owner("a").write(new Changes().add("bom", "gate", "hinge", "Doors Ltd", 2));
+    cluster
+        .owner("a")
+        .write(new Changes().add("bom", "gate", "hinge", "Doors Ltd", 2).add("raw", "steel"));
 
     assertThat(
             run("a", "query", "--auditor", "--form", "quantities", "gate")
@@ -137,6 +139,7 @@ class LoadAndImportIT {
                 .skip(1))
         .containsOnly("hinge,a,1", "steel,a,1", "hinge,non-member Doors Ltd,5");
     assertThat(imported.err()).contains("non-members' ones is left out: hinge.");
+    cluster.owner("a").write(new Changes().remove("raw", "steel"));
   }
 
   @Test

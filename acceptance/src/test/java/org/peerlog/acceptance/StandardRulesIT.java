@@ -121,7 +121,7 @@ class StandardRulesIT {
             "good,b,certified,AS9100,2027-01-04,raw",
             "good ,b,not listed by its maker,,,",
             "lapsed,b,expired on 2027-01-03,AS9100,2027-01-03,raw",
-            "odd,b,standard not accepted: ISO9001,NADCAP,2099-01-01,raw",
+            "odd,b,standard not accepted: ISO9001,ISO9001,2099-01-01,raw",
             "renewed,b,certified,AS9100,2027-03-01,raw",
             "tape,a,bought from non-member 3M,AS9100,2099-01-01,bill");
     assertThat(audit.err()).contains("Complete", "FINDINGS: 6 rows not certified");
@@ -182,6 +182,24 @@ class StandardRulesIT {
   }
 
   @Test
+  void aRowHasAProofThoughItsValueWouldSendAnotherRuleToANonMember() throws Exception {
+    // Asked about `nobody`, the first rule calls a peer of that name, and so no count may finish.
+    Query contacts =
+        Query.of(
+            """
+            seller(S) :- source("K", good, S).
+            contact(S) :- not buys_from@S(none), seller(S).
+            contact(nobody) :- N = count { P, M : source("K", P, M) }, N > 0.
+            ?- contact(S).
+            """);
+    PeerClient auditor = cluster.auditor("a");
+    assertThat(auditor.ask(contacts).rows()).containsOnly(List.of("b"), List.of("nobody"));
+    assertThat(auditor.why(contacts, List.of("nobody")).from()).isNotEmpty();
+    assertThatThrownBy(() -> auditor.why(contacts, List.of("none")))
+        .hasMessageContaining("not in the answer");
+  }
+
+  @Test
   void aFormMustExistAndBeGivenItsParameters() {
     PeerClient auditor = cluster.auditor("a");
     assertThatThrownBy(() -> auditor.ask(Query.ofForm("nothing")))
@@ -230,8 +248,15 @@ class StandardRulesIT {
   void anImportedBillFromNonMembersCanBeAuditedAndAddedUp() throws Exception {
     assertThat(rows(form("c", "upstream", "board").expect(0)))
         .contains("chip,c,bought from non-member Chips Inc.,,,");
-    assertThat(rows(form("c", "quantities", "board").expect(0)))
-        .contains("chip,c,4", "tape,non-member 3M,2", "tape,non-member Tesa,2");
+    assertThat(rows(form("c", "quantities", "board").expect(3)))
+        .contains("chip,c,\"no total: at least 4, but ghost from b has no bill and is not raw\"");
+    cluster.owner("b").write(new Changes().add("raw", "ghost").add("raw", "good "));
+    try {
+      assertThat(rows(form("c", "quantities", "board").expect(0)))
+          .contains("chip,c,4", "tape,non-member 3M,2", "tape,non-member Tesa,2");
+    } finally {
+      cluster.owner("b").write(new Changes().remove("raw", "ghost").remove("raw", "good "));
+    }
   }
 
   private static Launcher.Result form(String peer, String... words)

@@ -2,7 +2,6 @@ package org.peerlog.form;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.regex.Pattern;
 import org.peerlog.value.Date;
 import org.peerlog.value.Text;
@@ -12,7 +11,7 @@ import org.peerlog.value.Value;
  * One row of a maker's {@code evidence} for a part. The maker's rules may put any value in any
  * column.
  *
- * @param basis {@code bill}, {@code raw}, or anything else for neither
+ * @param basis {@code bill}, {@code raw}, {@code bill and raw}, or anything else for neither
  * @param count how many certificates the maker has for the part, each in a row of its own
  * @param until the certificate's last day, which a revocation may have brought forward
  */
@@ -26,7 +25,12 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
 
   static final Evidence NONE = new Evidence(BLANK, BLANK, BLANK, BLANK, BLANK, BLANK);
 
-  private static final List<Value> BASES = List.of(Value.of("bill"), Value.of("raw"));
+  private static final Text BILL = Value.of("bill");
+  private static final Text RAW = Value.of("raw");
+
+  /** A part that has a bill and is listed as raw too, as remelted scrap may be. */
+  private static final Text BILL_AND_RAW = Value.of("bill and raw");
+
   private static final Pattern STANDARD_FINDING =
       Pattern.compile(
           "no certificate|not listed by its maker|(expired on|revoked on|not valid before)"
@@ -40,8 +44,35 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
     return new Value[] {status, basis, count, standard, from, until};
   }
 
-  boolean hasBasis() {
-    return BASES.contains(basis);
+  static boolean meansBill(Value basis) {
+    return basis.equals(BILL) || basis.equals(BILL_AND_RAW);
+  }
+
+  static boolean meansRaw(Value basis) {
+    return basis.equals(RAW) || basis.equals(BILL_AND_RAW);
+  }
+
+  /** What a form's {@code Basis} column shows. */
+  Text shownBasis() {
+    return meansBill(basis) ? BILL : meansRaw(basis) ? RAW : BLANK;
+  }
+
+  /** False if the status speaks of one certificate, and this row has another. */
+  boolean fitsStatus() {
+    String words = status.toString();
+    if (words.startsWith("expired on ")) {
+      return words.equals("expired on " + until);
+    }
+    if (words.startsWith("revoked on ")) {
+      return until instanceof Date last
+          && Date.parse(words.substring("revoked on ".length())) instanceof Date revoked
+          && revoked.epochDay() == last.epochDay() + 1L;
+    }
+    if (words.startsWith("not valid before ")) {
+      return words.equals("not valid before " + from);
+    }
+    return !words.startsWith("standard not accepted: ")
+        || words.equals("standard not accepted: " + standard);
   }
 
   boolean hasCertificate() {

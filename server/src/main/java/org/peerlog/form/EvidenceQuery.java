@@ -7,35 +7,65 @@ import org.peerlog.value.Value;
  * Extends a query whose rows are parts and their makers, so that it also fetches each one's
  * evidence and the standards that the origin accepts. The first column says which a row is.
  *
- * <p>A part has a row of its own, apart from its evidence. So a maker's rules can't hide a part by
- * saying nothing, and no negation across peers is needed to notice the silence.
+ * <p>A part has a row of its own, which comes to the origin before its maker is asked. So a maker
+ * can't hide a part by saying nothing, or by failing.
+ *
+ * <p>Whatever is fetched from a maker is also counted by the origin. An aggregate has a value only
+ * once all that it ranges over is known, so the count tells whole evidence from partial evidence in
+ * an incomplete answer, whatever rules the maker runs.
  *
  * @param part the variable of {@code body} that names a part, as {@code maker} names its maker
- * @param root a part of the origin's own that has a row too
+ * @param root a part of the origin's own that has a row too. The query is then an audit of that
+ *     product, and so the lines of each part's bill are fetched from its maker.
+ * @param needsMakersStandards whether the standards that each maker accepts are fetched too
  */
-record EvidenceQuery(String rules, String body, String part, String maker, @Nullable Value root) {
-  static final long EVIDENCE = 1;
-  static final long ACCEPTED = 2;
+record EvidenceQuery(
+    String rules,
+    String body,
+    String part,
+    String maker,
+    @Nullable Value root,
+    boolean needsMakersStandards) {
+  static final int EVIDENCE = 1;
+  static final int ACCEPTED = 2;
+  static final int EVIDENCE_COUNT = 3;
+  static final int LINE = 4;
+  static final int LINE_COUNT = 5;
+  static final int MAKERS_STANDARD = 6;
+  static final int MAKERS_STANDARD_COUNT = 7;
 
   /** The origin is named by a variable, so that it may lack {@code evidence} as any maker may. */
-  private static final String ROW_RULES =
+  private static final String EVIDENCE_RULES =
       """
-      form_row(0, %2$s, %3$s, "", "", "", "", "", "") :- %1$s.
-      form_row(1, %2$s, %3$s, _S, _B, _N, _C, _F, _U) :- %1$s,
-          evidence@%3$s(%2$s, _S, _B, _N, _C, _F, _U).
+      form_row(0, P, M, "", "", "", "", "", "") :- form_part(P, M).
+      form_row(1, P, M, S, B, N, C, F, U) :- form_part(P, M), evidence@M(P, S, B, N, C, F, U).
+      form_row(3, P, M, Rows, "", "", "", "", "") :- form_part(P, M),
+          Rows = count { S, B, N, C, F, U : evidence@M(P, S, B, N, C, F, U) }.
+      form_row(2, "", "", "", "", N, S, "", "") :- accepted(S), N = count { T : accepted(T) }.
       """;
 
-  private static final String REST =
+  private static final String LINE_RULES =
       """
-      form_row(2, "", "", "", "", N, S, "", "") :- accepted(S), N = count { T : accepted(T) }.
-      ?- form_row(Kind, Part, Maker, Status, Basis, Count, Standard, From, Until).\
+      form_assembly(P, M) :- form_part(P, M), evidence@M(P, _, B, _, _, _, _), B != raw, B != unknown.
+      form_row(4, P, M, C, S, "", "", "", "") :- form_assembly(P, M), component@M(P, C, S, _, _).
+      form_row(5, P, M, Rows, "", "", "", "", "") :- form_assembly(P, M),
+          Rows = count { C, S : component@M(P, C, S, _, _) }.
+      """;
+
+  private static final String STANDARD_RULES =
+      """
+      form_maker(M) :- form_part(_, M).
+      form_row(6, "", M, S, "", "", "", "", "") :- form_maker(M), accepted@M(S).
+      form_row(7, "", M, Rows, "", "", "", "", "") :- form_maker(M), Rows = count { S : accepted@M(S) }.
       """;
 
   String text() {
-    String ofRoot =
-        root == null
-            ? ""
-            : ROW_RULES.formatted("P = " + Form.constant(root) + ", M = self", "P", "M");
-    return rules + ROW_RULES.formatted(body, part, maker) + ofRoot + REST;
+    return rules
+        + "form_part(%s, %s) :- %s.\n".formatted(part, maker, body)
+        + (root == null ? "" : "form_part(" + Form.constant(root) + ", self).\n")
+        + EVIDENCE_RULES
+        + (root == null ? "" : LINE_RULES)
+        + (needsMakersStandards ? STANDARD_RULES : "")
+        + "?- form_row(Kind, Part, Maker, Status, Basis, Count, Standard, From, Until).";
   }
 }

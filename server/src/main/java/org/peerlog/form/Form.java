@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ import org.peerlog.value.Value;
 public final class Form {
   private static final Pattern STRING_COMMENT_OR_PARAMETER =
       Pattern.compile("\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|\\$(\\w+)");
+
+  private static final Pattern STRING_COMMENT_OR_VARIABLE =
+      Pattern.compile("(?d)\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|\\b([A-Z]\\w*)");
 
   private final String name;
   private final JsonNode saved;
@@ -58,7 +62,7 @@ public final class Form {
             .matcher(template)
             .replaceAll(found -> Matcher.quoteReplacement(replacement(found.group(), members)));
     evidence = has("judge") ? evidenceQuery(filled) : null;
-    query = evidence == null ? filled : evidence.text();
+    query = evidence != null ? evidence.text() : has("totals") ? totalsQuery(filled) : filled;
   }
 
   public String name() {
@@ -85,19 +89,43 @@ public final class Form {
     return saved.has(field) && saved.path("id").asText().equals(name);
   }
 
-  private EvidenceQuery evidenceQuery(String filled) {
-    // The first `?-` that begins a line. A constant can't hold one, since it holds no line break.
-    List<String> halves = List.of(filled.strip().split("(?m)^\\?-|\\.\\z", 3));
+  /** A query's rules, and then its body. */
+  private List<String> halves(String filled) {
+    // The first `?-` that begins a line. A constant can't hold one, since it holds no line feed.
+    List<String> halves = List.of(filled.strip().split("(?md)^\\?-|\\.\\z", 3));
     if (halves.size() != 3) {
       throw invalid("must have a query that ends with a line `?- body.`");
     }
+    return halves;
+  }
+
+  private String totalsQuery(String filled) {
+    List<String> halves = halves(filled);
+    List<String> columns =
+        STRING_COMMENT_OR_VARIABLE
+            .matcher(halves.get(1))
+            .results()
+            .map(found -> found.group(1))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    if (columns.size() < 5) {
+      throw invalid("must have a query whose rows are lines of bills");
+    }
+    Value root = value(saved.at("/totals/root").asText());
+    return halves.get(0) + QuantityTotals.query(halves.get(1), columns, root);
+  }
+
+  private EvidenceQuery evidenceQuery(String filled) {
+    List<String> halves = halves(filled);
     JsonNode judge = saved.path("judge");
     return new EvidenceQuery(
         halves.get(0),
         halves.get(1),
         judge.path("part").asText(),
         judge.path("maker").asText(),
-        judge.has("root") ? value(judge.path("root").asText()) : null);
+        judge.has("root") ? value(judge.path("root").asText()) : null,
+        judge.has("days"));
   }
 
   private String replacement(String token, Directory members) {

@@ -11,12 +11,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
-import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Date;
@@ -30,10 +31,12 @@ import org.peerlog.value.Value;
  *
  * <p>Invariant: each has exactly one status, and no added row of evidence turns a finding into a
  * pass. For every row that a maker gives says how many it gives, so one more is a conflict. The
- * list of accepted standards is guarded in the same way.
+ * list of accepted standards is guarded in the same way. Nor does a lacking row: a part that passes
+ * in an incomplete answer also passes in the complete one.
  */
 public final class Judgement implements Summary {
   private static final String NO_EVIDENCE = "no evidence from its maker";
+  private static final String PARTIAL = "the evidence conflicts, or only some of it came";
 
   /** A part with more rows of evidence than this is a finding, and they are not all decoded. */
   private static final int MOST_ROWS = 256;
@@ -44,10 +47,15 @@ public final class Judgement implements Summary {
   private final @Nullable Long withinDays;
   private final MemoryAccount memory;
   private final RowSet parts;
-  private final RowSet evidence;
-  private final Chains evidenceByPart;
+  private final CountedRows evidence;
+  private final Bills bills;
+  private final RowSet makers;
+  private final CountedRows makersStandards;
   private final RowSet accepted;
   private long acceptedCount = Long.MAX_VALUE;
+
+  /** Why each peer that is missing from the verdict could not be read. */
+  private final Map<Value, String> reasons = new HashMap<>();
 
   /**
    * @param basis the row of evidence that decided the status
@@ -72,8 +80,10 @@ public final class Judgement implements Summary {
     this.withinDays = withinDays;
     this.memory = memory;
     parts = new RowSet(memory);
-    evidence = new RowSet(memory);
-    evidenceByPart = new Chains(memory);
+    evidence = new CountedRows(memory);
+    bills = new Bills(parts, memory);
+    makers = new RowSet(memory);
+    makersStandards = new CountedRows(memory);
     accepted = new RowSet(memory);
   }
 
@@ -91,57 +101,83 @@ public final class Judgement implements Summary {
 
   @Override
   public void add(Row row) {
-    long kind = row.reader().getValue() instanceof Int number ? number.value() : 0;
-    if (kind == EvidenceQuery.ACCEPTED) {
-      accepted.add(0, row.columns(6, 1));
-      long claimed = row.columns(5, 1).reader().getValue() instanceof Int n ? n.value() : 0;
-      acceptedCount = Math.min(acceptedCount, claimed);
-      return;
+    int kind = row.reader().getValue() instanceof Int number ? (int) number.value() : 0;
+    switch (kind) {
+      case EvidenceQuery.ACCEPTED -> {
+        accepted.add(0, row.columns(6, 1));
+        long claimed = row.columns(5, 1).reader().getValue() instanceof Int n ? n.value() : 0;
+        acceptedCount = Math.min(acceptedCount, claimed);
+      }
+      case EvidenceQuery.EVIDENCE -> evidence.add(partIn(row), row.columns(3, 6));
+      case EvidenceQuery.EVIDENCE_COUNT -> evidence.setCount(partIn(row), row.columns(3, 1));
+      case EvidenceQuery.LINE -> bills.lines().add(partIn(row), row.columns(3, 2));
+      case EvidenceQuery.LINE_COUNT -> bills.lines().setCount(partIn(row), row.columns(3, 1));
+      case EvidenceQuery.MAKERS_STANDARD -> makersStandards.add(makerIn(row), row.columns(3, 1));
+      case EvidenceQuery.MAKERS_STANDARD_COUNT ->
+          makersStandards.setCount(makerIn(row), row.columns(3, 1));
+      default -> partIn(row);
     }
-    // A part's evidence mostly comes right after its own row.
-    Row key = row.columns(1, 2);
-    int last = parts.size() - 1;
-    int part = last >= 0 && parts.row(last).equals(key) ? last : RowSet.numberOf(parts.add(0, key));
-    if (kind == EvidenceQuery.EVIDENCE) {
-      evidence.addUnindexed(
-          new Row().wrap(row.bytes(), key.from() + key.length(), row.from() + row.length()));
-      evidenceByPart.add(part);
-    }
+  }
+
+  private int partIn(Row row) {
+    return RowSet.numberOf(parts.add(0, row.columns(1, 2)));
+  }
+
+  private int makerIn(Row row) {
+    return RowSet.numberOf(makers.add(0, row.columns(2, 1)));
   }
 
   @Override
   public Stream<Value[]> rows(List<Missing> missing) {
-    Map<Value, String> reasons = new HashMap<>();
-    missing.forEach(each -> reasons.merge(Value.of(each.peer()), each.reason().code(), this::min));
+    conclude(missing);
     IntStream chosen = withinDays == null ? IntStream.range(0, parts.size()) : due(withinDays);
-    return chosen.mapToObj(part -> row(part, reasons));
+    return chosen.mapToObj(this::row);
+  }
+
+  private void conclude(List<Missing> missing) {
+    missing.forEach(each -> reasons.merge(Value.of(each.peer()), each.reason().code(), this::min));
+    if (query.root() instanceof Value root) {
+      parts.add(0, Row.of(root, origin)); // It has a row even if the query ended before any came.
+      bills.trace(this::isEnd, missing.isEmpty());
+    }
+  }
+
+  /**
+   * Whether the bills are known to end at this part: it is raw, or a finding for having no bill.
+   * While its evidence is partial, it may yet turn out to lead round a loop.
+   */
+  private boolean isEnd(int part) {
+    if (!evidence.isWhole(part)) {
+      return false;
+    }
+    List<Evidence> all = evidenceOf(part);
+    return all.stream().anyMatch(each -> Evidence.meansRaw(each.basis()))
+        || all.stream().noneMatch(each -> Evidence.meansBill(each.basis()))
+        || (bills.lines().isWhole(part) && !bills.hasLines(part));
   }
 
   /**
    * The rules and body of a query that is true of all that this row of the form rests on, and whose
-   * columns are its part and maker. Null if the form has no such row.
+   * columns are its part and maker. Null if the form has no such row, or if the row might be
+   * otherwise had the missing peers answered.
    */
-  public @Nullable String grounds(Value[] row) {
+  public @Nullable String grounds(Value[] row, List<Missing> missing) {
+    conclude(missing);
     int part = row.length == columns().size() ? parts.find(0, Row.of(row[0], row[1])) : -1;
-    if (part < 0 || (withinDays != null && !isDue(judge(part), withinDays))) {
-      return null;
-    }
-    // Why a maker is silent is no part of the proof, and may have changed.
-    Value[] asked = row.clone();
-    Arrays.setAll(
-        asked,
-        i -> i > 1 && row[i].toString().startsWith(NO_EVIDENCE) ? Value.of(NO_EVIDENCE) : row[i]);
-    if (!Arrays.equals(asked, row(part, Map.of()))) {
+    if (part < 0
+        || (withinDays != null && !isDue(judge(part), withinDays))
+        || !Arrays.equals(row, row(part))
+        || !(missing.isEmpty() || isSettled(part))) {
       return null;
     }
     var body = new StringJoiner(", ", query.rules() + "?- ", ".");
     body.add(query.part() + " = " + Form.constant(row[0]));
     body.add(query.maker() + " = " + Form.constant(row[1]));
-    if (!row[0].equals(query.root()) || !row[1].equals(origin)) {
+    if (!isRoot(part)) {
       body.add(query.body());
     }
     Evidence basis = judge(part).basis;
-    if (!evidenceOf(part).isEmpty()) {
+    if (!basis.equals(Evidence.NONE)) {
       var atom = new StringJoiner(", ", "evidence@" + query.maker() + "(", ")").add(query.part());
       Stream.of(basis.values()).map(Form::constant).forEach(atom::add);
       body.add(atom.toString());
@@ -150,7 +186,23 @@ public final class Judgement implements Summary {
       body.add(
           (isAccepted(basis) ? "" : "not ") + "accepted(" + Form.constant(basis.standard()) + ")");
     }
+    if (bills.unreachedLine(part) instanceof Value[] line) {
+      body.add(
+          "component@%s(%s, %s, %s, _, _)"
+              .formatted(
+                  query.maker(), query.part(), Form.constant(line[0]), Form.constant(line[1])));
+    }
     return body.toString();
+  }
+
+  /** A pass, a maker's own finding and a maker that is no member don't rest on any other peer. */
+  private boolean isSettled(int part) {
+    Outcome outcome = judge(part);
+    if (evidence.size(part) == 0) {
+      return Missing.Reason.UNKNOWN_PEER.code().equals(reasons.get(makerOf(part)));
+    }
+    return outcome.status.equals(CERTIFIED)
+        || (evidence.isWhole(part) && !outcome.basis.status().equals(CERTIFIED));
   }
 
   private IntStream due(long days) {
@@ -171,39 +223,48 @@ public final class Judgement implements Summary {
     return !outcome.status.equals(CERTIFIED) || ((Date) outcome.lastDay).epochDay() - today <= days;
   }
 
-  private Value[] row(int part, Map<Value, String> reasons) {
+  private Value[] row(int part) {
     Value[] key = parts.row(part).values(2);
     Outcome outcome = judge(part);
     Evidence basis = outcome.basis;
-    Value status =
-        evidenceByPart.newest(part) == Chains.END && reasons.get(key[1]) instanceof String reason
-            ? Value.of(NO_EVIDENCE + " (" + reason + ")")
-            : outcome.status;
     if (withinDays != null) {
       Value left = outcome.lastDay instanceof Date last ? Value.of(last.epochDay() - today) : BLANK;
-      return new Value[] {key[0], key[1], outcome.lastDay, left, status};
+      return new Value[] {key[0], key[1], outcome.lastDay, left, outcome.status};
     }
-    Evidence shown = basis.hasCertificate() ? basis : Evidence.NONE;
-    Value contents = basis.hasBasis() ? basis.basis() : BLANK;
-    return new Value[] {key[0], key[1], status, shown.standard(), shown.until(), contents};
+    Evidence shown = basis.hasCertificate() && basis.fitsStatus() ? basis : Evidence.NONE;
+    return new Value[] {
+      key[0], key[1], outcome.status, shown.standard(), shown.until(), basis.shownBasis()
+    };
   }
 
   private Outcome judge(int part) {
     List<Evidence> all = evidenceOf(part);
-    if (all.isEmpty() || all.size() > MOST_ROWS) {
-      String why = all.isEmpty() ? NO_EVIDENCE : "too much evidence to judge";
+    if (all.isEmpty()) {
+      String why = evidence.size(part) == 0 ? silence(part) : "too much evidence to judge";
       return new Outcome(Value.of(why), Evidence.NONE, BLANK);
     }
     Evidence best = all.size() == 1 ? all.getFirst() : Collections.max(all, precedence());
-    boolean hasLastDay = withinDays != null && isAccepted(best) && best.startsBy(today);
-    Value lastDay = hasLastDay ? lastDay(best, all) : BLANK;
+    boolean hasLastDay =
+        withinDays != null && isAccepted(best) && best.startsBy(today) && best.fitsStatus();
+    Value lastDay = hasLastDay ? lastDay(part, best, all) : BLANK;
     return new Outcome(
-        finding(best, all) instanceof String why ? Value.of(why) : CERTIFIED, best, lastDay);
+        finding(part, best, all) instanceof String why ? Value.of(why) : CERTIFIED, best, lastDay);
   }
 
-  /** A maker's own finding counts most, and then the certificate that is nearest to a pass. */
+  /** No brackets mean that the maker answered, and said nothing of this part. */
+  private String silence(int part) {
+    return evidence.isWhole(part) || reasons.isEmpty()
+        ? NO_EVIDENCE
+        : NO_EVIDENCE + " (" + reasons.getOrDefault(makerOf(part), "incomplete") + ")";
+  }
+
+  /**
+   * A maker's own finding counts most, with the certificate that it speaks of, and then the
+   * certificate that is nearest to a pass.
+   */
   private Comparator<Evidence> precedence() {
     return comparing((Evidence each) -> !each.status().equals(CERTIFIED))
+        .thenComparing(Evidence::fitsStatus)
         .thenComparing(this::isAccepted)
         .thenComparing(each -> each.startsBy(today))
         .thenComparing(Evidence::until)
@@ -211,9 +272,13 @@ public final class Judgement implements Summary {
   }
 
   /** The first thing that is wrong, or null for a pass. */
-  private @Nullable String finding(Evidence best, List<Evidence> all) {
+  private @Nullable String finding(int part, Evidence best, List<Evidence> all) {
     if (!best.status().equals(CERTIFIED)) {
       return best.makersFinding();
+    }
+    if (!evidence.isWhole(part)
+        || (withinDays != null && !makersStandards.isWhole(makerNumber(part)))) {
+      return PARTIAL;
     }
     if (!best.hasCertificate()) {
       return "its maker shows no certificate";
@@ -221,7 +286,7 @@ public final class Judgement implements Summary {
     Value count = Value.of(all.size());
     for (Evidence each : all) {
       if (!each.count().equals(count) || !each.basis().equals(best.basis())) {
-        return "the evidence conflicts, or only some of it came";
+        return PARTIAL;
       }
     }
     if (!isAccepted(best)) {
@@ -233,18 +298,77 @@ public final class Judgement implements Summary {
     if (((Date) best.until()).epochDay() < today) {
       return "not valid after " + best.until();
     }
-    return best.hasBasis() ? null : "no bill of materials, and not listed as raw";
+    if (best.shownBasis().equals(BLANK)) {
+      return "no bill of materials, and not listed as raw";
+    }
+    return query.root() != null && Evidence.meansBill(best.basis()) ? findingInBill(part) : null;
   }
 
-  private Value lastDay(Evidence current, List<Evidence> all) {
-    var last = (Date) current.until();
+  /**
+   * The product need not lead to an end. If it leads only round a loop, then the other parts of
+   * that loop are findings; so its own row does not depend on whether its suppliers can be read.
+   */
+  private @Nullable String findingInBill(int part) {
+    if (!bills.lines().isWhole(part)) {
+      return "its bill could not be read";
+    }
+    if (!bills.hasLines(part)) {
+      return "its maker shows no line of its bill";
+    }
+    if (bills.unreachedLine(part) instanceof Value[] line) {
+      return "its bill has %.200s from %.200s, which the audit did not reach"
+          .formatted(line[0], line[1]);
+    }
+    if (isRoot(part) || bills.isTraced(part)) {
+      return null;
+    }
+    return reasons.isEmpty()
+        ? "its bill leads only round a loop, and to nothing raw"
+        : "its bill could not be followed to anything raw";
+  }
+
+  /** A pass needs a certificate that the origin accepts, and one that the maker does. */
+  private Value lastDay(int part, Evidence current, List<Evidence> all) {
     all.sort(comparing(Evidence::from));
-    for (Evidence next : all) {
-      if (isAccepted(next) && last.epochDay() >= today && next.startsBy(last.epochDay() + 1L)) {
-        last = next.until().compareTo(last) > 0 ? (Date) next.until() : last;
+    var last = (Date) current.until();
+    if (last.epochDay() < today) {
+      return last;
+    }
+    int maker = makerNumber(part);
+    Date forOrigin = coveredUntil(all, this::isAccepted);
+    Date forMaker =
+        coveredUntil(all, each -> makersStandards.contains(maker, Row.of(each.standard())));
+    return Stream.of(forOrigin, forMaker)
+        .filter(Objects::nonNull)
+        .min(Value::compareTo)
+        .orElse(last);
+  }
+
+  /** The last day to which these certificates hold from today without a gap. Null if none holds. */
+  private @Nullable Date coveredUntil(List<Evidence> byStart, Predicate<Evidence> counts) {
+    Date last = null;
+    for (Evidence next : byStart) {
+      long uncovered = last == null ? today : last.epochDay() + 1L;
+      if (next.startsBy(uncovered)
+          && next.until() instanceof Date until
+          && until.epochDay() >= uncovered
+          && counts.test(next)) {
+        last = until;
       }
     }
     return last;
+  }
+
+  private boolean isRoot(int part) {
+    return query.root() instanceof Value root && parts.row(part).equals(Row.of(root, origin));
+  }
+
+  private Value makerOf(int part) {
+    return parts.row(part).values(2)[1];
+  }
+
+  private int makerNumber(int part) {
+    return makers.find(0, parts.row(part).columns(1, 1));
   }
 
   private boolean isAccepted(Evidence each) {
@@ -253,11 +377,11 @@ public final class Judgement implements Summary {
         && accepted.find(0, Row.of(each.standard())) >= 0;
   }
 
+  /** Empty also if there is too much. */
   private List<Evidence> evidenceOf(int part) {
     List<Evidence> all = new ArrayList<>(2);
-    int at = evidenceByPart.newest(part);
-    for (; at != Chains.END && all.size() <= MOST_ROWS; at = evidenceByPart.older(at)) {
-      all.add(Evidence.of(evidence.row(at).values(6)));
+    if (evidence.size(part) <= MOST_ROWS) {
+      evidence.of(part).forEach(row -> all.add(Evidence.of(row.values(6))));
     }
     return all;
   }

@@ -1,9 +1,11 @@
 package org.peerlog.form;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,11 +28,22 @@ import org.peerlog.value.Value;
  * of the line's assembly. So a part is finished only after all its assemblies, and a sub-assembly
  * that two branches share counts for both. A part on a loop, or inside one that is, is never
  * finished: it has no total, and its row says so.
+ *
+ * <p>Every part must be raw, or be bought from a non-member, or have a bill that leads to such a
+ * part. Any other could contain anything, and so then no part has a total.
  */
 final class QuantityTotals implements Summary {
   // Estimates of the heap, apart from the names.
-  private static final int ITEM_BYTES = 440;
+  private static final int ITEM_BYTES = 600;
   private static final int LINE_BYTES = 96;
+
+  /** Totals are rounded to 18 places only when shown. Kept whole, they would grow at each level. */
+  private static final MathContext WORKING_DIGITS = new MathContext(120, RoundingMode.HALF_EVEN);
+
+  /** A number of this many digits before its point, or zeros after it, is out of range or is 0. */
+  private static final int MOST_DIGITS = 20;
+
+  private static final Value LINE = Value.of(0);
 
   private static final Comparator<Item> BY_NAME =
       Comparator.comparing((Item item) -> item.part).thenComparing(item -> item.maker);
@@ -40,7 +53,13 @@ final class QuantityTotals implements Summary {
     final Value maker;
     final List<Line> components = new ArrayList<>(0);
     final List<Item> assemblies = new ArrayList<>(1);
-    @Nullable Numeric total = Value.of(0);
+
+    /** Null if a quantity above it is negative, or is no number. */
+    @Nullable BigDecimal total = BigDecimal.ZERO;
+
+    boolean isRaw;
+    boolean isBought;
+    boolean isTraced;
     int unfinishedLines;
     @Nullable Item loop;
 
@@ -57,7 +76,28 @@ final class QuantityTotals implements Summary {
 
   QuantityTotals(Value product, Value maker, MemoryAccount memory) {
     this.memory = memory;
-    item(product, maker).total = Value.of(1);
+    item(product, maker).total = BigDecimal.ONE;
+  }
+
+  /**
+   * Extends a query whose rows are lines, so that it also asks each part's maker whether the part
+   * is raw. The first column says which a row is.
+   *
+   * @param columns the variables of the body. A sixth is the supplier, if that is not the maker.
+   */
+  static String query(String body, List<String> columns, Value product) {
+    String line = String.join(", ", columns);
+    String fromMember = columns.size() > 5 ? ", " + columns.get(5) + " = " + columns.get(3) : "";
+    String blanks = String.join(", ", Collections.nCopies(columns.size() - 3, "0"));
+    return """
+    form_part(%1$s, self).
+    form_part(%2$s, %3$s) :- %4$s%5$s.
+    form_row(0, %6$s) :- %4$s.
+    form_row(1, P, M, B, %7$s) :- form_part(P, M), evidence@M(P, _, B, _, _, _, _).
+    ?- form_row(FormKind, %6$s).\
+    """
+        .formatted(
+            Form.constant(product), columns.get(2), columns.get(3), body, fromMember, line, blanks);
   }
 
   @Override
@@ -72,9 +112,10 @@ final class QuantityTotals implements Summary {
 
   @Override
   public void add(Row row) {
-    Value[] line = row.values();
-    if (line.length < 5) {
-      return; // The form's query gives no lines of bills, and so there are no totals.
+    Value[] line = new Row().wrap(row).dropFirst(1).values();
+    if (!row.reader().getValue().equals(LINE)) {
+      item(line[0], line[1]).isRaw |= Evidence.meansRaw(line[2]);
+      return;
     }
     memory.reserve(LINE_BYTES + line[4].mostEncodedBytes());
     Item assembly = item(line[0], line[1]);
@@ -82,6 +123,7 @@ final class QuantityTotals implements Summary {
     assembly.components.add(new Line(part, line[4]));
     part.assemblies.add(assembly);
     part.unfinishedLines++;
+    part.isBought |= line.length > 5 && !line[5].equals(line[3]);
   }
 
   /** The sum of some of the lines would be a wrong number, so an incomplete answer gives none. */
@@ -100,33 +142,73 @@ final class QuantityTotals implements Summary {
         }
       }
     }
+    Item unknown = withUnknownContents();
     return items.values().stream()
-        .filter(item -> !item.assemblies.isEmpty())
+        .filter(item -> !item.assemblies.isEmpty() || item == unknown)
         .sorted(BY_NAME)
-        .map(item -> new Value[] {item.part, item.maker, quantity(item)});
+        .map(item -> new Value[] {item.part, item.maker, quantity(item, unknown)});
   }
 
-  /** Rounds as a product in a rule is rounded. Null if that is no number in range. */
-  private static @Nullable Numeric sum(
-      @Nullable Numeric soFar, @Nullable Numeric times, Value each) {
+  /** A part that leads to nothing raw or bought, if there is one: for choice, one with no bill. */
+  private @Nullable Item withUnknownContents() {
+    var traced = new ArrayDeque<Item>();
+    items.values().stream().filter(item -> item.isRaw || item.isBought).forEach(traced::add);
+    while (traced.poll() instanceof Item part) {
+      if (!part.isTraced) {
+        part.isTraced = true;
+        traced.addAll(part.assemblies);
+      }
+    }
+    return items.values().stream()
+        .filter(item -> !item.isTraced)
+        .min(
+            Comparator.comparing((Item item) -> !item.components.isEmpty())
+                .thenComparing(item -> item.unfinishedLines == 0)
+                .thenComparing(BY_NAME))
+        .orElse(null);
+  }
+
+  private static @Nullable BigDecimal sum(
+      @Nullable BigDecimal soFar, @Nullable BigDecimal times, Value each) {
     if (soFar == null || times == null || !(each instanceof Numeric quantity)) {
       return null;
     }
     if (quantity.toBigDecimal().signum() < 0) {
       return null; // Or one supplier could cancel what another's bill needs.
     }
-    BigDecimal more = times.toBigDecimal().multiply(quantity.toBigDecimal());
-    return Numeric.exactly(
-        soFar.toBigDecimal().add(more.setScale(Numeric.MAX_PLACES, RoundingMode.HALF_EVEN)));
+    BigDecimal more = times.multiply(quantity.toBigDecimal(), WORKING_DIGITS);
+    return more.signum() == 0
+        ? soFar
+        : soFar.signum() == 0 ? more : soFar.add(more, WORKING_DIGITS);
   }
 
-  private static Value quantity(Item item) {
+  /**
+   * Null if it is out of range. A long chain's total may have an exponent too large to write out.
+   */
+  private static @Nullable Numeric rounded(BigDecimal total) {
+    int digits = total.precision() - total.scale();
+    if (Math.abs(digits) >= MOST_DIGITS) {
+      return digits < 0 ? Value.of(0) : null;
+    }
+    return Numeric.exactly(total.setScale(Numeric.MAX_PLACES, RoundingMode.HALF_EVEN));
+  }
+
+  private static Value quantity(Item item, @Nullable Item unknown) {
     if (item.unfinishedLines > 0) {
       return Value.of("no total: %.200s contains itself".formatted(loopAbove(item).part));
     }
-    return item.total == null
-        ? Value.of("no total: a quantity is negative or too large")
-        : item.total;
+    Numeric total = item.total == null ? null : rounded(item.total);
+    if (total == null) {
+      return Value.of("no total: a quantity is negative or too large");
+    }
+    if (unknown == null) {
+      return total;
+    }
+    String why =
+        unknown.components.isEmpty() ? "has no bill and is not raw" : "leads to nothing raw";
+    return Value.of(
+        "no total: at least %s, but %.200s from %.200s %s"
+            .formatted(total, unknown.part, unknown.maker, why));
   }
 
   /** An unfinished part always has an unfinished assembly, so going up must come round. */

@@ -89,4 +89,32 @@ public record Query(
     filled.addAll(body);
     return new Query(relations, filled, List.of());
   }
+
+  /**
+   * As {@link #filledIn}, but it makes only the calls that this query makes, and then picks the
+   * row. That costs as much as the whole answer. Each value is tested inside an aggregate, since a
+   * plain {@code =} would be applied first, and pass the value to the calls.
+   */
+  public Query filteredTo(List<Value> row) {
+    List<Literal> filtered = new ArrayList<>(body);
+    for (int i = 0; i < columns.size(); i++) {
+      Term.Variable column = columns.get(i);
+      var one = new Term.Constant(Value.of(1));
+      var isWanted =
+          new Literal.Comparison(
+              Literal.Comparison.Operator.EQUAL,
+              column,
+              new Term.Constant(row.get(i)),
+              column.span());
+      filtered.add(
+          new Literal.Aggregate(
+              one,
+              Literal.Aggregate.Fold.COUNT,
+              List.of(one),
+              List.of(isWanted),
+              List.of(column),
+              column.span()));
+    }
+    return new Query(relations, filtered, List.of());
+  }
 }

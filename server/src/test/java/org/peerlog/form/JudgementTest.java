@@ -151,7 +151,8 @@ class JudgementTest {
   /** Also checks that the order in which the rows come makes no difference. */
   private static List<String> rows(@Nullable Long days, String... given) {
     var lines = new ArrayList<>(List.of(given));
-    lines.add(ACCEPTS);
+    long count = lines.stream().distinct().filter(line -> line.startsWith("1,p,b,")).count();
+    lines.addAll(List.of(ACCEPTS, "3,p,b," + count + ",,,,,", "6,,b,AS9100,,,,,", "7,,b,1,,,,,"));
     var answers = new ArrayList<List<String>>();
     for (int seed = 0; seed < 8; seed++) {
       Collections.shuffle(lines, new Random(seed));
@@ -168,7 +169,7 @@ class JudgementTest {
   }
 
   private static Judgement judgement(@Nullable Long days, long bytes) {
-    var query = new EvidenceQuery("", "", "Part", "Maker", null);
+    var query = new EvidenceQuery("", "", "Part", "Maker", null, days != null);
     Date today = requireNonNull(Date.parse("2027-01-04"));
     return new Judgement(query, Value.of("a"), today, days, memory(bytes));
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Row;
@@ -55,14 +56,18 @@ class QuantityTotalsTest {
         .containsExactly("bolt no total: a quantity is negative or too large", "pump 1");
   }
 
-  /** Each line is an assembly, a part and a quantity. */
+  /** Each line is an assembly, a part and a quantity. A part that has no lines is raw. */
   private static List<String> totals(String... lines) {
     Value maker = Value.of("a");
     var totals = new QuantityTotals(Value.of("K"), maker, JudgementTest.memory(1 << 20));
     for (String line : lines) {
       String[] cell = line.split(" ", 3);
       Value quantity = requireNonNull(Numeric.parse(cell[2]));
-      totals.add(Row.of(Value.of(cell[0]), maker, Value.of(cell[1]), maker, quantity));
+      Value part = Value.of(cell[1]);
+      totals.add(Row.of(Value.of(0), Value.of(cell[0]), maker, part, maker, quantity));
+      if (Stream.of(lines).noneMatch(other -> other.startsWith(part + " "))) {
+        totals.add(Row.of(Value.of(1), part, maker, Value.of("raw"), Value.of(0), Value.of(0)));
+      }
     }
     return totals.rows(List.of()).map(row -> row[0] + " " + row[2]).sorted().toList();
   }

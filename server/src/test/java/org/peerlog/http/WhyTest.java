@@ -2,13 +2,20 @@ package org.peerlog.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Queries;
+import org.peerlog.engine.api.Verdict;
+import org.peerlog.language.Program;
 import org.peerlog.proof.Proof;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
@@ -46,6 +53,66 @@ class WhyTest {
       assertThat(api.asOwner("POST /why", body).status()).isEqualTo(429);
       assertThat(api.asked().cancelled()).isTrue();
     }
+  }
+
+  @Test
+  void aRowOfAnIncompleteAnswerIsNotTakenToBeWithinItsLimit(@TempDir Path folder) throws Exception {
+    try (var api = new TestApi(folder, TestApi.ROOMY)) {
+      String body =
+          """
+          {"query": "?- e(N, T) order by N limit 1.", "row": [5, "x"], "deadline_ms": 3000}
+          """;
+      Row found = Row.of(Value.of(5), Value.of("x"));
+      assertNamesTheMissingPeer(withoutSmelt(api, body, found, Missing.Reason.DENIED), 403);
+    }
+  }
+
+  @Test
+  void anIncompleteFormNeitherDeniesARowNorProvesAFindingThatRestsOnWhatIsMissing(
+      @TempDir Path folder) throws Exception {
+    try (var api = new TestApi(folder, TestApi.ROOMY)) {
+      api.copy.programAtItsVersion = Program.parse(".decl e(n: int, t: text). accepted(any).");
+      ((ArrayNode) api.services.savedQueries().get("queries"))
+          .add(
+              TestApi.parse(
+                  """
+                  {"id": "audit", "query": "?- e(P, M).", "judge": {"part": "P", "maker": "M"}}
+                  """));
+      Row reached =
+          Row.of(
+              Stream.concat(
+                      Stream.of(Value.of(0)),
+                      Stream.of("bolt", "smelt", "", "", "", "", "", "").map(Value::of))
+                  .toArray(Value[]::new));
+      for (String status : List.of("no certificate", "no evidence from its maker (denied)")) {
+        String body =
+            """
+            {"form": "audit", "row": ["bolt", "smelt", "%s", "", "", ""], "deadline_ms": 3000}
+            """
+                .formatted(status);
+        assertNamesTheMissingPeer(withoutSmelt(api, body, reached, Missing.Reason.DENIED), 403);
+        assertNamesTheMissingPeer(
+            withoutSmelt(api, body, reached, Missing.Reason.UNREACHABLE), 503);
+      }
+    }
+  }
+
+  private static void assertNamesTheMissingPeer(TestApi.Reply reply, int status) {
+    assertThat(reply.status()).isEqualTo(status);
+    assertThat(reply.json().at("/error/message").asText()).contains("incomplete: smelt");
+  }
+
+  /** Asks why, and has the engine give one row and then an incomplete verdict. */
+  private static TestApi.Reply withoutSmelt(
+      TestApi api, String body, Row row, Missing.Reason reason) throws Exception {
+    var reply = new FutureTask<>(() -> api.asOwner("POST /why", body));
+    Thread.startVirtualThread(reply);
+    Queries.Client listener = api.asked().listener();
+    listener.rows(List.of(row));
+    listener.awaitsPeer();
+    List<Missing> missing = List.of(new Missing("smelt", reason, "it can't be read"));
+    listener.verdict(new Verdict(missing, Map.of(), TestApi.COMPLETE.stats(), Map.of()));
+    return reply.get();
   }
 
   private static Text restingOn(Text premise) {

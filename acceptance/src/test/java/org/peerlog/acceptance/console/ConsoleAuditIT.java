@@ -113,6 +113,18 @@ class ConsoleAuditIT extends ConsoleFixture {
 
   @Test
   void totalsAgreeWithTheCommandLineAndALoopLeavesSomeWithout() throws Exception {
+    // Nothing has a total until the demo's two parts with no bill are said to be raw.
+    cluster.owner("rivet-co").write(new Changes().add("raw", "LOCK-BOLT"));
+    cluster.owner("voltaire").write(new Changes().add("raw", "NAV-LIGHT"));
+    try {
+      compareTotals();
+    } finally {
+      cluster.owner("rivet-co").write(new Changes().remove("raw", "LOCK-BOLT"));
+      cluster.owner("voltaire").write(new Changes().remove("raw", "NAV-LIGHT"));
+    }
+  }
+
+  private void compareTotals() throws Exception {
     String printed =
         Launcher.run(
                 "query",

@@ -1,5 +1,7 @@
 package org.peerlog.http.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.Arrays;
@@ -66,11 +68,13 @@ final class Prover {
               failure ->
                   mayBeTheRowsFault(failure)
                       ? proveIfFound(
-                          question.after(Duration.ofNanos(System.nanoTime() - started)), row)
+                          question.after(Duration.ofNanos(System.nanoTime() - started)),
+                          Until.ROW,
+                          row)
                       : Future.failedFuture(failure));
     }
-    // A row that is true may still be beyond the limit, and so not in the answer.
-    return proveIfFound(question, row);
+    // A row that is true may still be beyond the limit, and only the whole answer can tell.
+    return proveIfFound(question, Until.COMPLETE, row);
   }
 
   /** Works out the form again, and proves that the row's part is reached and has that evidence. */
@@ -81,24 +85,26 @@ final class Prover {
     }
     return findThen(
         question,
+        Until.VERDICT,
         found -> {
           judgement.add(Row.of(found));
           return true;
         },
-        (pinned, _) ->
+        (pinned, found) ->
             call.exchange()
-                .compute(checked.request().deadline(), () -> grounds(judgement, row))
+                .compute(checked.request().deadline(), () -> grounds(judgement, row, found))
                 .compose(
                     grounds ->
                         proveTrue(
                             pinned.about(grounds, pinned.asOf(), false), Arrays.copyOf(row, 2))));
   }
 
-  private Query grounds(Judgement judgement, Value[] row) {
-    if (judgement.grounds(row) instanceof String text) {
+  private Query grounds(Judgement judgement, Value[] row, Found found) {
+    Verdict verdict = requireNonNull(found.verdict);
+    if (judgement.grounds(row, verdict.missing()) instanceof String text) {
       return Query.parse(text, checked.program(), call.isOwner());
     }
-    throw notInAnswer();
+    throw refusal(verdict);
   }
 
   /**
@@ -110,9 +116,27 @@ final class Prover {
     return cause instanceof Refusal refusal && (refusal.status() == 400 || refusal.status() == 403);
   }
 
-  private Future<Value> proveIfFound(Question question, Value[] row) {
+  /**
+   * Even a row of the answer may cause such an error, in a rule other than the one that gave it.
+   */
+  private Future<Value> proveIfFound(Question question, Until until, Value[] row) {
     return findThen(
-        question, found -> Arrays.equals(found, row), (pinned, _) -> proveTrue(pinned, row));
+        question,
+        until,
+        found -> Arrays.equals(found, row),
+        (pinned, _) -> {
+          long started = System.nanoTime();
+          Query filtered = pinned.query().filteredTo(List.of(row));
+          return proveTrue(pinned, row)
+              .recover(
+                  failure ->
+                      mayBeTheRowsFault(failure)
+                          ? proofOf(
+                              pinned
+                                  .about(filtered, pinned.asOf(), true)
+                                  .after(Duration.ofNanos(System.nanoTime() - started)))
+                          : Future.failedFuture(failure));
+        });
   }
 
   private Future<Value> proveTrue(Question question, Value[] row) {
@@ -132,25 +156,28 @@ final class Prover {
     var witnesses = new Query(ground.relations(), ground.body(), hidden);
     return findThen(
         question.about(witnesses, question.asOf(), false),
+        Until.ROW,
         _ -> true,
         (pinned, found) ->
-            proofOf(pinned.about(witnesses.filledIn(List.of(found)), pinned.asOf(), true)));
+            proofOf(pinned.about(witnesses.filledIn(List.of(found.row)), pinned.asOf(), true)));
   }
 
   /** Finds a row, and goes on with the question at that answer's versions, in the time left. */
   private Future<Value> findThen(
       Question question,
+      Until until,
       Predicate<Value[]> isWanted,
-      BiFunction<Question, Value[], Future<Value>> next) {
+      BiFunction<Question, Found, Future<Value>> next) {
     long started = System.nanoTime();
-    return firstRow(question, isWanted)
+    return firstRow(question, until, isWanted)
         .compose(
             found -> {
               Map<String, Long> versions = new HashMap<>(question.asOf());
-              versions.putAll(found.versions);
+              if (found.verdict instanceof Verdict verdict) {
+                versions.putAll(verdict.versions());
+              }
               Question pinned = question.about(question.query(), versions, false);
-              return next.apply(
-                  pinned.after(Duration.ofNanos(System.nanoTime() - started)), found.row);
+              return next.apply(pinned.after(Duration.ofNanos(System.nanoTime() - started)), found);
             });
   }
 
@@ -168,14 +195,47 @@ final class Prover {
     }
   }
 
-  private record Found(Value[] row, Map<String, Long> versions) {}
+  /**
+   * @param verdict null if the query was not left to run until it had one
+   */
+  private record Found(Value[] row, @Nullable Verdict verdict) {}
 
-  private Future<Value> proofOf(Question question) {
-    return firstRow(question, _ -> true).map(found -> found.row[0]);
+  /** How much of an answer must have come before anything is concluded from a row of it. */
+  private enum Until {
+    /** A row of a plain query is true whatever the verdict, so a proof need not wait for one. */
+    ROW,
+    /** Any verdict that leaves time for a proof. The caller must heed what is missing. */
+    VERDICT,
+    COMPLETE;
+
+    boolean isMetBy(Verdict verdict) {
+      return switch (this) {
+        case ROW -> true;
+        case VERDICT -> verdict.missing().stream().noneMatch(Until::isTemporary);
+        case COMPLETE -> verdict.isComplete();
+      };
+    }
+
+    private static boolean isTemporary(Missing missing) {
+      return switch (missing.reason()) {
+        case BUSY, UNREACHABLE, DEADLINE, LIMIT -> true;
+        case DENIED,
+            NO_MODE,
+            UNKNOWN_PEER,
+            UNKNOWN_RELATION,
+            NOT_STRATIFIED,
+            EVALUATION_ERROR,
+            VERSION_GONE ->
+            false;
+      };
+    }
   }
 
-  /** A row is true whatever the verdict, so a proof need not wait for one. */
-  private Future<Found> firstRow(Question question, Predicate<Value[]> isWanted) {
+  private Future<Value> proofOf(Question question) {
+    return firstRow(question, Until.ROW, _ -> true).map(found -> found.row[0]);
+  }
+
+  private Future<Found> firstRow(Question question, Until until, Predicate<Value[]> isWanted) {
     Exchange exchange = call.exchange();
     Duration asked = exchange.sinceArrival();
     var result = new CompletableFuture<Found>();
@@ -203,7 +263,7 @@ final class Prover {
                       }
                       if (first != null
                           && question.wantsProof()
-                          && result.complete(new Found(first, Map.of()))) {
+                          && result.complete(new Found(first, null))) {
                         query.cancel();
                       }
                     }
@@ -219,15 +279,17 @@ final class Prover {
                     // The verdict would come at the deadline, and leave no time for the proof.
                     @Override
                     public void awaitsPeer() {
-                      if (first != null && result.complete(new Found(first, Map.of()))) {
+                      if (until == Until.ROW
+                          && first != null
+                          && result.complete(new Found(first, null))) {
                         query.cancel();
                       }
                     }
 
                     @Override
                     public void verdict(Verdict verdict) {
-                      if (first != null) {
-                        result.complete(new Found(first, verdict.versions()));
+                      if (first != null && until.isMetBy(verdict)) {
+                        result.complete(new Found(first, verdict));
                       } else {
                         result.completeExceptionally(refusal(verdict));
                       }

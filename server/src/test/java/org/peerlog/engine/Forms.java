@@ -1,0 +1,82 @@
+package org.peerlog.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
+import org.peerlog.fairness.Asker;
+import org.peerlog.form.Form;
+import org.peerlog.form.Summary;
+import org.peerlog.memory.MemoryBudget;
+import org.peerlog.value.Dates;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/** Asks the forms that a node ships with, at peer a of some {@link Peers}. */
+final class Forms {
+  private static final JsonNode SAVED = savedQueries();
+
+  final Peers peers;
+  private final Directory members;
+
+  record Result(List<List<String>> rows, List<String> missing) {
+    /** The rest of the part's one row, after its name and maker. */
+    List<String> of(String part) {
+      List<List<String>> found = rows.stream().filter(row -> row.getFirst().equals(part)).toList();
+      if (found.size() != 1) {
+        throw new AssertionError(part + " should have one row in " + this);
+      }
+      return found.getFirst().subList(2, found.getFirst().size());
+    }
+  }
+
+  Forms(String... rules) {
+    peers = new Peers(rules);
+    members =
+        new Directory(
+            1,
+            IntStream.range(0, 2).mapToObj(i -> new NodeAddress(i, "n" + i, "", 0, "")).toList(),
+            IntStream.range(0, rules.length)
+                .mapToObj(i -> new Peer(i, Value.of(Character.toString('a' + i)), 0, 1))
+                .toList());
+  }
+
+  /**
+   * @param parameters each name, and then its value
+   */
+  Result ask(String name, String... parameters) {
+    Map<String, Value> values = new HashMap<>();
+    for (int i = 0; i < parameters.length; i += 2) {
+      values.put(parameters[i], Value.of(parameters[i + 1]));
+    }
+    var form = new Form(SAVED, name, values, members);
+    Peers.Answer answer = peers.asAuditor(form.query());
+    var memory = new MemoryBudget(1 << 24).open(new Asker(0, "auditor"));
+    Summary summary = requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));
+    answer.cells.forEach(row -> summary.add(Row.of(row.toArray(Value[]::new))));
+    return new Result(
+        summary
+            .rows(answer.verdict().missing())
+            .map(row -> Stream.of(row).map(Value::toString).toList())
+            .toList(),
+        answer.missing());
+  }
+
+  private static JsonNode savedQueries() {
+    try (var in = Form.class.getResourceAsStream("/standard/saved-queries.json")) {
+      return new ObjectMapper().readTree(in);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.peerlog.client.StandardRules;
+
+/** No form gives a pass or a total that its evidence has not earned. Today is 2027-01-04. */
+class FormsTest {
+  private static final String RULES = StandardRules.text();
+  private static final String BUYER = assembly("wing", "gearbox", "b");
+
+  @Test
+  void aSupplierThatHidesALineOfAnotherMakersBillCausesAFinding() {
+    String secretive = assembly("gearbox", "pump", "c").replaceFirst("source.*source@S.*", "");
+    var forms = new Forms(BUYER, secretive, assembly("pump", "seal", "c"));
+    String finding = "its bill has seal from c, which the audit did not reach";
+    assertThat(upstream(forms).of("pump")).startsWith(finding);
+    assertThat(expiring(forms).of("pump")).endsWith(finding);
+  }
+
+  @Test
+  void aMakerThatClaimsABillMustShowIt() {
+    String empty = RULES + made("gearbox") + "has_bill(gearbox).";
+    assertThat(upstream(new Forms(BUYER, empty)).of("gearbox"))
+        .startsWith("its maker shows no line of its bill");
+
+    String closed =
+        assembly("gearbox", "cog", "b").replace("source, component,", "source,") + raw("cog");
+    Forms.Result audit = upstream(new Forms(BUYER, closed));
+    assertThat(audit.missing()).containsExactly("b denied");
+    assertThat(audit.of("gearbox")).startsWith("its bill could not be read");
+    assertThat(audit.of("cog")).startsWith("certified");
+  }
+
+  @Test
+  void aPartDoesNotPassWhileOneOfItsStatusesMayBeMissing() {
+    String maker = RULES + raw("gearbox") + "status(P, recalled) :- recall@c(P).";
+    String regulator = "recall(other).";
+    assertThat(upstream(new Forms(BUYER, maker, regulator + " .export recall.")).of("gearbox"))
+        .startsWith("certified");
+
+    var denied = new Forms(BUYER, maker, regulator);
+    assertThat(upstream(denied).of("gearbox"))
+        .startsWith("the evidence conflicts, or only some of it came");
+    assertThat(upstream(denied).of("wing")).startsWith("certified");
+
+    var silent = new Forms(BUYER, maker, regulator + " .export recall.");
+    silent.peers.hold((_, to) -> to >= 4);
+    assertThat(upstream(silent).of("gearbox")).doesNotContain("certified");
+  }
+
+  @Test
+  void aCountOfOnePeersAnswersDoesNotWaitForAnother() {
+    var peers = new Peers("", ".export p. p(1, 1). p(1, 2). p(2, 2).", "p(1, 1).");
+    Peers.Answer answer = peers.asAuditor("m(b). m(c).\n?- m(M), N = count { X : p@M(X, _) }.");
+    assertThat(answer.missing()).containsExactly("c denied");
+    assertThat(answer.rows()).containsExactly("b 2");
+  }
+
+  @Test
+  void aBillThatLeadsOnlyRoundALoopIsAFindingAlsoWhileTheLoopCannotBeSeen() {
+    String[] resellers = {
+      BUYER, assembly("gearbox", "bolt", "c"), assembly("bolt", "gearbox", "b")
+    };
+    assertThat(upstream(new Forms(resellers)).of("gearbox"))
+        .startsWith("its bill leads only round a loop, and to nothing raw");
+
+    var halfSeen = new Forms(resellers);
+    halfSeen.peers.hold((_, to) -> to >= 4);
+    assertThat(upstream(halfSeen).of("gearbox"))
+        .startsWith("its bill could not be followed to anything raw");
+
+    assertThat(upstream(new Forms(BUYER, assembly("gearbox", "wing", "a"))).of("gearbox"))
+        .doesNotContain("certified");
+  }
+
+  @Test
+  void aRealLoopPassesIfItTakesInSomethingRawOrHasARawPart() {
+    String scrap = assembly("scrap", "gearbox", "b");
+    String melted = assembly("gearbox", "scrap", "c");
+    for (Forms forms :
+        List.of(
+            new Forms(BUYER, melted + "bom(gearbox, ore, b, 1)." + raw("ore"), scrap),
+            new Forms(BUYER, melted, scrap + "raw(scrap)."))) {
+      assertThat(upstream(forms).rows()).extracting(row -> row.get(2)).containsOnly("certified");
+    }
+  }
+
+  @Test
+  void aPartExpiresWhenItsMakerOrItsAuditorCeasesToAcceptIt() {
+    String maker =
+        RULES
+            + """
+            part(gearbox). raw(gearbox).
+            certificate(gearbox, "AS9100", 2027-01-10, 2020-01-01).
+            certificate(gearbox, "ISO9001", 2030-01-01, 2020-01-01).
+            """;
+    assertThat(expiring(new Forms(BUYER + "accepted(\"ISO9001\").", maker)).of("gearbox"))
+        .containsExactly("2027-01-10", "6", "certified");
+  }
+
+  @Test
+  void theCertificateShownIsTheOneThatTheStatusSpeaksOf() {
+    String expired =
+        RULES + "part(gearbox). certificate(gearbox, \"AS9100\", 2026-09-30, 2021-01-01).";
+    String revoked =
+        """
+        certificate(gearbox, "AS9100", 2021-12-31, 2019-01-01).
+        revoked(gearbox, "AS9100", 2020-06-01). revoked(gearbox, "AS9100", 2020-07-01).
+        """;
+    assertThat(upstream(new Forms(BUYER, expired + revoked)).of("gearbox"))
+        .startsWith("revoked on 2020-06-01", "AS9100", "2020-05-31");
+    String coming = "certificate(gearbox, \"AS9100\", 2030-01-01, 2027-03-01).";
+    assertThat(upstream(new Forms(BUYER, expired + coming)).of("gearbox"))
+        .startsWith("not valid before 2027-03-01", "AS9100", "2030-01-01");
+  }
+
+  @Test
+  void aPartKeepsItsRowThoughItsMakerGivesUpOrHangs() {
+    String wide = "wide(" + String.join(", ", Collections.nCopies(40, "P")) + ")";
+    String costly =
+        "%s :- part(P). costly(P) :- %s."
+            .formatted(wide, String.join(", ", Collections.nCopies(250, wide)));
+    String middle = assembly("gearbox", "pump", "c");
+    for (String rule :
+        List.of(
+            costly.replace("costly(P)", "evidence(P, 1, 1, 1, 1, 1, 1)"),
+            costly + "status(P, odd) :- costly(P).")) {
+      Forms.Result audit = upstream(new Forms(BUYER, middle, RULES + raw("pump") + rule));
+      assertThat(audit.missing()).containsExactly("c limit");
+      assertThat(audit.of("pump")).startsWith("no evidence from its maker (limit)");
+    }
+    // The buyer's own rules give up on the node that has found its rows.
+    var ownCost = new Forms(BUYER + costly + "status(P, odd) :- costly(P).", middle, RULES);
+    assertThat(upstream(ownCost).missing()).containsExactly("a limit");
+    assertThat(upstream(ownCost).of("wing")).startsWith("no evidence from its maker (limit)");
+
+    var hanging = new Forms(BUYER, middle, RULES + raw("pump"));
+    hanging.peers.hold((_, to) -> to >= 4);
+    assertThat(upstream(hanging).of("pump").getFirst()).startsWith("no evidence from its maker (");
+  }
+
+  @Test
+  void noPartHasATotalWhileTheContentsOfOneAreUnknown() {
+    String buyer = BUYER + "bom(wing, rivet, b, 20).";
+    assertThat(quantities(new Forms(buyer, RULES + raw("rivet") + raw("gearbox"))).of("rivet"))
+        .containsExactly("20");
+    assertThat(quantities(new Forms(buyer, RULES + raw("rivet"))).of("rivet"))
+        .containsExactly("no total: at least 20, but gearbox from b has no bill and is not raw");
+    assertThat(
+            quantities(new Forms(buyer, assembly("gearbox", "gearbox", "b") + raw("rivet")))
+                .of("rivet"))
+        .containsExactly("no total: at least 20, but gearbox from b leads to nothing raw");
+    assertThat(quantities(new Forms(RULES)).of("wing").getFirst()).startsWith("no total");
+  }
+
+  @Test
+  void aTotalIsRoundedOnlyOnce() {
+    String bills =
+        """
+        bom(wing, p, a, 0.000001). bom(p, q, a, 0.000001). bom(q, r, a, 0.0000004).
+        bom(r, s, a, 1000000000000). raw(s).
+        """;
+    assertThat(quantities(new Forms(RULES + bills)).of("s")).containsExactly("0.0000004");
+  }
+
+  private static Forms.Result upstream(Forms forms) {
+    return forms.ask("upstream", "part", "wing");
+  }
+
+  private static Forms.Result expiring(Forms forms) {
+    return forms.ask("expiring", "part", "wing", "days", "90");
+  }
+
+  private static Forms.Result quantities(Forms forms) {
+    return forms.ask("quantities", "part", "wing");
+  }
+
+  /** The whole program of a member that makes one assembly, of one part. */
+  private static String assembly(String name, String part, String supplier) {
+    return RULES + made(name) + "bom(%s, %s, %s, 1).\n".formatted(name, part, supplier);
+  }
+
+  private static String raw(String part) {
+    return made(part) + "raw(" + part + ").\n";
+  }
+
+  private static String made(String part) {
+    return "part(%1$s). certificate(%1$s, \"AS9100\", 2030-01-01, 2020-01-01).\n".formatted(part);
+  }
+}
