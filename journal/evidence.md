@@ -1,5 +1,7 @@
 # Audits that rest on evidence
 
+The form no longer uses the continuation that is described here, and costs more than is measured here. See [B26](bugs/B26-supplier-hides-a-part.md).
+
 ## The problem
 
 The audit used to be `source(K, Part, Maker), status@Maker(Part, Status)`. Tried as an auditor would, it was complete and had no findings when a maker's rules gave no status for a part, when a bill

@@ -1,19 +1,23 @@
 # B96: `why` gives 400 for a row of a complete answer
 
-Status: open
+Status: mended
 
 ## How it showed
 
-It did so for 2 of 181,000 random requests, and does every time in the case. This breaks P30 of [the promises](../../docs/promise-list.md).
+The row's value was the name of no member, and the proof ended with `unknown_peer`.
 
 ## Cause
 
-`Query` binds the row first, so a rule calls a peer that the query never named. That failure holds back an aggregate which the proof needs.
+A proof binds the row's values first. Another rule then called a peer that the query itself never names, and that failure held back the aggregate which gives the row.
 
 ## Fix
 
-None has been made. The next thing to try: in a proof, take a call to a non-member for a dead end when it lies under no negation.
+If the row is in the answer and its proof still fails in that way, `Prover` asks the query as it is written, with proofs, and picks the row afterwards.
 
 ## Test
 
-`acceptance/cases/run.py B96` runs `language/no_proof_for_a_true_row.py`, which CI expects to fail.
+`StandardRulesIT.aRowHasAProofThoughItsValueWouldSendAnotherRuleToANonMember` was refused with `unknown_peer` without the fix. The case `no_proof_for_a_true_row.py` passes unchanged.
+
+## Cost
+
+Such a proof costs as much as proving the whole answer, and has one more `count` step for each column. Other proofs are as they were.

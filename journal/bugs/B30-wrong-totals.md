@@ -1,0 +1,25 @@
+# B30: `quantities` gives wrong totals with exit code 0
+
+Status: mended
+
+## How it showed
+
+A part whose bill had not been loaded counted as raw, which gave 20 rivets for 520. And a total of 0.0000004 was given as 0.
+
+## Cause
+
+The form never asked which parts are raw. Each line's product was rounded to 18 places before it was multiplied again.
+
+## Fix
+
+The form asks each maker for each part's basis. If any part leads to nothing that is raw or bought from a non-member, no part has a total: each row names that part, and gives the sum so far as a least value.
+Sums are kept to 120 significant digits, and rounded to 18 places when they are shown.
+
+## Test
+
+`FormsTest.noPartHasATotalWhileTheContentsOfOneAreUnknown` saw 20 without the fix, and `aTotalIsRoundedOnlyOnce` saw 0. `FormsModelTest` compares totals with exact ones. The case `quantities_total_is_wrong.py` passes unchanged.
+Three acceptance tests expected totals over parts that had no bill and were not raw. They now list those parts as raw first.
+
+## Cost
+
+One more call for each part; see [B26](B26-supplier-hides-a-part.md#cost). The demo's airframe has two parts with no bill, so it shows least values and no totals.

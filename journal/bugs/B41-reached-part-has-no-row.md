@@ -1,0 +1,25 @@
+# B41: an incomplete `upstream` has no row for a reached part
+
+Status: mended
+
+## How it showed
+
+A part had no row if its maker was `version_gone`, or had a rule that was too costly to plan.
+
+## Cause
+
+The part travelled to the origin by way of its maker, and was lost there. A costly rule also ended the whole site on its node, with the rows of other peers that it had not yet sent.
+
+## Fix
+
+The form's parts go straight to the origin, which then asks for evidence. Rules that are too costly now fail the calls to their own peer, with `limit`, for the rest of the attempt, and the site goes on.
+The product always has a row. A part whose maker had not answered when the audit ended says `(incomplete)`.
+A site that runs out of memory still ends the attempt, so parts that `source` had not yet delivered have no row in that incomplete answer.
+
+## Test
+
+`FormsTest.aPartKeepsItsRowThoughItsMakerGivesUpOrHangs` saw no row without the fix. The cases `form_omits_parts_of_a_gone_version.py` and `makers_rules_remove_its_row.py` pass unchanged.
+
+## Cost
+
+Each part makes a round trip by way of the origin; see [B26](B26-supplier-hides-a-part.md#cost).
