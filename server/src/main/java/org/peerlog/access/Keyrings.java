@@ -271,8 +271,13 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     boolean isFirst = !exchange.heardFromPartner;
     if (list != null && !Set.copyOf(before).containsAll(list.tokens())) {
       Placement placement = signers.placements().apply(peer);
-      String former = isFirst ? placement.formerPrimary() : Placement.NOBODY;
-      if (list.isSignedByOneOf(List.of(placement.primary().key(), former), placement.peer())) {
+      var trusted = new ArrayList<>(List.of(placement.primary().key()));
+      if (isFirst) {
+        placement.history().formerPrimaries().stream()
+            .filter(key -> !placement.names(key))
+            .forEach(trusted::add);
+      }
+      if (list.isSignedByOneOf(trusted, placement.peer())) {
         exchange.keyring.merge(list.tokens());
       } else {
         LOG.warn("{}: ignoring the replica's tokens, which no trusted primary signed", peer.name());

@@ -39,6 +39,7 @@ public final class NodeFolder implements Supplier<Directory> {
   private final NodeAddress address;
   private final List<Consumer<Directory>> directoryListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> credentialListeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<String>> departureListeners = new CopyOnWriteArrayList<>();
   private final FileWatch directoryWatch;
   private final FileWatch certificateWatch;
   private volatile SignedDirectory signed;
@@ -149,6 +150,19 @@ public final class NodeFolder implements Supplier<Directory> {
   /** Listeners are called in order of serial, after {@link #get()} has changed. They may block. */
   public void onDirectoryChange(Consumer<Directory> listener) {
     directoryListeners.add(listener);
+  }
+
+  /**
+   * Listeners get the fingerprint of a key that the directory no longer lists, whose holder has
+   * said that it serves no more. They may be told again and again, and must not block.
+   */
+  public void onDeparture(Consumer<String> listener) {
+    departureListeners.add(listener);
+  }
+
+  /** See {@link #onDeparture}. The caller has seen that key prove itself. */
+  public void departed(String key) {
+    departureListeners.forEach(listener -> listener.accept(key));
   }
 
   /** For a renewed certificate, or a new key of this node's or the authority's. */

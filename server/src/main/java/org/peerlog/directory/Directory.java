@@ -14,11 +14,29 @@ public final class Directory {
   private final long serial;
   private final List<NodeAddress> nodes;
   private final List<Peer> peers;
+  private final Map<Integer, String> keys;
+  private final Map<Integer, List<FormerCopy>> formerCopies;
   private final Int2ObjectMap<NodeAddress> nodesById = new Int2ObjectOpenHashMap<>();
   private final @Nullable Peer[] peersById;
   private final Map<Row, Peer> peersByName = new Object2ObjectOpenHashMap<>();
 
+  /** With no keys, and no peer that has ever moved. */
   public Directory(long serial, List<NodeAddress> nodes, List<Peer> peers) {
+    this(serial, nodes, peers, Map.of(), Map.of());
+  }
+
+  /**
+   * @param keys fingerprints, by node
+   * @param formerCopies by peer
+   */
+  public Directory(
+      long serial,
+      List<NodeAddress> nodes,
+      List<Peer> peers,
+      Map<Integer, String> keys,
+      Map<Integer, List<FormerCopy>> formerCopies) {
+    this.keys = Map.copyOf(keys);
+    this.formerCopies = Map.copyOf(formerCopies);
     this.serial = serial;
     this.nodes = List.copyOf(nodes);
     this.peers = List.copyOf(peers);
@@ -44,6 +62,27 @@ public final class Directory {
 
   public @Nullable NodeAddress node(int id) {
     return nodesById.get(id);
+  }
+
+  /**
+   * The fingerprint of a node's key, or "" if it has none here. A machine that replaces another
+   * keeps the node's number, so only this tells the two apart.
+   */
+  public String keyOf(int node) {
+    return keys.getOrDefault(node, "");
+  }
+
+  /**
+   * The latest nodes that the peer has left, as its owner signed. A node has checked that signature
+   * only for the peers that it holds.
+   */
+  public List<FormerCopy> formerCopies(Peer peer) {
+    return formerCopies.getOrDefault(peer.id(), List.of());
+  }
+
+  /** Whether the owner has signed that the copy on the node with this key is off. */
+  public boolean isFormerCopyOff(Peer peer, String key) {
+    return formerCopies(peer).stream().anyMatch(copy -> copy.isOff() && copy.key().equals(key));
   }
 
   public @Nullable Peer peer(int id) {

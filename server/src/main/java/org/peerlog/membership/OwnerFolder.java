@@ -4,9 +4,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.time.Instant;
+import java.util.List;
 import org.peerlog.access.OwnerProof;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
+import org.peerlog.trust.History;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
@@ -16,37 +18,36 @@ import org.peerlog.trust.Placement;
 public record OwnerFolder(Path root) {
   private static final String KEY = "owner.key";
 
-  /**
-   * Signs for two nodes, and first makes the folder and its key if need be.
-   *
-   * @param keepTokens whether a primary with a new key may take over the tokens that the last one
-   *     made. The new replica's key is never trusted with that.
-   */
+  /** Signs for two nodes, and first makes the folder and its key if need be. */
   public Placement place(
-      String peer, JoinRequest primary, JoinRequest replica, boolean keepTokens) {
-    return place(peer, Placement.Host.of(primary), Placement.Host.of(replica), keepTokens);
+      String peer, JoinRequest primary, JoinRequest replica, OwnerChoices choices) {
+    return place(peer, Placement.Host.of(primary), Placement.Host.of(replica), choices);
   }
 
-  Placement place(String peer, Placement.Host first, Placement.Host second, boolean keepTokens) {
+  /** With no other choice than whether the peer keeps its tokens. */
+  public Placement place(
+      String peer, JoinRequest primary, JoinRequest replica, boolean keepTokens) {
+    return place(peer, primary, replica, new OwnerChoices(!keepTokens, false, List.of()));
+  }
+
+  private Placement place(
+      String peer, Placement.Host first, Placement.Host second, OwnerChoices choices) {
     if (first.key().equals(second.key())) {
       throw new ConfigException("the two copies of " + peer + " must be on different nodes");
     }
     Instant now = Instant.now();
-    String former = Placement.NOBODY;
+    Placement last = null;
     if (Files.exists(placementFile())) {
-      Placement last = placement();
+      last = placement();
       if (!last.peer().equals(peer)) {
         throw new ConfigException(
             root + " is the folder of " + last.peer() + "; each peer needs one of its own");
       }
-      // Signing twice for the same new primary must not forget which one came before.
-      String before = last.primary().key();
-      String candidate = before.equals(first.key()) ? last.formerPrimary() : before;
-      former = keepTokens && !candidate.equals(second.key()) ? candidate : Placement.NOBODY;
       now = Instant.ofEpochMilli(Math.max(now.toEpochMilli(), last.signedAtMillis() + 1));
     }
     KeyPair keys = Files.exists(root.resolve(KEY)) ? keys() : Keys.generate();
-    Placement placement = Placement.sign(keys, peer, now, first, second, former);
+    History history = Succession.of(last, first, second, now.toEpochMilli(), choices);
+    Placement placement = Placement.sign(keys, peer, now, first, second, history.text());
     if (!Files.exists(root.resolve(KEY))) {
       TextFiles.createSecret(root.resolve(KEY), Pem.of(keys));
     }

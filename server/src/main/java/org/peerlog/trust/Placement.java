@@ -15,8 +15,8 @@ import java.util.List;
  *
  * @param ownerKey the owner's public key, in Base64
  * @param signedAtMillis orders one owner's placements, so that an old one can't be used again
- * @param formerPrimary the fingerprint of an earlier primary whose tokens the new one may take
- *     over, or {@link #NOBODY}
+ * @param historyText a {@link History}, exactly as it was signed. In format 1 it is a former
+ *     primary's key, or {@link #NOBODY}.
  */
 public record Placement(
     String peer,
@@ -24,11 +24,9 @@ public record Placement(
     long signedAtMillis,
     Host primary,
     Host replica,
-    String formerPrimary,
+    String historyText,
     String signature) {
   public static final String NOBODY = "none";
-
-  private static final String HEADING = "peerlog-placement 1\n";
 
   /**
    * A node, as an owner names it. The address matters too, since clients bring their tokens there.
@@ -42,13 +40,13 @@ public record Placement(
   }
 
   public static Placement sign(
-      KeyPair owner, String peer, Instant now, Host primary, Host replica, String formerPrimary) {
+      KeyPair owner, String peer, Instant now, Host primary, Host replica, String history) {
     Claims.checkName("peer", peer);
     String key = Base64.getEncoder().encodeToString(owner.getPublic().getEncoded());
     long millis = now.toEpochMilli();
-    byte[] body = new Placement(peer, key, millis, primary, replica, formerPrimary, "").body();
+    byte[] body = new Placement(peer, key, millis, primary, replica, history, "").body();
     String signature = Base64.getEncoder().encodeToString(Keys.sign(owner.getPrivate(), body));
-    return new Placement(peer, key, millis, primary, replica, formerPrimary, signature);
+    return new Placement(peer, key, millis, primary, replica, history, signature);
   }
 
   public static boolean looksLikeOne(String text) {
@@ -70,6 +68,7 @@ public record Placement(
               lines.get(7)[1]);
       Claims.checkName("peer", placement.peer);
       placement.checkSignature();
+      var _ = placement.history();
       return placement;
     } catch (IndexOutOfBoundsException | NumberFormatException e) {
       throw new TrustException("this is not a placement made by `peerlog owner place`", e);
@@ -87,6 +86,15 @@ public record Placement(
     }
   }
 
+  public History history() {
+    return History.parse(historyText);
+  }
+
+  /** Whether one of the two nodes has this key. */
+  public boolean names(String key) {
+    return primary.key.equals(key) || replica.key.equals(key);
+  }
+
   public PublicKey owner() {
     return Keys.decode(decode(ownerKey));
   }
@@ -97,15 +105,17 @@ public record Placement(
   }
 
   private byte[] body() {
+    boolean isFirstFormat = History.isFirstFormat(historyText);
     List<String> lines =
         List.of(
+            "peerlog-placement " + (isFirstFormat ? 1 : 2),
             "peer " + peer,
             "owner " + ownerKey,
             "signed-at " + signedAtMillis,
             "primary " + primary.url + " " + primary.key,
             "replica " + replica.url + " " + replica.key,
-            "former-primary " + formerPrimary);
-    return (HEADING + String.join("\n", lines) + "\n").getBytes(UTF_8);
+            (isFirstFormat ? "former-primary " : "history ") + historyText);
+    return (String.join("\n", lines) + "\n").getBytes(UTF_8);
   }
 
   private static byte[] decode(String base64) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.value.Text;
@@ -28,10 +29,15 @@ public record Register(
     int nextPeer,
     List<Node> nodes,
     List<Peer> peers,
-    Map<String, Placement> placements) {
-  public static final Register EMPTY = new Register(0, 0, 0, List.of(), List.of(), Map.of());
+    Map<String, Placement> placements,
+    Map<String, Move> moves) {
+  public static final Register EMPTY =
+      new Register(0, 0, 0, List.of(), List.of(), Map.of(), Map.of());
 
-  private static final String HEADING = "peerlog-directory 2";
+  private static final String HEADING = "peerlog-directory 3";
+
+  /** The same, but with no {@link Move} and no {@link History}. */
+  private static final String FORMER_HEADING = "peerlog-directory 2";
 
   /**
    * @param key the fingerprint of the one key that may speak as this node
@@ -42,10 +48,23 @@ public record Register(
     }
   }
 
+  /**
+   * What the authority knows of a peer's latest moves. Unlike the owner, it knows which placements
+   * were in force.
+   *
+   * @param primarySinceMillis the time of the placement that made the present primary one, or 0
+   * @param newcomer the key of the node that has not been seen to have the peer's facts and tokens
+   *     since it came, or {@link Placement#NOBODY}
+   */
+  public record Move(long primarySinceMillis, String newcomer) {
+    public static final Move NONE = new Move(0, Placement.NOBODY);
+  }
+
   public Register {
     nodes = List.copyOf(nodes);
     peers = List.copyOf(peers);
     placements = Map.copyOf(placements);
+    moves = Map.copyOf(moves);
   }
 
   public Optional<Node> node(String name) {
@@ -66,6 +85,16 @@ public record Register(
     return requireNonNull(placements.get(peer), peer);
   }
 
+  public Move move(String peer) {
+    return moves.getOrDefault(peer, Move.NONE);
+  }
+
+  public Register withMove(String peer, Move move) {
+    var changed = new HashMap<>(moves);
+    changed.compute(peer, (_, _) -> move.equals(Move.NONE) ? null : move);
+    return new Register(serial, nextNode, nextPeer, nodes, peers, placements, changed);
+  }
+
   public List<String> peersOn(int node) {
     return peers.stream().filter(p -> p.livesOn(node)).map(p -> p.name().toString()).toList();
   }
@@ -78,7 +107,8 @@ public record Register(
         id == nextNode
             ? Stream.concat(nodes.stream(), Stream.of(node)).toList()
             : nodes.stream().map(old -> old.address().id() == id ? node : old).toList();
-    return new Register(serial, Math.max(nextNode, id + 1), nextPeer, changed, peers, placements);
+    return new Register(
+        serial, Math.max(nextNode, id + 1), nextPeer, changed, peers, placements, moves);
   }
 
   /** Adds the peer, or changes the nodes of the one with that name. */
@@ -92,19 +122,21 @@ public record Register(
             : peers.stream().map(old -> old.id() == id ? peer : old).toList();
     var signed = new HashMap<>(placements);
     signed.put(name, placement);
-    return new Register(serial, nextNode, Math.max(nextPeer, id + 1), nodes, changed, signed);
+    return new Register(
+        serial, nextNode, Math.max(nextPeer, id + 1), nodes, changed, signed, moves);
   }
 
   public Register without(Node node) {
     List<Node> rest = nodes.stream().filter(other -> !other.equals(node)).toList();
-    return new Register(serial, nextNode, nextPeer, rest, peers, placements);
+    return new Register(serial, nextNode, nextPeer, rest, peers, placements, moves);
   }
 
   public Register without(Peer peer) {
     List<Peer> rest = peers.stream().filter(other -> !other.equals(peer)).toList();
     var signed = new HashMap<>(placements);
     signed.remove(peer.name().toString());
-    return new Register(serial, nextNode, nextPeer, nodes, rest, signed);
+    return new Register(serial, nextNode, nextPeer, nodes, rest, signed, moves)
+        .withMove(peer.name().toString(), Move.NONE);
   }
 
   /**
@@ -146,11 +178,24 @@ public record Register(
   }
 
   Register withNextSerial() {
-    return new Register(serial + 1, nextNode, nextPeer, nodes, peers, placements);
+    return new Register(serial + 1, nextNode, nextPeer, nodes, peers, placements, moves);
   }
 
   Directory directory() {
-    return new Directory(serial, nodes.stream().map(Node::address).toList(), peers);
+    var formerCopies = new HashMap<Integer, List<FormerCopy>>();
+    for (Peer peer : peers) {
+      formerCopies.put(
+          peer.id(),
+          placement(peer.name().toString()).history().formerCopies().stream()
+              .map(copy -> new FormerCopy(copy.host().key(), copy.host().url(), copy.isOff()))
+              .toList());
+    }
+    return new Directory(
+        serial,
+        nodes.stream().map(Node::address).toList(),
+        peers,
+        nodes.stream().collect(toMap(node -> node.address().id(), Node::key)),
+        formerCopies);
   }
 
   /** One line for each node and peer, so that members can read and compare directories. */
@@ -167,7 +212,12 @@ public record Register(
       text.append(" " + peer.primary() + " " + peer.replica());
       Placement signed = placement(peer.name().toString());
       text.append(" " + signed.ownerKey() + " " + signed.signedAtMillis());
-      text.append(" " + signed.formerPrimary() + " " + signed.signature() + "\n");
+      text.append(" " + signed.historyText() + " " + signed.signature());
+      Move move = move(peer.name().toString());
+      if (!move.equals(Move.NONE)) {
+        text.append(" " + move.primarySinceMillis + " " + move.newcomer);
+      }
+      text.append("\n");
     }
     return text.toString();
   }
@@ -177,7 +227,7 @@ public record Register(
    * name twice, or it could hide a node of its own behind one that an owner has signed for.
    */
   static Register parse(String text) {
-    if (!text.startsWith(HEADING + "\n")) {
+    if (!text.startsWith(HEADING + "\n") && !text.startsWith(FORMER_HEADING + "\n")) {
       throw new TrustException(
           "the directory is not in the format \"" + HEADING + "\", which this Peerlog reads");
     }
@@ -189,6 +239,7 @@ public record Register(
     var nodes = new LinkedHashMap<Integer, Node>();
     var peers = new LinkedHashMap<Integer, Peer>();
     var placements = new HashMap<String, Placement>();
+    var moves = new HashMap<String, Move>();
     for (String[] words : lines.subList(3, lines.size())) {
       int id = Integer.parseInt(words[1]);
       String name = words[2];
@@ -210,6 +261,9 @@ public record Register(
             name,
             new Placement(
                 name, words[5], signedAt, primary.host(), replica.host(), words[7], words[8]));
+        if (words.length > 9) {
+          moves.put(name, new Move(Long.parseLong(words[9]), words[10]));
+        }
       }
     }
     String[] next = lines.get(2);
@@ -219,7 +273,8 @@ public record Register(
         Integer.parseInt(next[2]),
         List.copyOf(nodes.values()),
         List.copyOf(peers.values()),
-        placements);
+        placements,
+        moves);
   }
 
   private static <K, V> void putOnce(Map<K, V> map, K key, V value) {

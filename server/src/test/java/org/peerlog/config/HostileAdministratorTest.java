@@ -138,7 +138,7 @@ class HostileAdministratorTest {
             on0And2.peer(),
             on0And2.ownerKey(),
             on0And2.signedAtMillis(),
-            on0And2.formerPrimary(),
+            on0And2.historyText(),
             on0And2.signature());
   }
 

@@ -156,15 +156,36 @@ class JoiningTest {
   }
 
   @Test
-  void aFormerPrimaryIsNamedUnlessItBecomesTheReplicaOrTheOwnerDropsIt() {
+  void aFormerPrimaryIsNamedUnlessTheOwnerDropsItsTokens() {
     JoinRequest b1 = request("b1", "b1", "acme");
-    String a1 = Keys.fingerprint(member("a1").lastRequest().key());
-    assertThat(sign("acme", "b1", "a2").formerPrimary()).isEqualTo(a1);
-    assertThat(sign("acme", "b1", "a2").formerPrimary()).isEqualTo(a1);
-    assertThat(sign("acme", "a2", "b1").formerPrimary()).isEqualTo(Placement.NOBODY);
+    assertThat(sign("acme", "b1", "a2").history().formerPrimaries()).containsExactly(key("a1"));
+    assertThat(sign("acme", "b1", "a2").history().formerPrimaries()).containsExactly(key("a1"));
     var owner = new OwnerFolder(folder.resolve("acme"));
-    assertThat(owner.place("acme", member("a1").lastRequest(), b1, false).formerPrimary())
-        .isEqualTo(Placement.NOBODY);
+    assertThat(
+            owner.place("acme", member("a2").lastRequest(), b1, false).history().formerPrimaries())
+        .isEmpty();
+  }
+
+  @Test
+  void theDirectorySaysWhichFormerCopiesTheOwnerHasSignedOff() {
+    JoinRequest b1 = request("b1", "b1", "acme");
+    admit(false, b1);
+    place("acme", "a1", "b1");
+    var acme = admin.directory().register().peer("acme").orElseThrow();
+    assertThat(admin.directory().directory().isFormerCopyOff(acme, key("a2"))).isFalse();
+
+    var off = new OwnerChoices(false, true, List.of());
+    new OwnerFolder(folder.resolve("acme")).place("acme", member("a1").lastRequest(), b1, off);
+    place("acme", "a1", "b1");
+    assertThat(admin.directory().directory().isFormerCopyOff(acme, key("a2"))).isTrue();
+
+    place("acme", "a1", "a2");
+    assertThat(admin.directory().directory().isFormerCopyOff(acme, key("a2"))).isFalse();
+    assertThat(admin.directory().directory().isFormerCopyOff(acme, key("b1"))).isFalse();
+  }
+
+  private String key(String home) {
+    return Keys.fingerprint(member(home).lastRequest().key());
   }
 
   private Placement sign(String peer, String primary, String replica) {

@@ -14,7 +14,9 @@ import org.peerlog.client.Http;
 import org.peerlog.client.PeerClient;
 import org.peerlog.config.TextFiles;
 import org.peerlog.membership.MemberFolder;
+import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
+import org.peerlog.trust.History;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
@@ -55,11 +57,23 @@ public final class OwnerCommand {
               description =
                   "Keep a new primary from taking over tokens that the former one signed. Use it"
                       + " if that node's key was stolen.")
-          boolean dropTokens) {
+          boolean dropTokens,
+      @Option(
+              names = "--former-is-off",
+              description =
+                  "Vouch that the copy which this replaces is off, and will stay so. Without this,"
+                      + " writes wait until its node has confirmed that it stopped.")
+          boolean formerIsOff) {
     var owner = new OwnerFolder(folder);
-    Placement placement = owner.place(peer, request(primary), request(replica), !dropTokens);
+    var choices = new OwnerChoices(dropTokens, formerIsOff, List.of());
+    Placement placement = owner.place(peer, request(primary), request(replica), choices);
     Screen.say("Primary  " + placement.primary().url() + "  " + placement.primary().key());
     Screen.say("Replica  " + placement.replica().url() + "  " + placement.replica().key());
+    for (History.FormerCopy copy : placement.history().formerCopies()) {
+      if (copy.isOff()) {
+        Screen.say("Off      " + copy.host().url() + "  " + copy.host().key());
+      }
+    }
     Screen.say("Send " + owner.placementFile() + " to the administrator. It holds no secret.");
     Screen.say("Back " + folder + " up, and keep it off the nodes.");
     Screen.say("The owner's key, for others to compare: " + Keys.fingerprint(placement.owner()));

@@ -119,7 +119,9 @@ class ChangingMembersTest {
     restarted.send(0, (byte) 2);
     assertThat(nextFrameAmongEvents(nodes.get(0))).containsExactly(2);
 
-    var later = new Register(9, 3, 3, register.nodes(), register.peers(), register.placements());
+    var later =
+        new Register(
+            9, 3, 3, register.nodes(), register.peers(), register.placements(), register.moves());
     String stale = formerKey.publish(later, AuthorityChain.of(formerKey.certificate())).text();
     assertThatThrownBy(() -> restarted.folder.offer(stale)).hasMessageContaining("not signed by");
 

@@ -1,0 +1,9 @@
+package org.peerlog.directory;
+
+/**
+ * A node that once held a copy of a peer. It may since have left the directory.
+ *
+ * @param key the fingerprint of the key that it had
+ * @param isOff whether the peer's owner vouches that this copy is not serving, and never will again
+ */
+public record FormerCopy(String key, String url, boolean isOff) {}

@@ -1,0 +1,63 @@
+package org.peerlog.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.trust.History;
+import org.peerlog.trust.History.FormerCopy;
+import org.peerlog.trust.Placement;
+
+/** Works out the {@link History} of an owner's next placement from the last one that it signed. */
+final class Succession {
+  private Succession() {}
+
+  static History of(
+      @Nullable Placement last,
+      Placement.Host primary,
+      Placement.Host replica,
+      long nowMillis,
+      OwnerChoices choices) {
+    History before = last == null ? History.NONE : last.history();
+    boolean primaryChanges = last != null && !last.primary().key().equals(primary.key());
+    return new History(
+        primaryChanges ? nowMillis : before.primarySinceMillis(),
+        last == null || choices.dropsTokens() ? List.of() : formerPrimaries(last, primary, choices),
+        choices.dropsTokens() ? nowMillis : before.tokensDroppedAtMillis(),
+        last == null ? List.of() : formerCopies(last, primary, replica, choices.formerIsOff()),
+        choices.completeCopies());
+  }
+
+  /**
+   * The last primary may never have run, so those before it stay until a copy has been seen to have
+   * that primary's tokens.
+   */
+  private static List<String> formerPrimaries(
+      Placement last, Placement.Host primary, OwnerChoices choices) {
+    History before = last.history();
+    long since =
+        before.primarySinceMillis() > 0 ? before.primarySinceMillis() : last.signedAtMillis();
+    var keys = new ArrayList<>(before.formerPrimaries());
+    if (choices.completeCopies().stream().anyMatch(copy -> copy.placementMillis() >= since)) {
+      keys.clear();
+    }
+    keys.remove(last.primary().key());
+    keys.add(last.primary().key());
+    keys.remove(primary.key());
+    return latest(keys);
+  }
+
+  /** The other copy may have missed any number of directories, so they are all repeated. */
+  private static List<FormerCopy> formerCopies(
+      Placement last, Placement.Host primary, Placement.Host replica, boolean areOff) {
+    var copies = new ArrayList<>(last.history().formerCopies());
+    copies.add(new FormerCopy(last.primary(), false));
+    copies.add(new FormerCopy(last.replica(), false));
+    copies.removeIf(copy -> List.of(primary.key(), replica.key()).contains(copy.host().key()));
+    copies.replaceAll(copy -> new FormerCopy(copy.host(), areOff || copy.isOff()));
+    return latest(copies);
+  }
+
+  private static <T> List<T> latest(List<T> all) {
+    return all.subList(Math.max(0, all.size() - History.LONGEST_LIST), all.size());
+  }
+}

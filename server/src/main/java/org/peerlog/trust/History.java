@@ -1,0 +1,124 @@
+package org.peerlog.trust;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * What a {@link Placement} says of the nodes that held the peer before. An owner does not know
+ * which of its placements were put in force, so each one repeats what may still matter of the
+ * earlier ones. Keys are fingerprints, and times are those at which placements were signed.
+ *
+ * @param primarySinceMillis when the owner first signed for the present primary, in this term
+ * @param formerPrimaries the keys whose list of tokens the present primary may take over, once
+ * @param tokensDroppedAtMillis no token from before this placement is believed; 0 if there is none
+ * @param formerCopies the latest nodes that the peer has left, oldest first
+ * @param completeCopies the nodes that the owner found to have the peer's facts and tokens
+ */
+public record History(
+    long primarySinceMillis,
+    List<String> formerPrimaries,
+    long tokensDroppedAtMillis,
+    List<FormerCopy> formerCopies,
+    List<CompleteCopy> completeCopies) {
+  public static final History NONE = new History(0, List.of(), 0, List.of(), List.of());
+
+  /** The longest that any of the lists may be, since every member keeps them. */
+  public static final int LONGEST_LIST = 16;
+
+  private static final String KEY = "[0-9a-f]{64}";
+
+  /**
+   * @param isOff whether the owner vouches that this copy is not serving, and never will again
+   */
+  public record FormerCopy(Placement.Host host, boolean isOff) {}
+
+  /**
+   * @param placementMillis the placement under which the node with that key had everything
+   */
+  public record CompleteCopy(String key, long placementMillis) {}
+
+  public History {
+    formerPrimaries = List.copyOf(formerPrimaries);
+    formerCopies = List.copyOf(formerCopies);
+    completeCopies = List.copyOf(completeCopies);
+  }
+
+  /** One word, with no space in it. */
+  public String text() {
+    return String.join(
+        ";",
+        "primary-since=" + primarySinceMillis,
+        "former-primaries=" + String.join(",", formerPrimaries),
+        "tokens-dropped-at=" + tokensDroppedAtMillis,
+        "former-copies=" + join(formerCopies, History::text),
+        "complete=" + join(completeCopies, copy -> copy.key + "@" + copy.placementMillis));
+  }
+
+  /** Whether the word is from a placement in format 1, which has only a former primary's key. */
+  static boolean isFirstFormat(String word) {
+    return !word.contains("=");
+  }
+
+  /** The word may be hostile. */
+  static History parse(String word) {
+    if (isFirstFormat(word)) {
+      return word.equals(Placement.NOBODY)
+          ? NONE
+          : new History(0, List.of(key(word)), 0, List.of(), List.of());
+    }
+    try {
+      List<String> values =
+          Arrays.stream(word.split(";", -1)).map(part -> part.split("=", 2)[1]).toList();
+      var history =
+          new History(
+              Long.parseUnsignedLong(values.get(0)),
+              items(values.get(1)).map(item -> key(item[0])).toList(),
+              Long.parseUnsignedLong(values.get(2)),
+              items(values.get(3)).map(History::formerCopy).toList(),
+              items(values.get(4))
+                  .map(item -> new CompleteCopy(key(item[0]), Long.parseLong(item[1])))
+                  .toList());
+      if (!history.text().equals(word)) {
+        throw damaged();
+      }
+      return history;
+    } catch (IndexOutOfBoundsException | NumberFormatException e) {
+      throw new TrustException("a placement's history is damaged", e);
+    }
+  }
+
+  private static String text(FormerCopy copy) {
+    return copy.host.key() + "@" + (copy.isOff ? "off" : "left") + "@" + copy.host.url();
+  }
+
+  private static FormerCopy formerCopy(String[] item) {
+    return new FormerCopy(new Placement.Host(item[2], key(item[0])), item[1].equals("off"));
+  }
+
+  private static <T> String join(List<T> items, Function<T, String> text) {
+    return items.stream().map(text).collect(joining(","));
+  }
+
+  private static Stream<String[]> items(String list) {
+    String[] items = list.isEmpty() ? new String[0] : list.split(",", -1);
+    if (items.length > LONGEST_LIST) {
+      throw damaged();
+    }
+    return Arrays.stream(items).map(item -> item.split("@", 3));
+  }
+
+  private static String key(String text) {
+    if (!text.matches(KEY)) {
+      throw damaged();
+    }
+    return text;
+  }
+
+  private static TrustException damaged() {
+    return new TrustException("a placement's history is damaged");
+  }
+}
