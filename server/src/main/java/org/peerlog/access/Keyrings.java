@@ -148,6 +148,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return exchange(peer).heardFromPartner;
   }
 
+  /** Whether the peer would keep its tokens if its other copy were taken away. */
+  public boolean isComplete(Peer peer) {
+    return byPeer.get(peer.name()) instanceof Exchange exchange && exchange.heardFromPartner;
+  }
+
   /**
    * Checks an {@link OwnerProof}, which takes a millisecond or so.
    *

@@ -108,7 +108,7 @@ public final class AuthorityFolder {
   public void place(Placement placement, boolean newOwner) {
     change(
         register ->
-            new DirectoryRules(issued).withPlacement(register, placement, newOwner, List.of()));
+            new DirectoryRules(issued).place(register, placement, newOwner));
   }
 
   /** Removes a peer, and those of its nodes that hold no other. */

@@ -1,11 +1,9 @@
 package org.peerlog.membership;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.peerlog.config.ConfigException;
 import org.peerlog.directory.NodeAddress;
-import org.peerlog.directory.Peer;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
@@ -15,9 +13,7 @@ import org.peerlog.trust.Register;
 
 /**
  * Which changes to the directory the authority agrees to. Nothing here writes a file.
- *
- * <p>Invariant: one step never takes both copies of a peer away from their disks, for two empty
- * copies would agree that the peer is new.
+ * {@link MoveRules} sees that none loses a peer's facts or tokens.
  */
 record DirectoryRules(IssuedCertificates issued) {
   Register admit(
@@ -26,12 +22,11 @@ record DirectoryRules(IssuedCertificates issued) {
       List<Placement> placements,
       Set<Allowance> allowed) {
     Register register = before;
-    var replaced = new ArrayList<String>();
     for (JoinRequest request : requests) {
       String key = Keys.fingerprint(request.key());
       String name = request.claims().node();
-      if (register.node(name).filter(known -> !known.key().equals(key)).isPresent()) {
-        checkReplacement(register, name, allowed.contains(Allowance.NEW_KEY), replaced);
+      if (register.node(name).filter(known -> !known.key().equals(key)).isPresent() && !allowed.contains(Allowance.NEW_KEY)) {
+        throw anotherKey(name);
       }
       if (!allowed.contains(Allowance.SHARED_HOST)) {
         checkHostIsFree(register, request);
@@ -44,8 +39,13 @@ record DirectoryRules(IssuedCertificates issued) {
     for (JoinRequest request : requests) {
       checkFit(register, request);
     }
+    register = MoveRules.check(before, register);
     checkConsent(register);
     return register;
+  }
+
+  Register place(Register before, Placement placement, boolean newOwner) {
+    return MoveRules.check(before, withPlacement(before, placement, newOwner, List.of()));
   }
 
   /** A certificate for a host lets its holder pose as any node there, and collect its tokens. */
@@ -66,22 +66,12 @@ record DirectoryRules(IssuedCertificates issued) {
     }
   }
 
-  private static void checkReplacement(
-      Register register, String name, boolean allowed, List<String> peersTouched) {
-    if (!allowed) {
-      throw new ConfigException(
-          "node "
-              + name
-              + " is listed with another key. If its owner really asks for this, say --replace; a"
-              + " new node needs a name of its own.");
-    }
-    for (String peer : register.peersOn(register.node(name).orElseThrow().address().id())) {
-      if (peersTouched.contains(peer)) {
-        throw new ConfigException(
-            "both nodes of " + peer + " would be replaced at once; admit one, and later the other");
-      }
-      peersTouched.add(peer);
-    }
+  private static ConfigException anotherKey(String name) {
+    return new ConfigException(
+        "node "
+            + name
+            + " is listed with another key. If its owner really asks for this, say --replace; a"
+            + " new node needs a name of its own.");
   }
 
   /** The request must agree with the register that it has just been put in. */
@@ -109,7 +99,7 @@ record DirectoryRules(IssuedCertificates issued) {
   /**
    * @param admitted the requests whose certificates are being issued in the same step
    */
-  Register withPlacement(
+  private Register withPlacement(
       Register register, Placement placement, boolean newOwner, List<JoinRequest> admitted) {
     String peer = placement.peer();
     int first = willingNode(register, placement.primary(), peer, admitted);
@@ -117,16 +107,8 @@ record DirectoryRules(IssuedCertificates issued) {
     if (first == second) {
       throw new ConfigException("the two copies of " + peer + " must be on different nodes");
     }
-    Peer listed = register.peer(peer).orElse(null);
-    if (listed != null) {
+    if (register.peer(peer).isPresent()) {
       checkSuccession(register.placement(peer), placement, newOwner);
-      if (!listed.livesOn(first) && !listed.livesOn(second)) {
-        throw new ConfigException(
-            "moving both copies of "
-                + peer
-                + " at once would lose its facts; move one, wait until it is serving, and then"
-                + " move the other");
-      }
     }
     return register.withPeer(placement, first, second);
   }

@@ -8,11 +8,18 @@ import org.peerlog.trust.History;
  *
  * @param dropsTokens whether every token that has been made so far is to be refused
  * @param formerIsOff whether the owner vouches that no copy that the peer has left is serving
+ * @param survivorIsComplete whether the owner vouches that the copy which stays has everything
  * @param completeCopies the nodes that were found to have the peer's facts and tokens
  */
 public record OwnerChoices(
-    boolean dropsTokens, boolean formerIsOff, List<History.CompleteCopy> completeCopies) {
-  public static final OwnerChoices NONE = new OwnerChoices(false, false, List.of());
+    boolean dropsTokens, boolean formerIsOff, boolean survivorIsComplete, List<History.CompleteCopy> completeCopies) {
+  public static final OwnerChoices NONE = new OwnerChoices(false, false, false, List.of());
+
+  /** With no word of the owner's own for the copy that stays. */
+  public OwnerChoices(
+      boolean dropsTokens, boolean formerIsOff, List<History.CompleteCopy> completeCopies) {
+    this(dropsTokens, formerIsOff, false, completeCopies);
+  }
 
   public OwnerChoices {
     completeCopies = List.copyOf(completeCopies);

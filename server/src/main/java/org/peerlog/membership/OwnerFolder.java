@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.security.KeyPair;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.peerlog.access.OwnerProof;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
@@ -62,6 +63,11 @@ public record OwnerFolder(Path root) {
 
   public Placement placement() {
     return TextFiles.parse(placementFile(), Placement::read);
+  }
+
+  /** Empty if the folder is new. */
+  public Optional<Placement> lastPlacement() {
+    return Files.exists(placementFile()) ? Optional.of(placement()) : Optional.empty();
   }
 
   public Path placementFile() {

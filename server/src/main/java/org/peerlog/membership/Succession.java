@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.trust.History;
+import org.peerlog.trust.History.CompleteCopy;
 import org.peerlog.trust.History.FormerCopy;
 import org.peerlog.trust.Placement;
 
@@ -24,12 +25,14 @@ final class Succession {
         last == null || choices.dropsTokens() ? List.of() : formerPrimaries(last, primary, choices),
         choices.dropsTokens() ? nowMillis : before.tokensDroppedAtMillis(),
         last == null ? List.of() : formerCopies(last, primary, replica, choices.formerIsOff()),
-        choices.completeCopies());
+        choices.survivorIsComplete()
+            ? List.of(new CompleteCopy(primary.key(), nowMillis), new CompleteCopy(replica.key(), nowMillis))
+            : choices.completeCopies());
   }
 
   /**
-   * The last primary may never have run, so those before it stay until a copy has been seen to have
-   * that primary's tokens.
+   * The last primary may never have run, so those before it stay until it has been seen to have
+   * taken their tokens over.
    */
   private static List<String> formerPrimaries(
       Placement last, Placement.Host primary, OwnerChoices choices) {
@@ -37,7 +40,7 @@ final class Succession {
     long since =
         before.primarySinceMillis() > 0 ? before.primarySinceMillis() : last.signedAtMillis();
     var keys = new ArrayList<>(before.formerPrimaries());
-    if (choices.completeCopies().stream().anyMatch(copy -> copy.placementMillis() >= since)) {
+    if (choices.completeCopies().stream().filter(copy -> copy.key().equals(last.primary().key())).anyMatch(copy -> copy.placementMillis() >= since)) {
       keys.clear();
     }
     keys.remove(last.primary().key());

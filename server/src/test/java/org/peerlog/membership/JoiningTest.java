@@ -20,6 +20,7 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.History;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
@@ -182,6 +183,61 @@ class JoiningTest {
     place("acme", "a1", "a2");
     assertThat(admin.directory().directory().isFormerCopyOff(acme, key("a2"))).isFalse();
     assertThat(admin.directory().directory().isFormerCopyOff(acme, key("b1"))).isFalse();
+  }
+
+  @Test
+  void oneStepCannotReplaceOneCopyAndMoveTheOther() throws IOException {
+    List<JoinRequest> requests = List.of(request("x1", "a1", "acme"), request("b1", "b1", "acme"));
+    List<Placement> placements = List.of(sign("acme", "x1", "b1"));
+    assertRefused(
+        () -> admin.admit(requests, placements, Set.of(Allowance.NEW_KEY), Duration.ofDays(1)),
+        "would lose its facts");
+  }
+
+  @Test
+  void twoPlacementsInOneStepCannotMoveBothCopies() throws IOException {
+    List<JoinRequest> requests = List.of(request("b1", "b1", "acme"), request("b2", "b2", "acme"));
+    List<Placement> placements = List.of(sign("acme", "a1", "b2"), sign("acme", "b1", "b2"));
+    assertRefused(
+        () -> admin.admit(requests, placements, Set.of(), Duration.ofDays(1)),
+        "would lose its facts");
+  }
+
+  @Test
+  void aPeerIsLeftWithItsNewestCopyOnlyOnceThatHasBeenSeenToBeComplete() throws IOException {
+    admit(false, request("b1", "b1", "acme"), request("b2", "b2", "acme"));
+    long founded = admin.directory().register().placement("acme").signedAtMillis();
+    place("acme", "a1", "b2");
+    place("acme", "b2", "a1"); // A swap proves nothing.
+    long swapped = admin.directory().register().placement("acme").signedAtMillis();
+
+    for (Placement early :
+        List.of(sign("acme", "b2", "b1"), seeing("b2", founded), seeing("a1", swapped))) {
+      assertRefused(() -> admin.place(early, false), "has not been seen to have its facts");
+    }
+    admin.place(seeing("b2", swapped), false);
+    assertThat(admin.directory().register().move("acme").newcomer()).isEqualTo(key("b1"));
+  }
+
+  @Test
+  void aPrimaryThatCouldNotTakeOverTheTokensIsRefused() throws IOException {
+    admit(false, request("b1", "b1", "acme"));
+    Files.delete(folder.resolve("acme/placement.txt"));
+    Placement forgetful = sign("acme", "b1", "a2");
+    assertRefused(() -> admin.place(forgetful, false), "could not take over its tokens");
+    var _ = sign("acme", "a1", "a2");
+    place("acme", "b1", "a2");
+  }
+
+  /** For b2 and b1, by an owner who has found that node complete under that placement. */
+  private Placement seeing(String home, long placementMillis) {
+    var seen = List.of(new History.CompleteCopy(key(home), placementMillis));
+    return new OwnerFolder(folder.resolve("acme"))
+        .place(
+            "acme",
+            member("b2").lastRequest(),
+            member("b1").lastRequest(),
+            new OwnerChoices(false, false, seen));
   }
 
   private String key(String home) {

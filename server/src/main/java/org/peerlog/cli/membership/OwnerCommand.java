@@ -6,6 +6,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.access.TokenCommand;
@@ -63,10 +64,21 @@ public final class OwnerCommand {
               description =
                   "Vouch that the copy which this replaces is off, and will stay so. Without this,"
                       + " writes wait until its node has confirmed that it stopped.")
-          boolean formerIsOff) {
+          boolean formerIsOff,
+      @Option(
+              names = "--survivor-is-complete",
+              description =
+                  "Vouch that the copy which stays has the peer's facts and tokens. This is needed"
+                      + " only if that copy was the last to come, and can't be asked from here.")
+          boolean survivorIsComplete) {
     var owner = new OwnerFolder(folder);
-    var choices = new OwnerChoices(dropTokens, formerIsOff, List.of());
-    Placement placement = owner.place(peer, request(primary), request(replica), choices);
+    JoinRequest first = request(primary);
+    JoinRequest second = request(replica);
+    var hosts = new ArrayList<>(List.of(Placement.Host.of(first), Placement.Host.of(second)));
+    owner.lastPlacement().ifPresent(last -> hosts.add(last.primary()));
+    var choices =
+        new OwnerChoices(dropTokens, formerIsOff, survivorIsComplete, CopyCheck.ask(peer, hosts));
+    Placement placement = owner.place(peer, first, second, choices);
     Screen.say("Primary  " + placement.primary().url() + "  " + placement.primary().key());
     Screen.say("Replica  " + placement.replica().url() + "  " + placement.replica().key());
     for (History.FormerCopy copy : placement.history().formerCopies()) {

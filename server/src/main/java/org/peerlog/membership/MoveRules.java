@@ -1,0 +1,119 @@
+package org.peerlog.membership;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.peerlog.config.ConfigException;
+import org.peerlog.directory.Peer;
+import org.peerlog.trust.History;
+import org.peerlog.trust.Placement;
+import org.peerlog.trust.Register;
+
+/**
+ * Judges a whole step against the directory that was last published, however many requests and
+ * placements it has. A machine is known by its key, since one that replaces another keeps its name.
+ *
+ * <p>Invariant: each peer keeps a copy that is known to have its facts and its tokens, for two
+ * empty copies would agree that the peer is new. A node that comes to a peer is not known to have
+ * them until the owner says so in a later placement.
+ */
+final class MoveRules {
+  private MoveRules() {}
+
+  /**
+   * @return {@code after}, with what must be remembered of its moves
+   * @throws ConfigException if the step could lose a peer's facts or tokens
+   */
+  static Register check(Register before, Register after) {
+    Register checked = after;
+    for (Peer peer : before.peers()) {
+      String name = peer.name().toString();
+      Placement was = before.placement(name);
+      Placement next = after.placement(name);
+      List<String> keys = keysOf(after, after.peer(name).orElseThrow());
+      if (!next.equals(was) || !keys.stream().allMatch(was::names)) {
+        checked = checked.withMove(name, check(was, before.move(name), next, keys));
+      }
+    }
+    return checked;
+  }
+
+  /**
+   * @param keys of the nodes that will hold the peer, the primary's first
+   */
+  private static Register.Move check(
+      Placement was, Register.Move last, Placement next, List<String> keys) {
+    boolean isFilled =
+        next.history().completeCopies().stream()
+            .filter(copy -> copy.key().equals(last.newcomer()))
+            .anyMatch(copy -> copy.placementMillis() >= was.signedAtMillis());
+    String unfilled = isFilled ? Placement.NOBODY : last.newcomer();
+    List<String> complete =
+        keys.stream().filter(key -> was.names(key) && !key.equals(unfilled)).toList();
+    if (complete.isEmpty()) {
+      throw keys.contains(unfilled) ? tooSoon(was, unfilled) : bothAtOnce(was.peer());
+    }
+    String primary = keys.getFirst();
+    if (!dropsTokens(was, next) && !complete.contains(primary)) {
+      checkTokensFollow(was, next, primary, unfilled);
+    }
+    return new Register.Move(
+        primary.equals(was.primary().key()) ? last.primarySinceMillis() : next.signedAtMillis(),
+        keys.stream().filter(key -> !complete.contains(key)).findAny().orElse(Placement.NOBODY));
+  }
+
+  private static boolean dropsTokens(Placement was, Placement next) {
+    long before = was.history().tokensDroppedAtMillis();
+    long now = next.history().tokensDroppedAtMillis();
+    if (now < before) {
+      throw new ConfigException(
+          ("the owner of %s has dropped its tokens before, and this placement, from a new or"
+                  + " restored folder, would bring them back; sign it again with --drop-tokens")
+              .formatted(was.peer()));
+    }
+    return now > before;
+  }
+
+  /** A primary takes its tokens only from a list whose signer the owner names. */
+  private static void checkTokensFollow(
+      Placement was, Placement next, String primary, String unfilled) {
+    Set<String> signers = new HashSet<>(Set.of(was.primary().key()));
+    if (was.primary().key().equals(unfilled)) {
+      signers.addAll(was.history().formerPrimaries());
+    }
+    signers.remove(primary);
+    History history = next.history();
+    // Without a placement of its own, a new key is refused for that reason.
+    if (next.names(primary) && !history.formerPrimaries().containsAll(signers)) {
+      throw new ConfigException(
+          ("the new primary of %s could not take over its tokens, since this placement does not"
+                  + " follow from the one in force. Have the owner first sign for the present two"
+                  + " nodes, while they run, and then for the move; or say --drop-tokens.")
+              .formatted(was.peer()));
+    }
+  }
+
+  private static ConfigException bothAtOnce(String peer) {
+    return new ConfigException(
+        ("both nodes of %s would be new, and moving both copies at once would lose its facts;"
+                + " change one, wait until it is serving, and then change the other")
+            .formatted(peer));
+  }
+
+  private static ConfigException tooSoon(Placement was, String unfilled) {
+    Placement.Host host = was.primary().key().equals(unfilled) ? was.primary() : was.replica();
+    return new ConfigException(
+        ("%s would be left with the copy at %s, which has not been seen to have its facts and"
+                + " tokens. Wait until that copy is serving, and have the owner sign again: `owner"
+                + " place` asks it. An owner who can't reach it may say --survivor-is-complete.")
+            .formatted(was.peer(), host.url()));
+  }
+
+  private static List<String> keysOf(Register register, Peer peer) {
+    return Stream.of(peer.primary(), peer.replica())
+        .flatMap(id -> register.nodes().stream().filter(node -> node.address().id() == id))
+        .map(Register.Node::key)
+        .toList();
+  }
+}
