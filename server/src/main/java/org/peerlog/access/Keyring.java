@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Keyring {
   private final TokenFile saved;
   private volatile Map<String, Token> byHash = Map.of();
+  private volatile boolean isDropped;
   private boolean unsaved;
   private @Nullable SignedTokens primarysList;
 
@@ -42,7 +43,7 @@ public final class Keyring {
   public Caller identify(String secret, long nowMillis) {
     // The time that a lookup takes tells of the hash, which says nothing about any secret.
     Token token = byHash.get(Token.hash(secret));
-    if (token == null) {
+    if (token == null || isDropped) {
       throw new UnauthenticatedException("this peer has no such token; ask its owner for one");
     }
     if (token.revoked()) {
@@ -66,6 +67,19 @@ public final class Keyring {
   /** Durable when it returns. */
   void merge(Collection<Token> others) throws IOException {
     become(with(others));
+  }
+
+  /** From any thread. Ends the requests under way too, which go on checking their token here. */
+  void drop() {
+    isDropped = true;
+  }
+
+  /** At the primary: a list from its time as a replica must not pass for its latest. */
+  void forgetPrimarysList() throws IOException {
+    if (primarysList != null) {
+      saved.deleteSigned();
+      primarysList = null;
+    }
   }
 
   /** At the replica: the list that {@link #follow} last saved. */

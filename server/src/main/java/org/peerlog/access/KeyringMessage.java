@@ -11,15 +11,24 @@ import org.peerlog.value.Text;
  *
  * @param peer its name, since two nodes may have been given different numbers for it
  * @param isReply whether it confirms that the offer with this number has been taken and is on disk
- * @param list null from a replica that has none, and from a primary that has yet to see the
- *     replica's
+ * @param isFromPrimary as its sender believes, which may not yet have heard of a swap
+ * @param list null from a primary that has yet to see the replica's
  */
-record KeyringMessage(Text peer, boolean isReply, long offer, @Nullable SignedTokens list) {
+record KeyringMessage(Text peer, boolean isReply, boolean isFromPrimary, long offer, @Nullable SignedTokens list) {
   private static final int FORMAT = 3;
 
+  // The bits of the byte of flags.
+  private static final int REPLY = 1;
+  private static final int FROM_PRIMARY = 2;
+
+  /** From a replica. */
+  KeyringMessage(Text peer, boolean isReply, long offer, @Nullable SignedTokens list) {
+    this(peer, isReply, false, offer, list);
+  }
+
   byte[] encode() {
-    var out = new ByteWriter(256).putByte(FORMAT).putBytes(peer.utf8()).putByte(isReply ? 1 : 0);
-    out.putLong(offer);
+    var out = new ByteWriter(256).putByte(FORMAT).putBytes(peer.utf8());
+    out.putByte((isReply ? REPLY : 0) | (isFromPrimary ? FROM_PRIMARY : 0)).putLong(offer);
     return (list == null ? out : list.encode(out)).toArray();
   }
 
@@ -32,9 +41,12 @@ record KeyringMessage(Text peer, boolean isReply, long offer, @Nullable SignedTo
     if (format != FORMAT) {
       throw new MalformedException("tokens in format " + format + ", not " + FORMAT);
     }
+    var peer = new Text(in.getBytes());
+    int flags = in.getInt(REPLY | FROM_PRIMARY);
     return new KeyringMessage(
-        new Text(in.getBytes()),
-        in.getInt(1) == 1,
+        peer,
+        (flags & REPLY) != 0,
+        (flags & FROM_PRIMARY) != 0,
         in.getLong(),
         in.remaining() == 0 ? null : SignedTokens.decode(in));
   }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.transport.Links;
+import org.peerlog.trust.History;
 import org.peerlog.trust.Placement;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * writes stop while a copy is down, and a revocation must not.
  *
  * <p>Invariant: only the primary changes the list. It signs what it sends, and takes back from the
- * replica only a list that it signed itself, or that a former primary signed whom the owner names.
+ * replica only a list that it signed itself. The one exception is a new primary's {@link Takeover}.
  */
 public final class Keyrings implements Links.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keyrings.class);
@@ -67,9 +68,22 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   /** This node's public key, as that thread last saw it. */
   private byte[] signingKey = new byte[0];
 
+  /**
+   * What a peer's tokens rest on. A copy begins a new exchange when any of it changes.
+   *
+   * @param primaryKey a fingerprint
+   * @param sinceMillis when the primary's term began
+   */
+  private record Term(boolean isPrimary, String primaryKey, long sinceMillis, long droppedAtMillis) {}
+
   private static final class Exchange {
     final Text peer;
+    final Term term;
     final Keyring keyring;
+
+    /** Null at the replica. */
+    final @Nullable Takeover takeover;
+
     final List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
 
     /** Starts at random, so that a reply to an earlier process confirms nothing. */
@@ -78,17 +92,29 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     /** The node that has all of this keyring. A peer's other copy may move to one that has not. */
     int confirmedBy = NOBODY;
 
-    /** Whether this copy was the primary when it last spoke. */
-    boolean wasPrimary;
-
-    /** The primary's last list, which is sent again and again while the replica is down. */
+    /** This copy's last own list, which is sent again and again while its partner is down. */
     @Nullable SignedTokens signed;
 
-    volatile boolean heardFromPartner;
+    /** In this term. */
+    boolean heardFromPartner;
 
-    Exchange(Text peer, Keyring keyring) {
+    /** Whether it has heard from a partner since this node started, or the peer came to it. */
+    volatile boolean isCurrent;
+
+    Exchange(Text peer, Term term, Keyring keyring, @Nullable Takeover takeover) {
       this.peer = peer;
+      this.term = term;
       this.keyring = keyring;
+      this.takeover = takeover;
+    }
+
+    String subject() {
+      return SignedTokens.subject(peer.toString(), term.droppedAtMillis);
+    }
+
+    void heard() {
+      heardFromPartner = true;
+      isCurrent = true;
     }
   }
 
@@ -117,17 +143,55 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     List<Peer> here = current.peers().stream().filter(peer -> peer.livesOn(node)).toList();
     hosted.retainAll(here.stream().map(Peer::name).collect(toSet()));
     for (Peer peer : here) {
-      if (!hosted.contains(peer.name())) {
-        Keyring known = of(peer);
-        byPeer.put(peer.name(), new Exchange(peer.name(), known != null ? known : load(peer)));
-        hosted.add(peer.name());
+      Placement placement = signers.placements().apply(peer);
+      Term term = termOf(peer, placement);
+      Exchange last = byPeer.get(peer.name());
+      if (last == null || !hosted.contains(peer.name()) || !last.term.equals(term)) {
+        begin(peer, placement, term, last);
       }
     }
   }
 
-  private Keyring load(Peer peer) throws IOException {
-    String name = peer.name().toString();
-    return new Keyring(TokenFile.of(nodeFolder, name), TokenFile.of(data, name));
+  /**
+   * An owner may sign for a primary that is never put in force, and an administrator must not begin
+   * a term alone. So a term is new only if both say so.
+   */
+  private Term termOf(Peer peer, Placement placement) {
+    History history = placement.history();
+    // A placement in the first format names a former primary, but no time.
+    long ownersWord =
+        history.primarySinceMillis() == 0 && !history.formerPrimaries().isEmpty()
+            ? placement.signedAtMillis()
+            : history.primarySinceMillis();
+    return new Term(
+        peer.primary() == node,
+        placement.primary().key(),
+        Math.min(ownersWord, signers.primarySince().applyAsLong(peer)),
+        history.tokensDroppedAtMillis());
+  }
+
+  private void begin(Peer peer, Placement placement, Term term, @Nullable Exchange last)
+      throws IOException {
+    Keyring kept = null;
+    if (last != null && last.term.droppedAtMillis == term.droppedAtMillis) {
+      kept = last.keyring;
+    } else if (last != null) {
+      last.keyring.drop();
+    }
+    TokenFile granted = TokenFile.of(nodeFolder, placement.peer()).since(term.droppedAtMillis);
+    TokenFile saved = TokenFile.of(data, placement.peer()).since(term.droppedAtMillis);
+    var exchange =
+        new Exchange(
+            peer.name(),
+            term,
+            kept != null ? kept : new Keyring(granted, saved),
+            term.isPrimary ? new Takeover(placement, term.sinceMillis, saved, granted) : null);
+    exchange.isCurrent = last != null && last.isCurrent && hosted.contains(peer.name());
+    byPeer.put(peer.name(), exchange);
+    hosted.add(peer.name());
+    if (last != null) {
+      later(() -> send(exchange, false, exchange.offer));
+    }
   }
 
   /** Call it once the links are up. */
@@ -145,12 +209,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** False until the partner's tokens have been merged: this disk may lack a revocation. */
   public boolean isCurrent(Peer peer) {
-    return exchange(peer).heardFromPartner;
+    return exchange(peer).isCurrent;
   }
 
   /** Whether the peer would keep its tokens if its other copy were taken away. */
   public boolean isComplete(Peer peer) {
-    return byPeer.get(peer.name()) instanceof Exchange exchange && exchange.heardFromPartner;
+    return byPeer.get(peer.name()) instanceof Exchange exchange && exchange.isCurrent && (exchange.takeover == null || exchange.takeover.isFinished());
   }
 
   /**
@@ -173,7 +237,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         () -> {
           try {
             exchange.keyring.merge(List.of(token));
-            if (peer.primary() != node) {
+            if (!exchange.term.isPrimary) {
               atBothCopies.complete(false);
               return;
             }
@@ -230,7 +294,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       LOG.warn("node {} sent tokens for a peer whose other copy it does not hold", from);
       return;
     }
-    take(exchange, peer, message);
+    if (exchange.term.isPrimary == (peer.primary() == node)) {
+      take(exchange, peer, message);
+    }
   }
 
   @Override
@@ -246,49 +312,57 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private void take(Exchange exchange, Peer peer, KeyringMessage message) {
     SignedTokens list = message.list();
     try {
-      if (peer.primary() == node) {
-        takeBack(exchange, peer, list);
+      if (exchange.takeover != null) {
+        if (message.isFromPrimary()) {
+          return; // A reply would tell it that its revocation is safe here.
+        }
+        takeBack(exchange, exchange.takeover, list);
       } else if (list != null && !message.isReply() && !exchange.heardFromPartner) {
         // The primary must see this disk's list before its own replaces it. Its reply will follow.
         send(exchange, false, exchange.offer);
         return;
       } else if (list != null) {
+        if (!list.isSignedByOneOf(List.of(exchange.term.primaryKey), exchange.subject())) {
+          return; // One of us has an older directory. The list will be offered again.
+        }
         exchange.keyring.follow(list);
-        exchange.heardFromPartner = true;
+        exchange.heard();
+      }
+      if (!message.isReply()) {
+        send(exchange, true, message.offer());
+      } else if (message.offer() == exchange.offer && exchange.heardFromPartner) {
+        exchange.confirmedBy = peer.partnerOf(node);
+        exchange.waiting.forEach(change -> change.complete(true));
+        exchange.waiting.clear();
+        if (exchange.takeover != null) {
+          exchange.takeover.replicaHasOurList();
+        }
       }
     } catch (IOException e) {
       LOG.error("can't save the tokens of {}: {}", peer.name(), e.toString());
-      return;
-    }
-    if (!message.isReply()) {
-      send(exchange, true, message.offer());
-    } else if (message.offer() == exchange.offer && exchange.heardFromPartner) {
-      exchange.confirmedBy = peer.partnerOf(node);
-      exchange.waiting.forEach(change -> change.complete(true));
-      exchange.waiting.clear();
     }
   }
 
-  /** The primary may be on an old or empty disk. */
-  private void takeBack(Exchange exchange, Peer peer, @Nullable SignedTokens list)
+  /** The primary may be new, or on an old or empty disk. */
+  private void takeBack(Exchange exchange, Takeover takeover, @Nullable SignedTokens list)
       throws IOException {
     List<Token> before = exchange.keyring.tokens();
     boolean isFirst = !exchange.heardFromPartner;
     if (list != null && !Set.copyOf(before).containsAll(list.tokens())) {
-      Placement placement = signers.placements().apply(peer);
-      var trusted = new ArrayList<>(List.of(placement.primary().key()));
-      if (isFirst) {
-        placement.history().formerPrimaries().stream()
-            .filter(key -> !placement.names(key))
-            .forEach(trusted::add);
-      }
-      if (list.isSignedByOneOf(trusted, placement.peer())) {
+      var trusted = new ArrayList<>(takeover.formerPrimaries());
+      trusted.add(exchange.term.primaryKey);
+      if (list.isSignedByOneOf(trusted, exchange.subject())) {
         exchange.keyring.merge(list.tokens());
       } else {
-        LOG.warn("{}: ignoring the replica's tokens, which no trusted primary signed", peer.name());
+        LOG.warn("{}: ignoring the replica's tokens, which no trusted primary signed", exchange.peer);
       }
     }
-    exchange.heardFromPartner = true;
+    if (!takeover.isFinished()) {
+      exchange.keyring.merge(List.of()); // An earlier merge may have failed to save.
+    }
+    takeover.sawReplicasList();
+    exchange.keyring.forgetPrimarysList();
+    exchange.heard();
     if (isFirst || !before.equals(exchange.keyring.tokens())) {
       offerAfresh(exchange);
     }
@@ -310,9 +384,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
         continue;
       }
       exchange.waiting.removeIf(CompletableFuture::isDone);
-      boolean isPrimary = peer.primary() == node;
-      if (hasNewKey || isPrimary != exchange.wasPrimary) {
-        exchange.wasPrimary = isPrimary;
+      if (hasNewKey) {
         offerAfresh(exchange); // The replica's list must bear the present primary's signature.
       } else if (exchange.confirmedBy != peer.partnerOf(node)) {
         send(exchange, false, exchange.offer);
@@ -322,18 +394,19 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   private void send(Exchange exchange, boolean isReply, long offer) {
     Peer peer = directory.get().peer(exchange.peer);
-    if (peer != null && peer.livesOn(node)) {
-      var message = new KeyringMessage(exchange.peer, isReply, offer, listOf(exchange, peer));
+    if (peer != null && peer.livesOn(node) && exchange.equals(byPeer.get(exchange.peer))) {
+      var message = new KeyringMessage(exchange.peer, isReply, exchange.term.isPrimary, offer, listOf(exchange));
       links.send(peer.partnerOf(node), message.encode());
       links.flush();
     }
   }
 
-  private @Nullable SignedTokens listOf(Exchange exchange, Peer peer) {
-    if (peer.primary() != node) {
-      return exchange.keyring.primarysList();
+  /** A replica that has no primary's list may have been the primary itself, so it signs its own. */
+  private @Nullable SignedTokens listOf(Exchange exchange) {
+    if (!exchange.term.isPrimary && exchange.keyring.primarysList() instanceof SignedTokens list) {
+      return list;
     }
-    if (!exchange.heardFromPartner) {
+    if (exchange.term.isPrimary && !exchange.heardFromPartner) {
       return null;
     }
     List<Token> tokens = exchange.keyring.tokens();
@@ -342,7 +415,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     if (last == null
         || !last.tokens().equals(tokens)
         || !Arrays.equals(last.signer(), keys.getPublic().getEncoded())) {
-      exchange.signed = SignedTokens.sign(peer.name().toString(), tokens, keys);
+      exchange.signed = SignedTokens.sign(exchange.subject(), tokens, keys);
     }
     return exchange.signed;
   }

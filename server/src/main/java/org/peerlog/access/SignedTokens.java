@@ -17,18 +17,26 @@ import org.peerlog.value.MalformedException;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
 record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
-  static SignedTokens sign(String peer, List<Token> tokens, KeyPair node) {
-    byte[] signature = Keys.sign(node.getPrivate(), statement(peer, tokens));
+  /**
+   * What a list is signed for: the peer's name, and when its owner last dropped its tokens, so that
+   * no list from before then is believed.
+   */
+  static String subject(String peer, long droppedAtMillis) {
+    return droppedAtMillis == 0 ? peer : peer + " " + droppedAtMillis;
+  }
+
+  static SignedTokens sign(String subject, List<Token> tokens, KeyPair node) {
+    byte[] signature = Keys.sign(node.getPrivate(), statement(subject, tokens));
     return new SignedTokens(tokens, node.getPublic().getEncoded(), signature);
   }
 
   /**
    * @param keys fingerprints
    */
-  boolean isSignedByOneOf(List<String> keys, String peer) {
+  boolean isSignedByOneOf(List<String> keys, String subject) {
     try {
       return keys.contains(Keys.sha256(signer))
-          && Keys.verify(Keys.decode(signer), statement(peer, tokens), signature);
+          && Keys.verify(Keys.decode(signer), statement(subject, tokens), signature);
     } catch (TrustException _) {
       return false;
     }
@@ -57,8 +65,8 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
     return new SignedTokens(List.copyOf(tokens), in.getBytes(), in.getBytes());
   }
 
-  private static byte[] statement(String peer, List<Token> tokens) {
-    return put(new ByteWriter(256).putString("peerlog-tokens").putString(peer), tokens).toArray();
+  private static byte[] statement(String subject, List<Token> tokens) {
+    return put(new ByteWriter(256).putString("peerlog-tokens").putString(subject), tokens).toArray();
   }
 
   private static ByteWriter put(ByteWriter out, List<Token> tokens) {

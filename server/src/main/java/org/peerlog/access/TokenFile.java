@@ -1,5 +1,7 @@
 package org.peerlog.access;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -49,6 +51,36 @@ public final class TokenFile {
   /** The file for {@code peer} under a node's folder, or under its data folder. */
   public static TokenFile of(Path folder, String peer) {
     return new TokenFile(folder.resolve("tokens").resolve(peer + ".json"));
+  }
+
+  /** Once an owner has dropped a peer's tokens, those that it makes have a file of their own. */
+  TokenFile since(long droppedAtMillis) {
+    return droppedAtMillis == 0
+        ? this
+        : new TokenFile(path.resolveSibling(path.getFileName() + "." + droppedAtMillis));
+  }
+
+  boolean exists() {
+    return Files.exists(path);
+  }
+
+  /** The time of the placement under which a {@link Takeover} was last marked here, or -1. */
+  long readTakeover() throws IOException {
+    Path file = takeoverPath();
+    String text = Files.exists(file) ? Files.readString(file, ISO_8859_1).strip() : "";
+    return text.matches("\\d{1,18}") ? Long.parseLong(text) : -1;
+  }
+
+  void writeTakeover(long placementMillis) throws IOException {
+    replace(takeoverPath(), (placementMillis + "\n").getBytes(ISO_8859_1));
+  }
+
+  private Path takeoverPath() {
+    return path.resolveSibling(path.getFileName() + ".taken-over");
+  }
+
+  void deleteSigned() throws IOException {
+    Files.deleteIfExists(signedPath());
   }
 
   public void add(Token token) throws IOException {

@@ -220,6 +220,97 @@ class KeyringsTest {
   }
 
   @Test
+  void aPrimaryThatBecomesTheReplicaHandsItsTokensToANewNode() throws IOException {
+    copies.movePrimary(2, 0, false);
+    copies.restart(2, "data");
+    awaitComplete(2);
+    assertThat(keyring(2).tokens()).contains(dana.token());
+    assertThat(keyring(0).tokens()).contains(dana.token());
+  }
+
+  @Test
+  void aPrimaryThatComesBackLearnsOfRevocationsMadeWhileItWasAway() throws IOException {
+    copies.movePrimary(2, 1, false);
+    copies.restart(2, "data");
+    awaitComplete(2);
+    assertThat(copies.at(2).revoke(ACME, dana.token()).join()).isTrue();
+
+    copies.movePrimary(0, 2, false);
+    awaitComplete(0);
+    assertThat(isRevokedAt(0)).isTrue();
+  }
+
+  @Test
+  void aSwapKeepsARevocationThatTheReplicaHadMissed() throws IOException {
+    copies.cut(true);
+    var _ = copies.at(0).revoke(ACME, dana.token());
+    TwoCopies.eventually(() -> isRevokedAt(0));
+    copies.movePrimary(1, 0, false);
+    copies.cut(false);
+    awaitComplete(1);
+    assertThat(isRevokedAt(1)).isTrue();
+  }
+
+  @Test
+  void aPrimaryHearsNothingFromAPartnerThatStillTakesItselfForThePrimary() throws IOException {
+    copies.cut(true);
+    copies.restart(0, "data");
+    Keyrings primary = copies.at(0);
+    var list = SignedTokens.sign("acme", List.of(dana.token().revoke()), copies.keysOf(1));
+    primary.received(1, new KeyringMessage(ACME.name(), false, true, 0, list).encode());
+    copies.restart(0, "data");
+    assertThat(primary.isCurrent(ACME)).isFalse();
+  }
+
+  @ParameterizedTest(name = "the primary restarts on the folder {0}")
+  @ValueSource(strings = {"data", "empty"})
+  void aFormerPrimarysKeyMakesNoTokenOnceTheNewOneHasTakenOver(String data) throws IOException {
+    copies.movePrimary(2, 1, false);
+    copies.restart(2, "data");
+    awaitComplete(2);
+    assertPlantsNoToken(2, data, 0);
+  }
+
+  @Test
+  void aPlacementThatWasNeverInForceLetsNoReplicaMakeAToken() throws IOException {
+    copies.placeAgainAfterSigningFor(1);
+    assertPlantsNoToken(0, "data", 1);
+  }
+
+  private void assertPlantsNoToken(int primary, String data, int signer) throws IOException {
+    Token intruder = Token.mint("intruder", Role.OWNER, null).token();
+    copies.cut(true);
+    copies.restart(primary, data);
+    var forged = SignedTokens.sign("acme", List.of(intruder), copies.keysOf(signer));
+    copies.at(primary).received(1, offer(forged));
+    TwoCopies.eventually(() -> copies.at(primary).isCurrent(ACME));
+    assertThat(keyring(primary).tokens()).doesNotContain(intruder);
+  }
+
+  @Test
+  void droppedTokensAreRefusedAtBothCopiesAndNoOldListBringsThemBack() throws IOException {
+    Keyring ofARequestUnderWay = keyring(1);
+    SignedTokens old = SignedTokens.sign("acme", List.of(dana.token()), copies.keysOf(1));
+    copies.movePrimary(1, 0, true);
+    awaitComplete(1);
+    copies.restart(0, "data");
+    copies.restart(1, "empty");
+    copies.at(1).received(0, offer(old));
+    copies.at(0).received(1, new KeyringMessage(ACME.name(), true, true, 0, old).encode());
+    Token eli = Token.mint("eli", Role.AUDITOR, null).token();
+    assertThat(copies.at(1).add(ACME, eli).join()).isTrue();
+
+    assertThat(keyring(0).tokens()).containsExactly(eli);
+    assertThat(keyring(1).tokens()).containsExactly(eli);
+    assertThatThrownBy(() -> ofARequestUnderWay.identify(dana.secret(), NOW))
+        .isInstanceOf(UnauthenticatedException.class);
+  }
+
+  private void awaitComplete(int node) {
+    TwoCopies.eventually(() -> copies.at(node).isComplete(ACME));
+  }
+
+  @Test
   void aReplicaThatBecomesThePrimarySignsTheListAnew() throws IOException {
     copies.place(1, 0, Placement.NOBODY);
     TwoCopies.eventually(() -> Files.exists(folder.resolve("n0/data/tokens/acme.json.signed")));

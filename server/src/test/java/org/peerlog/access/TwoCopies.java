@@ -16,6 +16,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.transport.PerfectLinks;
+import org.peerlog.trust.History;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 import org.peerlog.value.Value;
@@ -42,7 +43,10 @@ public final class TwoCopies implements AutoCloseable {
   private volatile boolean cut;
   private final Map<Integer, KeyPair> keys = new ConcurrentHashMap<>();
   private final KeyPair ownersKey = Keys.generate();
-  private volatile String formerPrimary = Placement.NOBODY;
+  private volatile String history = Placement.NOBODY;
+  private volatile long placedAtMillis;
+  private volatile long primarySinceMillis;
+  private long droppedAtMillis;
 
   public TwoCopies(Path folder) throws IOException {
     this.folder = folder;
@@ -83,9 +87,29 @@ public final class TwoCopies implements AutoCloseable {
     place(ACME.primary(), node, Placement.NOBODY);
   }
 
-  void place(int primary, int replica, String former) throws IOException {
-    formerPrimary = former;
+  void place(int primary, int replica, String history) throws IOException {
+    this.history = history;
     list(new Peer(ACME.id(), ACME.name(), primary, replica), SMELT);
+  }
+
+  /** Gives acme a new primary, as its owner and the authority would. */
+  void movePrimary(int primary, int replica, boolean dropTokens) throws IOException {
+    int former = requireNonNull(directory.peer(ACME.name())).primary();
+    long now = placedAtMillis + 1;
+    placedAtMillis = now;
+    primarySinceMillis = now;
+    droppedAtMillis = dropTokens ? now : droppedAtMillis;
+    List<String> trusted = dropTokens ? List.of() : List.of(host(former).key());
+    place(primary, replica, new History(now, trusted, droppedAtMillis, List.of(), List.of()).text());
+  }
+
+  /** The owner has signed for that node as the primary in between, but it was never placed. */
+  void placeAgainAfterSigningFor(int node) throws IOException {
+    Peer acme = requireNonNull(directory.peer(ACME.name()));
+    long now = placedAtMillis + 1;
+    placedAtMillis = now;
+    var signed = new History(now, List.of(host(node).key()), droppedAtMillis, List.of(), List.of());
+    place(acme.primary(), acme.replica(), signed.text());
   }
 
   void list(Peer... peers) throws IOException {
@@ -108,10 +132,10 @@ public final class TwoCopies implements AutoCloseable {
     return Placement.sign(
         ownersKey,
         peer.name().toString(),
-        Instant.EPOCH,
+        Instant.ofEpochMilli(placedAtMillis),
         host(peer.primary()),
         host(peer.replica()),
-        formerPrimary);
+        peer.name().equals(ACME.name()) ? history : Placement.NOBODY);
   }
 
   private Placement.Host host(int node) {
@@ -119,7 +143,7 @@ public final class TwoCopies implements AutoCloseable {
   }
 
   private Signers signers(int node) {
-    return new Signers(() -> keysOf(node), this::placementOf);
+    return new Signers(() -> keysOf(node), this::placementOf, _ -> primarySinceMillis);
   }
 
   public void awaitCurrent(int node) {

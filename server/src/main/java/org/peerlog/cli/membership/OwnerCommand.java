@@ -6,6 +6,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +57,8 @@ public final class OwnerCommand {
       @Option(
               names = "--drop-tokens",
               description =
-                  "Keep a new primary from taking over tokens that the former one signed. Use it"
-                      + " if that node's key was stolen.")
+                  "Have both copies refuse every token that has been made so far. Use it if a"
+                      + " primary's key was stolen.")
           boolean dropTokens,
       @Option(
               names = "--former-is-off",
@@ -85,6 +86,13 @@ public final class OwnerCommand {
       if (copy.isOff()) {
         Screen.say("Off      " + copy.host().url() + "  " + copy.host().key());
       }
+    }
+    for (String key : placement.history().formerPrimaries()) {
+      Screen.say("A new primary may take over, once, the tokens of " + key);
+    }
+    if (placement.history().tokensDroppedAtMillis() > 0) {
+      var dropped = Instant.ofEpochMilli(placement.history().tokensDroppedAtMillis());
+      Screen.say("Tokens are dropped as of the placement of " + dropped + ".");
     }
     Screen.say("Send " + owner.placementFile() + " to the administrator. It holds no secret.");
     Screen.say("Back " + folder + " up, and keep it off the nodes.");

@@ -1,0 +1,66 @@
+package org.peerlog.access;
+
+import java.io.IOException;
+import java.util.List;
+import org.peerlog.trust.History;
+import org.peerlog.trust.Placement;
+
+/**
+ * A new primary's one chance to take over the tokens that a former primary signed.
+ *
+ * <p>Invariant: a former primary's key is believed at one exchange in each term of this primary, or
+ * whoever has that key could make tokens for ever. The exchange is marked in the data folder at
+ * once. It is marked outside that folder only when the replica has this primary's own list, since
+ * until then a lost disk can be made good only from the former primary's.
+ */
+final class Takeover {
+  private final TokenFile inData;
+  private final TokenFile inNodeFolder;
+  private final long placementMillis;
+  private List<String> formerPrimaries;
+  private boolean isMarked;
+  private volatile boolean isFinished;
+
+  /**
+   * @param sinceMillis when this primary's term began, or 0 if before terms were recorded
+   */
+  Takeover(Placement placement, long sinceMillis, TokenFile inData, TokenFile inNodeFolder)
+      throws IOException {
+    this.inData = inData;
+    this.inNodeFolder = inNodeFolder;
+    History history = placement.history();
+    placementMillis = placement.signedAtMillis();
+    isFinished =
+        (sinceMillis == 0 && history.formerPrimaries().isEmpty())
+            || inNodeFolder.readTakeover() >= sinceMillis;
+    isMarked =
+        isFinished || inData.readTakeover() >= sinceMillis || (sinceMillis == 0 && inData.exists());
+    formerPrimaries = isMarked ? List.of() : history.formerPrimaries();
+  }
+
+  /** The keys that are believed just now, besides this node's own. */
+  List<String> formerPrimaries() {
+    return formerPrimaries;
+  }
+
+  /** The replica's list has been seen, and what was taken from it is on disk. */
+  void sawReplicasList() throws IOException {
+    if (!isMarked) {
+      inData.writeTakeover(placementMillis);
+      isMarked = true;
+      formerPrimaries = List.of();
+    }
+  }
+
+  void replicaHasOurList() throws IOException {
+    if (!isFinished) {
+      inNodeFolder.writeTakeover(placementMillis);
+      isFinished = true;
+    }
+  }
+
+  /** From any thread. */
+  boolean isFinished() {
+    return isFinished;
+  }
+}
