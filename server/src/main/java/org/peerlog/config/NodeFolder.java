@@ -11,7 +11,9 @@ import java.util.function.Supplier;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.trust.Credentials;
+import org.peerlog.trust.Dismissal;
 import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.Keys;
 import org.peerlog.trust.Pem;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.TrustException;
@@ -32,6 +34,7 @@ public final class NodeFolder implements Supplier<Directory> {
   public static final String AUTHORITY = "ca.pem";
   public static final String DIRECTORY = "directory.txt";
 
+  private static final String DISMISSAL = "dismissed.txt";
   private static final Logger LOG = LoggerFactory.getLogger(NodeFolder.class);
 
   private final Path root;
@@ -44,6 +47,12 @@ public final class NodeFolder implements Supplier<Directory> {
   private final FileWatch certificateWatch;
   private volatile SignedDirectory signed;
   private volatile Credentials credentials;
+
+  /** What this node acts on: the signed directory, less the peers that it has been relieved of. */
+  private volatile Directory inUse;
+
+  /** Set only once the listeners have stopped those peers' copies. */
+  private volatile boolean isDismissed;
 
   private NodeFolder(Path root) {
     this.root = root;
@@ -63,6 +72,14 @@ public final class NodeFolder implements Supplier<Directory> {
       holdToOwners(signed);
     } catch (TrustException e) {
       throw new ConfigException(root.resolve(DIRECTORY) + ": " + e.getMessage(), e);
+    }
+    inUse = signed.directory();
+    if (Files.exists(root.resolve(DISMISSAL))) {
+      try {
+        dismiss(Dismissal.verify(TextFiles.read(root.resolve(DISMISSAL)), credentials.authorities()));
+      } catch (TrustException e) {
+        LOG.debug("Ignoring {}; if it still holds, other nodes will show it again", DISMISSAL, e);
+      }
     }
     if (!isHttps() && !Endpoint.isLoopback(listenHost())) {
       throw new ConfigException(
@@ -101,7 +118,7 @@ public final class NodeFolder implements Supplier<Directory> {
   /** The current directory. */
   @Override
   public Directory get() {
-    return signed.directory();
+    return inUse;
   }
 
   public SignedDirectory signedDirectory() {
@@ -190,6 +207,12 @@ public final class NodeFolder implements Supplier<Directory> {
       LOG.error("Directory {} is in use but not saved: {}", offered.serial(), e.getMessage());
     }
     signed = offered;
+    // Another machine may have this node's number now. Its copies are not ours to serve.
+    boolean isListed = offered.directory().keyOf(id()).equals(ownKey());
+    if (isListed) {
+      isDismissed = false;
+    }
+    inUse = isListed ? offered.directory() : withoutOwnPeers(Dismissal.NO_PEER);
     LOG.info("Now using directory {}", offered.serial());
     if (!offered.authorities().trusted().equals(credentials.authorities())) {
       try {
@@ -200,8 +223,48 @@ public final class NodeFolder implements Supplier<Directory> {
             e.getMessage());
       }
     }
-    directoryListeners.forEach(listener -> listener.accept(offered.directory()));
+    directoryListeners.forEach(listener -> listener.accept(inUse));
+    isDismissed = !isListed;
     return true;
+  }
+
+  /**
+   * Stops serving, if the notice is for this node's key and newer than its directory. A directory
+   * that lists the node again ends that.
+   *
+   * @param notice whose signature has been checked
+   */
+  public synchronized void dismiss(Dismissal notice) {
+    if (isDismissed || !notice.key().equals(ownKey()) || notice.serial() <= signed.serial()) {
+      return;
+    }
+    LOG.error(
+        "This node's key is not in directory {}: the node was removed or its key replaced. It no"
+            + " longer serves any peer that is still a member.",
+        notice.serial());
+    inUse = withoutOwnPeers(notice.keptPeer());
+    try {
+      TextFiles.replace(root.resolve(DISMISSAL), notice.line());
+    } catch (ConfigException e) {
+      LOG.error("That is not saved: {}", e.getMessage());
+    }
+    directoryListeners.forEach(listener -> listener.accept(inUse));
+    isDismissed = true;
+  }
+
+  /** Whether this node has learned that its key is out, and has stopped serving. */
+  public boolean isDismissed() {
+    return isDismissed;
+  }
+
+  private Directory withoutOwnPeers(String keptPeer) {
+    return signed
+        .directory()
+        .without(peer -> peer.livesOn(id()) && !peer.name().toString().equals(keptPeer));
+  }
+
+  private String ownKey() {
+    return Keys.fingerprint(credentials.certificate().getPublicKey());
   }
 
   /** A node that could not remember an owner would believe the next one, so that is an error. */
@@ -229,9 +292,15 @@ public final class NodeFolder implements Supplier<Directory> {
   }
 
   private void renewCredentials() {
+    String formerKey = ownKey();
     credentials = readCredentials();
     LOG.info("Now using a certificate valid until {}", credentials.certificate().getNotAfter());
     credentialListeners.forEach(Runnable::run);
+    if (isDismissed && !ownKey().equals(formerKey) && signed.directory().keyOf(id()).equals(ownKey())) {
+      isDismissed = false; // The directory that names the new key came just before the key.
+      inUse = signed.directory();
+      directoryListeners.forEach(listener -> listener.accept(inUse));
+    }
   }
 
   /** A refused file is overwritten, or the next start would fail or go back in time. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
@@ -46,6 +47,11 @@ public final class Directory {
       peersById[peer.id()] = peer;
       peersByName.put(Row.of(peer.name()), peer);
     }
+  }
+
+  /** The same, as a node uses it that may no longer serve some of the peers. */
+  public Directory without(Predicate<Peer> unwanted) {
+    return new Directory(serial, nodes, peers.stream().filter(unwanted.negate()).toList(), keys, formerCopies);
   }
 
   public long serial() {

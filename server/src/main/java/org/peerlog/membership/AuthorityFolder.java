@@ -21,6 +21,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.trust.Authority;
 import org.peerlog.trust.AuthorityChain;
 import org.peerlog.trust.Claims;
+import org.peerlog.trust.Dismissal;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Pem;
@@ -237,9 +238,25 @@ public final class AuthorityFolder {
         before -> {
           Register after = step.apply(before.register());
           if (!after.equals(before.register())) {
-            publish(after, before.authorities());
+            publish(after.withDismissals(dismissals(before, after)), before.authorities());
           }
         });
+  }
+
+  private List<Dismissal> dismissals(SignedDirectory before, Register after) {
+    var dismissals = new ArrayList<Dismissal>();
+    for (Register.Node node : before.register().nodes()) {
+      if (!after.listsKey(node.key())) {
+        String kept =
+            before.register().peersOn(node.address().id()).stream()
+                .filter(peer -> after.peer(peer).isEmpty())
+                .findAny()
+                .orElse(Dismissal.NO_PEER);
+        dismissals.add(
+            Dismissal.sign(node.key(), before.serial() + 1, kept, trusted(before.authorities())));
+      }
+    }
+    return dismissals;
   }
 
   private void publish(Register register, AuthorityChain chain) {

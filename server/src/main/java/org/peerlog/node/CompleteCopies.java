@@ -36,7 +36,7 @@ final class CompleteCopies {
     SignedDirectory signed = folder.signedDirectory();
     String key = signed.directory().keyOf(folder.id());
     var rows = new ArrayList<MultiGauge.Row<?>>();
-    for (Peer peer : signed.directory().peers()) {
+    for (Peer peer : folder.get().peers()) {
       if (peer.livesOn(folder.id())) {
         String name = peer.name().toString();
         long millis = signed.register().placement(name).signedAtMillis();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,13 +31,16 @@ public record Register(
     List<Node> nodes,
     List<Peer> peers,
     Map<String, Placement> placements,
-    Map<String, Move> moves) {
+    Map<String, Move> moves,
+    List<Dismissal> dismissals) {
   public static final Register EMPTY =
-      new Register(0, 0, 0, List.of(), List.of(), Map.of(), Map.of());
+      new Register(0, 0, 0, List.of(), List.of(), Map.of(), Map.of(), List.of());
+
+  private static final int MOST_DISMISSALS = 2048;
 
   private static final String HEADING = "peerlog-directory 3";
 
-  /** The same, but with no {@link Move} and no {@link History}. */
+  /** The same, but with no {@link Move}, {@link History} or {@link Dismissal}. */
   private static final String FORMER_HEADING = "peerlog-directory 2";
 
   /**
@@ -65,6 +69,7 @@ public record Register(
     peers = List.copyOf(peers);
     placements = Map.copyOf(placements);
     moves = Map.copyOf(moves);
+    dismissals = List.copyOf(dismissals);
   }
 
   public Optional<Node> node(String name) {
@@ -92,7 +97,25 @@ public record Register(
   public Register withMove(String peer, Move move) {
     var changed = new HashMap<>(moves);
     changed.compute(peer, (_, _) -> move.equals(Move.NONE) ? null : move);
-    return new Register(serial, nextNode, nextPeer, nodes, peers, placements, changed);
+    return new Register(serial, nextNode, nextPeer, nodes, peers, placements, changed, dismissals);
+  }
+
+  public boolean listsKey(String key) {
+    return nodes.stream().anyMatch(node -> node.key.equals(key));
+  }
+
+  public Optional<Dismissal> dismissal(String key) {
+    return dismissals.stream().filter(dismissal -> dismissal.key().equals(key)).findAny();
+  }
+
+  /** Adds these, and forgets the oldest and those of keys that are listed again. */
+  public Register withDismissals(List<Dismissal> added) {
+    List<Dismissal> all =
+        Stream.concat(dismissals.stream(), added.stream())
+            .filter(dismissal -> !listsKey(dismissal.key()))
+            .toList();
+    List<Dismissal> latest = all.subList(Math.max(0, all.size() - MOST_DISMISSALS), all.size());
+    return new Register(serial, nextNode, nextPeer, nodes, peers, placements, moves, latest);
   }
 
   public List<String> peersOn(int node) {
@@ -108,7 +131,7 @@ public record Register(
             ? Stream.concat(nodes.stream(), Stream.of(node)).toList()
             : nodes.stream().map(old -> old.address().id() == id ? node : old).toList();
     return new Register(
-        serial, Math.max(nextNode, id + 1), nextPeer, changed, peers, placements, moves);
+        serial, Math.max(nextNode, id + 1), nextPeer, changed, peers, placements, moves, dismissals);
   }
 
   /** Adds the peer, or changes the nodes of the one with that name. */
@@ -123,19 +146,19 @@ public record Register(
     var signed = new HashMap<>(placements);
     signed.put(name, placement);
     return new Register(
-        serial, nextNode, Math.max(nextPeer, id + 1), nodes, changed, signed, moves);
+        serial, nextNode, Math.max(nextPeer, id + 1), nodes, changed, signed, moves, dismissals);
   }
 
   public Register without(Node node) {
     List<Node> rest = nodes.stream().filter(other -> !other.equals(node)).toList();
-    return new Register(serial, nextNode, nextPeer, rest, peers, placements, moves);
+    return new Register(serial, nextNode, nextPeer, rest, peers, placements, moves, dismissals);
   }
 
   public Register without(Peer peer) {
     List<Peer> rest = peers.stream().filter(other -> !other.equals(peer)).toList();
     var signed = new HashMap<>(placements);
     signed.remove(peer.name().toString());
-    return new Register(serial, nextNode, nextPeer, nodes, rest, signed, moves)
+    return new Register(serial, nextNode, nextPeer, nodes, rest, signed, moves, dismissals)
         .withMove(peer.name().toString(), Move.NONE);
   }
 
@@ -178,7 +201,7 @@ public record Register(
   }
 
   Register withNextSerial() {
-    return new Register(serial + 1, nextNode, nextPeer, nodes, peers, placements, moves);
+    return new Register(serial + 1, nextNode, nextPeer, nodes, peers, placements, moves, dismissals);
   }
 
   Directory directory() {
@@ -219,6 +242,7 @@ public record Register(
       }
       text.append("\n");
     }
+    dismissals.forEach(dismissal -> text.append(dismissal.line()));
     return text.toString();
   }
 
@@ -240,7 +264,12 @@ public record Register(
     var peers = new LinkedHashMap<Integer, Peer>();
     var placements = new HashMap<String, Placement>();
     var moves = new HashMap<String, Move>();
+    var dismissals = new ArrayList<Dismissal>();
     for (String[] words : lines.subList(3, lines.size())) {
+      if (words[0].equals(Dismissal.WORD)) {
+        dismissals.add(Dismissal.parse(words));
+        continue;
+      }
       int id = Integer.parseInt(words[1]);
       String name = words[2];
       Claims.checkName("node or peer", name);
@@ -274,7 +303,8 @@ public record Register(
         List.copyOf(nodes.values()),
         List.copyOf(peers.values()),
         placements,
-        moves);
+        moves,
+        dismissals);
   }
 
   private static <K, V> void putOnce(Map<K, V> map, K key, V value) {

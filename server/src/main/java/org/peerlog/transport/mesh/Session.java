@@ -145,7 +145,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
       }
       case SERIAL -> gossip.receivedSerial(frame);
       case DIRECTORY -> gossip.receivedDirectory(frame);
-      case HELLO, REFUSAL, OFFER, ACCEPT ->
+      case HELLO, REFUSAL, OFFER, ACCEPT, DISMISSAL ->
           throw new MalformedException("a frame of kind " + frame.kind() + " came out of turn");
     }
   }

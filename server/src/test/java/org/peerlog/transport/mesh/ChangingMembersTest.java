@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ import org.peerlog.transport.mesh.TestMesh.Running;
 import org.peerlog.trust.Authority;
 import org.peerlog.trust.AuthorityChain;
 import org.peerlog.trust.Claims;
+import org.peerlog.trust.Dismissal;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Pem;
@@ -82,6 +84,51 @@ class ChangingMembersTest {
   }
 
   @Test
+  void aReplacedMachineStopsServingAndSaysSo() throws Exception {
+    var departed = new CopyOnWriteArrayList<String>();
+    nodes.get(0).folder.onDeparture(departed::add);
+    NodeFolder old = nodes.get(1).folder;
+    Path home = folder.resolve("elsewhere");
+    enrol(home, Claims.of("n1", List.of("p0", "p1")), freeEndpoint(), false);
+    nodes.get(0).folder.offer(admin.directory().text());
+
+    TestMesh.await("its word that it stopped", () -> departed.contains(old.get().keyOf(1)));
+    assertThat(old.get().peers()).noneMatch(peer -> peer.livesOn(1));
+    assertThat(old.get().serial()).as("an outsider is told nothing").isOne();
+    assertThat(NodeFolder.open(cluster.home(1)).get().peers()).noneMatch(peer -> peer.livesOn(1));
+  }
+
+  @Test
+  void aNodeThatIsDismissedBeforeItHasInstalledItsNewKeyServesAgainAfterwards() throws Exception {
+    var member = new MemberFolder(cluster.home(1));
+    JoinRequest same = member.standing().orElseThrow();
+    member.request(same.claims(), same.endpoint(), true);
+    JoinRequest rekeyed = member.lastRequest();
+    var placements = List.of(sign("p0", requestOf(0), rekeyed), sign("p1", rekeyed, requestOf(2)));
+    admin.admit(List.of(rekeyed), placements, Set.of(Allowance.NEW_KEY), Duration.ofDays(1));
+    nodes.get(0).folder.offer(admin.directory().text());
+    TestMesh.await("its dismissal", nodes.get(1).folder::isDismissed);
+
+    installLatest(1);
+    awaitDirectory(2);
+    TestMesh.await("its peers", () -> nodes.get(1).folder.get().peers().size() == 3);
+    assertThat(nodes.get(1).folder.isDismissed()).isFalse();
+    assertThat(NodeFolder.open(cluster.home(1)).isDismissed()).isFalse();
+  }
+
+  @Test
+  void onlyTheAuthorityCanDismissANodeAndOnlyByItsOwnKey() {
+    NodeFolder node = NodeFolder.open(cluster.home(1));
+    var forger = List.of(Authority.create(Instant.now()));
+    String forged = Dismissal.sign(node.get().keyOf(1), 9, Dismissal.NO_PEER, forger).line();
+    assertThatThrownBy(() -> Dismissal.verify(forged, node.credentials().authorities()))
+        .hasMessageContaining("not signed");
+    node.dismiss(Dismissal.sign(node.get().keyOf(2), 9, Dismissal.NO_PEER, forger));
+    node.dismiss(Dismissal.sign(node.get().keyOf(1), 1, Dismissal.NO_PEER, forger));
+    assertThat(node.isDismissed()).isFalse();
+  }
+
+  @Test
   void aCertificateIsRenewedWithoutLosingALink() throws Exception {
     JoinRequest same = new MemberFolder(cluster.home(1)).standing().orElseThrow();
     enrol(cluster.home(1), same.claims(), same.endpoint(), false);
@@ -121,7 +168,7 @@ class ChangingMembersTest {
 
     var later =
         new Register(
-            9, 3, 3, register.nodes(), register.peers(), register.placements(), register.moves());
+            9, 3, 3, register.nodes(), register.peers(), register.placements(), register.moves(), List.of());
     String stale = formerKey.publish(later, AuthorityChain.of(formerKey.certificate())).text();
     assertThatThrownBy(() -> restarted.folder.offer(stale)).hasMessageContaining("not signed by");
 

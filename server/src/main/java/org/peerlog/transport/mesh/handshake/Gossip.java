@@ -6,11 +6,13 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.transport.mesh.socket.Connection;
 import org.peerlog.transport.mesh.socket.Frame;
 import org.peerlog.transport.mesh.socket.IoThread;
+import org.peerlog.trust.Dismissal;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.TrustException;
 import org.peerlog.value.ByteReader;
@@ -30,6 +32,7 @@ public final class Gossip {
 
   private final NodeFolder folder;
   private final Executor housekeeper;
+  private final AtomicBoolean isDismissing = new AtomicBoolean();
 
   public Gossip(NodeFolder folder, Executor housekeeper) {
     this.folder = folder;
@@ -45,6 +48,18 @@ public final class Gossip {
           }
         },
         housekeeper);
+  }
+
+  /** Checks the notice here, so that only the authority can queue work. */
+  void takeDismissal(String line) {
+    Dismissal notice = Dismissal.verify(line, folder.credentials().authorities());
+    if (!folder.isDismissed() && isDismissing.compareAndSet(false, true)) {
+      housekeeper.execute(
+          () -> {
+            isDismissing.set(false);
+            folder.dismiss(notice);
+          });
+    }
   }
 
   /** One connection's part, on its link's thread. Its state bounds what a member can make us do. */

@@ -12,6 +12,8 @@ import org.peerlog.transport.Lane;
 import org.peerlog.transport.mesh.socket.Connection;
 import org.peerlog.transport.mesh.socket.Frame;
 import org.peerlog.transport.mesh.socket.IoThread;
+import org.peerlog.trust.Dismissal;
+import org.peerlog.trust.Keys;
 import org.peerlog.trust.SignedDirectory;
 import org.peerlog.trust.TrustException;
 import org.peerlog.value.MalformedException;
@@ -32,6 +34,8 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
     HELLO,
     DIRECTORY,
     ADOPTING,
+    /** The other end's refusal follows. */
+    DISMISSED,
     REFUSED,
     OVER
   }
@@ -78,7 +82,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
 
   @Override
   public void secured(Connection which) {
-    ownSerial = folder.get().serial();
+    ownSerial = folder.isDismissed() ? Hello.DISMISSED : folder.get().serial();
     connection.send(new Hello(lane, ownSerial).frame());
   }
 
@@ -94,6 +98,9 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
         greeted(Hello.read(frame.payload()));
       } else if (stage == Stage.DIRECTORY && frame.kind() == Frame.Kind.DIRECTORY) {
         adopt(new String(frame.payload(), UTF_8));
+      } else if (stage == Stage.DIRECTORY && frame.kind() == Frame.Kind.DISMISSAL) {
+        stage = Stage.DISMISSED;
+        handshaker.gossip().takeDismissal(new String(frame.payload(), UTF_8));
       } else if (stage != Stage.REFUSED) {
         throw new MalformedException("a frame of kind " + frame.kind() + " came out of turn");
       }
@@ -160,6 +167,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
 
   private void handOver() {
     SignedDirectory directory = folder.signedDirectory();
+    tellIfDismissed(directory);
     NodeIdentity nodeIdentity = NodeIdentity.check(folder, certificate(), lane);
     if (dialler != null && nodeIdentity.node() != dialler.node()) {
       throw new TrustException("another node answered at its address");
@@ -171,6 +179,20 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
     connection.disown();
     long shared = Math.max(ownSerial, theirSerial);
     handshaker.admit(this, new Candidate(connection, nodeIdentity, dialler != null, shared));
+  }
+
+  /** A node that is merely refused would go on answering its clients from the past. */
+  private void tellIfDismissed(SignedDirectory directory) {
+    String key = Keys.fingerprint(certificate().getPublicKey());
+    if (directory.register().listsKey(key)) {
+      return;
+    }
+    if (theirSerial == Hello.DISMISSED) {
+      folder.departed(key);
+    } else if (theirSerial < ownSerial
+        && directory.register().dismissal(key).orElse(null) instanceof Dismissal notice) {
+      connection.send(new Frame(Frame.Kind.DISMISSAL, notice.line().getBytes(UTF_8)));
+    }
   }
 
   /** The other end hangs up when it has read why: closing first could discard the reason. */

@@ -10,11 +10,14 @@ import org.peerlog.value.MalformedException;
  * The first frame in each direction.
  *
  * @param lane counts only from the side that dialled
- * @param serial of the sender's directory
+ * @param serial of the sender's directory, or {@link #DISMISSED}
  */
 public record Hello(Lane lane, long serial) {
   /** Covers all that nodes say to each other, on every lane. */
   public static final int WIRE_VERSION = 13;
+
+  /** The sender knows that its key is out of the directory, and has stopped serving. */
+  static final long DISMISSED = -1;
 
   public Frame frame() {
     var bytes = new ByteWriter(32).putVarint(WIRE_VERSION).putString(lane.name()).putLong(serial);

@@ -44,7 +44,9 @@ public record Frame(Kind kind, byte[] payload) {
     /** See {@code SealKeys}. */
     SEAL_KEY(10),
     /** The sender hears nothing from us, though we may hear it well. */
-    UNHEARD(11);
+    UNHEARD(11),
+    /** Comes before a refusal: the authority's word that the receiver's key is out. */
+    DISMISSAL(12);
 
     public final int code;
 
