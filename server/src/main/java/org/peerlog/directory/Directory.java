@@ -1,5 +1,6 @@
 package org.peerlog.directory;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -13,6 +14,7 @@ import org.peerlog.value.Value;
 /** The membership at one moment. Immutable: a change is a new directory with a higher serial. */
 public final class Directory {
   private final long serial;
+  private final long offCopiesDigest;
   private final List<NodeAddress> nodes;
   private final List<Peer> peers;
   private final Map<Integer, String> keys;
@@ -38,6 +40,10 @@ public final class Directory {
       Map<Integer, List<FormerCopy>> formerCopies) {
     this.keys = Map.copyOf(keys);
     this.formerCopies = Map.copyOf(formerCopies);
+    this.offCopiesDigest =
+        formerCopies.entrySet().stream()
+            .mapToLong(each -> digest(each.getKey(), each.getValue()))
+            .sum();
     this.serial = serial;
     this.nodes = List.copyOf(nodes);
     this.peers = List.copyOf(peers);
@@ -51,7 +57,8 @@ public final class Directory {
 
   /** The same, as a node uses it that may no longer serve some of the peers. */
   public Directory without(Predicate<Peer> unwanted) {
-    return new Directory(serial, nodes, peers.stream().filter(unwanted.negate()).toList(), keys, formerCopies);
+    return new Directory(
+        serial, nodes, peers.stream().filter(unwanted.negate()).toList(), keys, formerCopies);
   }
 
   public long serial() {
@@ -89,6 +96,22 @@ public final class Directory {
   /** Whether the owner has signed that the copy on the node with this key is off. */
   public boolean isFormerCopyOff(Peer peer, String key) {
     return formerCopies(peer).stream().anyMatch(copy -> copy.isOff() && copy.key().equals(key));
+  }
+
+  /**
+   * Differs between two directories that disagree on which former copies are off, and is 0 if none
+   * is. Such a copy has not confirmed that it stopped, so a node that has not heard may still use
+   * it.
+   */
+  public long offCopiesDigest() {
+    return offCopiesDigest;
+  }
+
+  private static long digest(int peer, List<FormerCopy> copies) {
+    return copies.stream()
+        .filter(FormerCopy::isOff)
+        .mapToLong(copy -> HashCommon.mix((peer + 1L) << Integer.SIZE ^ copy.key().hashCode()))
+        .sum();
   }
 
   public @Nullable Peer peer(int id) {

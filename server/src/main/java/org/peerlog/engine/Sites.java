@@ -311,7 +311,8 @@ final class Sites {
       return null;
     }
     if (!(context.directory().get().peer(route.originPeer()) instanceof Peer origin
-        && origin.livesOn(route.originNode()))) {
+        && origin.livesOn(route.originNode())
+        && terms.offCopiesDigest() == context.directory().get().offCopiesDigest())) {
       var fault =
           new Message.Fault(first.query(), first.attempt(), Cause.ORIGIN_UNKNOWN, context.node());
       host.gaveUp(route.originNode(), fault);

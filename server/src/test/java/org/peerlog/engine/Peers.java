@@ -65,6 +65,7 @@ final class Peers {
   private final ArrayDeque<Runnable> network = new ArrayDeque<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final Directory directory;
+  private final Map<Integer, Directory> otherDirectories = new HashMap<>();
   private UnaryOperator<Message> tamper = UnaryOperator.identity();
   private long nowMillis;
   private long latestVersion = 1;
@@ -279,7 +280,20 @@ final class Peers {
     lacksOrigin = nodes;
   }
 
+  /** From now on, these nodes use that directory. */
+  void useDirectoryAt(IntPredicate nodes, UnaryOperator<Directory> change) {
+    Directory changed = change.apply(directory);
+    for (int node = 0; node < engines.size(); node++) {
+      if (nodes.test(node)) {
+        otherDirectories.put(node, changed);
+      }
+    }
+  }
+
   private Directory directoryAt(int node) {
+    if (otherDirectories.get(node) instanceof Directory other) {
+      return other;
+    }
     return lacksOrigin.test(node)
         ? new Directory(
             0,

@@ -180,7 +180,7 @@ final class Blame {
           new Missing(
               missing.peer(),
               missing.reason(),
-              "its directory does not list %s yet; it needs the current one"
+              "its directory does not list %s yet, or differs on a move; both need the current one"
                   .formatted(nameOf(originPeer)));
     }
     IntStream witnesses =

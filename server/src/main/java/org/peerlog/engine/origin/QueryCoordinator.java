@@ -129,11 +129,17 @@ public final class QueryCoordinator {
             question.today(),
             pinning.inTerms(),
             asWritten,
-            mayRelay);
+            mayRelay,
+            context.directory().offCopiesDigest());
     var attempt = new Attempt(context, query, terms, deadline, results);
     attempts++;
     become(new Running(attempt));
     attempt.start(question, pinning);
+  }
+
+  private boolean holdsOrigin() {
+    return context.directory().peer(question.origin().id()) instanceof Peer origin
+        && origin.livesOn(context.node());
   }
 
   public boolean isDone() {
@@ -238,7 +244,15 @@ public final class QueryCoordinator {
           retry(routePlanner.copyUnavailable(subject, node, now));
         }
       }
-      case ORIGIN_UNKNOWN -> retry(routePlanner.lacksOrigin(subject, node));
+      case ORIGIN_UNKNOWN -> {
+        if (!holdsOrigin()) {
+          end(List.of(blame.originStopped()));
+        } else if (node == context.node() && subject == node) {
+          retry(); // The directory here has just changed.
+        } else {
+          retry(routePlanner.lacksOrigin(subject, node));
+        }
+      }
       case TOO_BIG -> giveUp(blame.attribute(blame.outOfMemory(subject, true), node));
       case INTERNAL_ERROR -> giveUp(blame.attribute(blame.internalError(subject), node));
       case NODE_FULL -> awaitMemory(blame.attribute(blame.outOfMemory(subject, false), node), now);

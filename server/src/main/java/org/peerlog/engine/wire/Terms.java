@@ -20,6 +20,7 @@ import org.peerlog.value.MalformedException;
  * @param pins by peer; the rest use their latest version
  * @param asWritten whether to use the plans of {@code Planner.asWritten}
  * @param mayRelay whether batches may be sealed and sent by way of the origin
+ * @param offCopiesDigest of the origin's directory; a site whose own differs takes no part
  */
 public record Terms(
     long nonce,
@@ -29,7 +30,8 @@ public record Terms(
     Date today,
     Int2ObjectMap<Pin> pins,
     boolean asWritten,
-    boolean mayRelay) {
+    boolean mayRelay,
+    long offCopiesDigest) {
   /** Sent in their place to a node that is known to have them, since pins can run to kilobytes. */
   public static final byte[] KNOWN = {};
 
@@ -38,6 +40,20 @@ public record Terms(
   // The bits of the byte of flags.
   private static final int AS_WRITTEN = 1;
   private static final int NO_RELAY = 2;
+  private static final int HAS_OFF_COPIES = 4;
+
+  /** From an origin that knows of no former copy that is off. */
+  public Terms(
+      long nonce,
+      Route route,
+      String token,
+      long allowedMillis,
+      Date today,
+      Int2ObjectMap<Pin> pins,
+      boolean asWritten,
+      boolean mayRelay) {
+    this(nonce, route, token, allowedMillis, today, pins, asWritten, mayRelay, 0);
+  }
 
   /**
    * The id of the attempt that has these encoded terms. A site opens only under the id of its own
@@ -58,8 +74,14 @@ public record Terms(
     out.putString(token)
         .putVarint(allowedMillis)
         .putValue(today)
-        .putByte((asWritten ? AS_WRITTEN : 0) | (mayRelay ? 0 : NO_RELAY))
-        .putVarint(pins.size());
+        .putByte(
+            (asWritten ? AS_WRITTEN : 0)
+                | (mayRelay ? 0 : NO_RELAY)
+                | (offCopiesDigest == 0 ? 0 : HAS_OFF_COPIES));
+    if (offCopiesDigest != 0) {
+      out.putLong(offCopiesDigest);
+    }
+    out.putVarint(pins.size());
     for (Int2ObjectMap.Entry<Pin> entry : pins.int2ObjectEntrySet()) {
       out.putVarint(entry.getIntKey());
       switch (entry.getValue()) {
@@ -78,7 +100,8 @@ public record Terms(
     String token = in.getName();
     long allowedMillis = in.getVarint();
     Date today = readDate(in);
-    int flags = in.getInt(AS_WRITTEN | NO_RELAY);
+    int flags = in.getInt(AS_WRITTEN | NO_RELAY | HAS_OFF_COPIES);
+    long offCopiesDigest = (flags & HAS_OFF_COPIES) == 0 ? 0 : in.getLong();
     int pins = in.getCount();
     var terms =
         new Terms(
@@ -89,7 +112,8 @@ public record Terms(
             today,
             new Int2ObjectOpenHashMap<>(pins),
             (flags & AS_WRITTEN) != 0,
-            (flags & NO_RELAY) == 0);
+            (flags & NO_RELAY) == 0,
+            offCopiesDigest);
     for (int left = pins; left > 0; left--) {
       terms.pins.put(
           in.getInt(),
