@@ -119,7 +119,7 @@ final class Copies {
       try {
         return attempt.at(node);
       } catch (RefusedException e) {
-        if (e.status() != 503 || node.equals(nodes.getLast())) {
+        if ((e.status() != 503 && e.status() != 404) || node.equals(nodes.getLast())) {
           throw e;
         }
         problems.add(Http.describe(node, e));

@@ -33,6 +33,7 @@ final class QueryCall {
   Outcome run() throws IOException {
     var problems = new StringJoiner("; ");
     Duration remaining = query.deadline();
+    int notFound = 0;
     for (URI node : copies.nodes()) {
       var stream = new AnswerStream(listener);
       try {
@@ -41,7 +42,9 @@ final class QueryCall {
         if (e.status() == 429) {
           return new Outcome.Busy(e.retryAfter());
         }
-        if (e.status() < 500) {
+        // The peer may have moved from this node. Only if all say so is there no such peer.
+        boolean mayBeElsewhere = e.status() == 404 && ++notFound < copies.nodes().size();
+        if (e.status() < 500 && !mayBeElsewhere) {
           throw e;
         }
         problems.add(Http.describe(node, e));

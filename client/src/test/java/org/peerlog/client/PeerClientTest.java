@@ -108,6 +108,13 @@ class PeerClientTest {
   }
 
   @Test
+  void aNodeThatNoLongerHoldsThePeerIsPassedOver() throws IOException {
+    assertThat(client(node(404, "{}"), healthy()).ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+    assertThatThrownBy(() -> client(node(404, "{}"), node(404, "{}")).ask("?- q."))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
   void aPausedNodeIsPassedOverLongBeforeTheDeadline() throws IOException {
     // Like a stopped process, this socket takes connections and never reads from them.
     try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
