@@ -40,7 +40,7 @@ public final class PeerClient {
   private static final String JSON = "application/json";
 
   /** A copy's role ({@code primary} or {@code replica}), its state and its version. */
-  public record Status(String role, String state, long version) {
+  public record Status(String role, String state, long version, boolean paired) {
     public boolean isServing() {
       return state.equals("serving");
     }
@@ -129,7 +129,8 @@ public final class PeerClient {
     return new Status(
         status.path("role").asText(),
         status.path("state").asText(),
-        status.path("version").asLong());
+        status.path("version").asLong(),
+        status.path("paired").asBoolean());
   }
 
   /** The names of all the consortium's peers. */

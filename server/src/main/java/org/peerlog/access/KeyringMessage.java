@@ -14,7 +14,8 @@ import org.peerlog.value.Text;
  * @param isFromPrimary as its sender believes, which may not yet have heard of a swap
  * @param list null from a primary that has yet to see the replica's
  */
-record KeyringMessage(Text peer, boolean isReply, boolean isFromPrimary, long offer, @Nullable SignedTokens list) {
+record KeyringMessage(
+    Text peer, boolean isReply, boolean isFromPrimary, long offer, @Nullable SignedTokens list) {
   private static final int FORMAT = 3;
 
   // The bits of the byte of flags.

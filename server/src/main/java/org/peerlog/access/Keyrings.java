@@ -74,7 +74,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    * @param primaryKey a fingerprint
    * @param sinceMillis when the primary's term began
    */
-  private record Term(boolean isPrimary, String primaryKey, long sinceMillis, long droppedAtMillis) {}
+  private record Term(
+      boolean isPrimary, String primaryKey, long sinceMillis, long droppedAtMillis) {}
 
   private static final class Exchange {
     final Text peer;
@@ -214,7 +215,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   /** Whether the peer would keep its tokens if its other copy were taken away. */
   public boolean isComplete(Peer peer) {
-    return byPeer.get(peer.name()) instanceof Exchange exchange && exchange.isCurrent && (exchange.takeover == null || exchange.takeover.isFinished());
+    return byPeer.get(peer.name()) instanceof Exchange exchange
+        && exchange.isCurrent
+        && (exchange.takeover == null || exchange.takeover.isFinished());
   }
 
   /**
@@ -354,7 +357,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       if (list.isSignedByOneOf(trusted, exchange.subject())) {
         exchange.keyring.merge(list.tokens());
       } else {
-        LOG.warn("{}: ignoring the replica's tokens, which no trusted primary signed", exchange.peer);
+        LOG.warn(
+            "{}: ignoring the replica's tokens, which no trusted primary signed", exchange.peer);
       }
     }
     if (!takeover.isFinished()) {
@@ -395,7 +399,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private void send(Exchange exchange, boolean isReply, long offer) {
     Peer peer = directory.get().peer(exchange.peer);
     if (peer != null && peer.livesOn(node) && exchange.equals(byPeer.get(exchange.peer))) {
-      var message = new KeyringMessage(exchange.peer, isReply, exchange.term.isPrimary, offer, listOf(exchange));
+      var message =
+          new KeyringMessage(
+              exchange.peer, isReply, exchange.term.isPrimary, offer, listOf(exchange));
       links.send(peer.partnerOf(node), message.encode());
       links.flush();
     }

@@ -66,7 +66,8 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
   }
 
   private static byte[] statement(String subject, List<Token> tokens) {
-    return put(new ByteWriter(256).putString("peerlog-tokens").putString(subject), tokens).toArray();
+    return put(new ByteWriter(256).putString("peerlog-tokens").putString(subject), tokens)
+        .toArray();
   }
 
   private static ByteWriter put(ByteWriter out, List<Token> tokens) {

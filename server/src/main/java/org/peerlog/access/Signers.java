@@ -15,4 +15,7 @@ import org.peerlog.trust.Placement;
  * @param primarySince when the placement that made each peer's primary one was signed, as the
  *     authority has it
  */
-public record Signers(Supplier<KeyPair> node, Function<Peer, Placement> placements, ToLongFunction<Peer> primarySince) {}
+public record Signers(
+    Supplier<KeyPair> node,
+    Function<Peer, Placement> placements,
+    ToLongFunction<Peer> primarySince) {}

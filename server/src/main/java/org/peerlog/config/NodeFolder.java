@@ -76,7 +76,8 @@ public final class NodeFolder implements Supplier<Directory> {
     inUse = signed.directory();
     if (Files.exists(root.resolve(DISMISSAL))) {
       try {
-        dismiss(Dismissal.verify(TextFiles.read(root.resolve(DISMISSAL)), credentials.authorities()));
+        dismiss(
+            Dismissal.verify(TextFiles.read(root.resolve(DISMISSAL)), credentials.authorities()));
       } catch (TrustException e) {
         LOG.debug("Ignoring {}; if it still holds, other nodes will show it again", DISMISSAL, e);
       }
@@ -296,7 +297,9 @@ public final class NodeFolder implements Supplier<Directory> {
     credentials = readCredentials();
     LOG.info("Now using a certificate valid until {}", credentials.certificate().getNotAfter());
     credentialListeners.forEach(Runnable::run);
-    if (isDismissed && !ownKey().equals(formerKey) && signed.directory().keyOf(id()).equals(ownKey())) {
+    if (isDismissed
+        && !ownKey().equals(formerKey)
+        && signed.directory().keyOf(id()).equals(ownKey())) {
       isDismissed = false; // The directory that names the new key came just before the key.
       inUse = signed.directory();
       directoryListeners.forEach(listener -> listener.accept(inUse));

@@ -41,10 +41,12 @@ public final class AuthorityFolder {
 
   private final Path root;
   private final IssuedCertificates issued;
+  private final RemovedPeers removed;
 
   private AuthorityFolder(Path root) {
     this.root = root;
     this.issued = new IssuedCertificates(root.resolve("issued"));
+    this.removed = new RemovedPeers(root.resolve("removed"));
   }
 
   /** Founds a consortium with no members. */
@@ -91,7 +93,7 @@ public final class AuthorityFolder {
     change(
         before -> {
           Register register =
-              new DirectoryRules(issued).admit(before, requests, placements, allowed);
+              new DirectoryRules(issued, removed).admit(before, requests, placements, allowed);
           Authority authority = current();
           for (JoinRequest request : requests) {
             issued.replace(
@@ -107,12 +109,10 @@ public final class AuthorityFolder {
    * @param newOwner whether a listed peer may be given another owner's key
    */
   public void place(Placement placement, boolean newOwner) {
-    change(
-        register ->
-            new DirectoryRules(issued).place(register, placement, newOwner));
+    change(register -> new DirectoryRules(issued, removed).place(register, placement, newOwner));
   }
 
-  /** Removes a peer, and those of its nodes that hold no other. */
+  /** Removes a peer, and those of its present and former nodes that hold no other. */
   public void removePeer(String name) {
     change(
         before -> {
@@ -120,12 +120,25 @@ public final class AuthorityFolder {
           Register register = before.without(peer);
           for (Register.Node node : before.nodes()) {
             int id = node.address().id();
-            if (peer.livesOn(id) && register.peersOn(id).isEmpty()) {
+            if (register.peersOn(id).isEmpty()
+                && (peer.livesOn(id) || servedOnly(name, node, before))) {
               register = register.without(node);
             }
           }
+          removed.add(before.placement(name));
           return register;
         });
+  }
+
+  /** Such as a node that the peer has moved from, or was to move to. */
+  private boolean servedOnly(String peer, Register.Node node, Register register) {
+    Set<String> named = Claims.of(issued.latest(node.address().name())).peers();
+    boolean heldIt =
+        register.placement(peer).history().formerCopies().stream()
+            .anyMatch(copy -> copy.host().key().equals(node.key()));
+    return (heldIt || named.contains(peer))
+        && named.stream()
+            .noneMatch(other -> !other.equals(peer) && register.peer(other).isPresent());
   }
 
   public void removeNode(String name) {

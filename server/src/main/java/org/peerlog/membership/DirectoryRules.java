@@ -12,10 +12,10 @@ import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 
 /**
- * Which changes to the directory the authority agrees to. Nothing here writes a file.
- * {@link MoveRules} sees that none loses a peer's facts or tokens.
+ * Which changes to the directory the authority agrees to. Nothing here writes a file. {@link
+ * MoveRules} sees that none loses a peer's facts or tokens.
  */
-record DirectoryRules(IssuedCertificates issued) {
+record DirectoryRules(IssuedCertificates issued, RemovedPeers removed) {
   Register admit(
       Register before,
       List<JoinRequest> requests,
@@ -25,7 +25,8 @@ record DirectoryRules(IssuedCertificates issued) {
     for (JoinRequest request : requests) {
       String key = Keys.fingerprint(request.key());
       String name = request.claims().node();
-      if (register.node(name).filter(known -> !known.key().equals(key)).isPresent() && !allowed.contains(Allowance.NEW_KEY)) {
+      if (register.node(name).filter(known -> !known.key().equals(key)).isPresent()
+          && !allowed.contains(Allowance.NEW_KEY)) {
         throw anotherKey(name);
       }
       if (!allowed.contains(Allowance.SHARED_HOST)) {
@@ -33,8 +34,13 @@ record DirectoryRules(IssuedCertificates issued) {
       }
       register = register.withNode(name, request.endpoint(), key);
     }
+    // A node that keeps its key goes on showing its old certificate until it has installed the new.
+    List<JoinRequest> withNewKeys =
+        requests.stream()
+            .filter(request -> !before.listsKey(Keys.fingerprint(request.key())))
+            .toList();
     for (Placement placement : placements) {
-      register = withPlacement(register, placement, false, requests);
+      register = withPlacement(register, placement, false, withNewKeys);
     }
     for (JoinRequest request : requests) {
       checkFit(register, request);
@@ -97,7 +103,7 @@ record DirectoryRules(IssuedCertificates issued) {
   }
 
   /**
-   * @param admitted the requests whose certificates are being issued in the same step
+   * @param admitted the requests for new keys, whose certificates are being issued in the same step
    */
   private Register withPlacement(
       Register register, Placement placement, boolean newOwner, List<JoinRequest> admitted) {
@@ -109,6 +115,8 @@ record DirectoryRules(IssuedCertificates issued) {
     }
     if (register.peer(peer).isPresent()) {
       checkSuccession(register.placement(peer), placement, newOwner);
+    } else {
+      removed.lastPlacement(peer).ifPresent(last -> checkSuccession(last, placement, newOwner));
     }
     return register.withPeer(placement, first, second);
   }
@@ -122,8 +130,9 @@ record DirectoryRules(IssuedCertificates issued) {
       }
     } else if (!newOwner) {
       throw new ConfigException(
-          ("%s is listed with another owner's key. If that key was lost or stolen, have both its"
-                  + " nodes forget it, and then say `place --new-owner`.")
+          ("%s is or was listed with another owner's key. If that key is no longer its owner's,"
+                  + " have each node that ever held it forget that key, and then say `place"
+                  + " --new-owner`.")
               .formatted(next.peer()));
     }
   }
@@ -158,7 +167,8 @@ record DirectoryRules(IssuedCertificates issued) {
             .orElseGet(() -> Claims.of(issued.latest(node.name())));
     if (!claims.peers().contains(peer)) {
       throw new ConfigException(
-          "the certificate of node %s does not name %s; admit a request from it that does"
+          ("the certificate of node %s does not name %s; admit a request from it that does, wait"
+                  + " until it has installed the new one, and then place the peer")
               .formatted(node.name(), peer));
     }
     return node.id();

@@ -146,6 +146,15 @@ public record MemberFolder(Path root) {
           "%s is directory %d, older than this node's %d; leave it out, or get the latest"
               .formatted(file, given.serial(), heldSerial));
     }
+    if (held.filter(
+            own -> own.serial() == given.serial() && !own.register().equals(given.register()))
+        .isPresent()) {
+      throw new ConfigException(
+          ("%s is another directory %d than the one that this node has, so no node would take it."
+                  + " The authority's folder has probably been restored from a backup: copy this"
+                  + " node's directory.txt into it, and make the change again.")
+              .formatted(file, given.serial()));
+    }
     held.ifPresent(earlier -> given.register().checkFollows(earlier.register()));
     return given;
   }

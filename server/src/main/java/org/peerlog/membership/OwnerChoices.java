@@ -12,7 +12,10 @@ import org.peerlog.trust.History;
  * @param completeCopies the nodes that were found to have the peer's facts and tokens
  */
 public record OwnerChoices(
-    boolean dropsTokens, boolean formerIsOff, boolean survivorIsComplete, List<History.CompleteCopy> completeCopies) {
+    boolean dropsTokens,
+    boolean formerIsOff,
+    boolean survivorIsComplete,
+    List<History.CompleteCopy> completeCopies) {
   public static final OwnerChoices NONE = new OwnerChoices(false, false, false, List.of());
 
   /** With no word of the owner's own for the copy that stays. */

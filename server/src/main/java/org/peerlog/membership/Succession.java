@@ -26,7 +26,9 @@ final class Succession {
         choices.dropsTokens() ? nowMillis : before.tokensDroppedAtMillis(),
         last == null ? List.of() : formerCopies(last, primary, replica, choices.formerIsOff()),
         choices.survivorIsComplete()
-            ? List.of(new CompleteCopy(primary.key(), nowMillis), new CompleteCopy(replica.key(), nowMillis))
+            ? List.of(
+                new CompleteCopy(primary.key(), nowMillis),
+                new CompleteCopy(replica.key(), nowMillis))
             : choices.completeCopies());
   }
 
@@ -40,7 +42,9 @@ final class Succession {
     long since =
         before.primarySinceMillis() > 0 ? before.primarySinceMillis() : last.signedAtMillis();
     var keys = new ArrayList<>(before.formerPrimaries());
-    if (choices.completeCopies().stream().filter(copy -> copy.key().equals(last.primary().key())).anyMatch(copy -> copy.placementMillis() >= since)) {
+    if (choices.completeCopies().stream()
+        .filter(copy -> copy.key().equals(last.primary().key()))
+        .anyMatch(copy -> copy.placementMillis() >= since)) {
       keys.clear();
     }
     keys.remove(last.primary().key());

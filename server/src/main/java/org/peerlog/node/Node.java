@@ -128,7 +128,12 @@ public final class Node implements AutoCloseable {
         new Signers(
             () -> folder.credentials().keys(),
             peer -> folder.signedDirectory().register().placement(peer.name().toString()),
- peer -> folder.signedDirectory().register().move(peer.name().toString()).primarySinceMillis());
+            peer ->
+                folder
+                    .signedDirectory()
+                    .register()
+                    .move(peer.name().toString())
+                    .primarySinceMillis());
     Keyrings keyrings =
         own(new Keyrings(id, folder, signers, mesh.links(Lane.ACCESS), folder.root(), data));
     var secret = new ByteWriter(64).putBytes(folder.credentials().secret().getEncoded());

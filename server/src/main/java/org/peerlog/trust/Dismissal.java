@@ -63,7 +63,8 @@ public record Dismissal(String key, long serial, String keptPeer, List<String> s
 
   /** As it is listed in the directory, sent and saved. */
   public String line() {
-    return String.join(" ", WORD, key, Long.toString(serial), keptPeer, String.join(",", signatures))
+    return String.join(
+            " ", WORD, key, Long.toString(serial), keptPeer, String.join(",", signatures))
         + "\n";
   }
 

@@ -131,7 +131,14 @@ public record Register(
             ? Stream.concat(nodes.stream(), Stream.of(node)).toList()
             : nodes.stream().map(old -> old.address().id() == id ? node : old).toList();
     return new Register(
-        serial, Math.max(nextNode, id + 1), nextPeer, changed, peers, placements, moves, dismissals);
+        serial,
+        Math.max(nextNode, id + 1),
+        nextPeer,
+        changed,
+        peers,
+        placements,
+        moves,
+        dismissals);
   }
 
   /** Adds the peer, or changes the nodes of the one with that name. */
@@ -201,7 +208,8 @@ public record Register(
   }
 
   Register withNextSerial() {
-    return new Register(serial + 1, nextNode, nextPeer, nodes, peers, placements, moves, dismissals);
+    return new Register(
+        serial + 1, nextNode, nextPeer, nodes, peers, placements, moves, dismissals);
   }
 
   Directory directory() {

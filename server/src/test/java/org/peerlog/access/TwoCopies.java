@@ -100,7 +100,8 @@ public final class TwoCopies implements AutoCloseable {
     primarySinceMillis = now;
     droppedAtMillis = dropTokens ? now : droppedAtMillis;
     List<String> trusted = dropTokens ? List.of() : List.of(host(former).key());
-    place(primary, replica, new History(now, trusted, droppedAtMillis, List.of(), List.of()).text());
+    place(
+        primary, replica, new History(now, trusted, droppedAtMillis, List.of(), List.of()).text());
   }
 
   /** The owner has signed for that node as the primary in between, but it was never placed. */

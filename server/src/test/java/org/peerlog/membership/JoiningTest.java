@@ -229,6 +229,48 @@ class JoiningTest {
     place("acme", "b1", "a2");
   }
 
+  @Test
+  void aRemovedPeerLeavesNoNodeBehindThatServedItAlone() {
+    admit(false, request("b1", "b1", "acme"), request("spare", "spare", "acme"));
+    admit(false, request("c1", "c1", "bolt"));
+    place("acme", "a1", "b1");
+    admin.removePeer("acme");
+    assertThat(admin.directory().register().nodes())
+        .extracting(node -> node.address().name())
+        .containsExactly("c1");
+  }
+
+  @Test
+  void aSecondDirectoryWithTheSameSerialIsNotInstalled() throws IOException {
+    String backup = Files.readString(admin.directoryFile());
+    admit(false, request("b1", "b1", "bolt"));
+    install(admin.directoryFile());
+    Files.writeString(admin.directoryFile(), backup);
+    admit(false, request("b2", "b2", "bolt"));
+    assertRefused(() -> install(admin.directoryFile()), "restored from a backup");
+  }
+
+  @Test
+  void noPeerIsPlacedOnANodeInTheStepThatIssuesTheCertificateForIt() throws IOException {
+    List<JoinRequest> requests =
+        List.of(request("b1", "b1", "bolt"), request("a1", "a1", "acme", "bolt"));
+    List<Placement> placements = List.of(sign("bolt", "b1", "a1"));
+    assertRefused(
+        () -> admin.admit(requests, placements, Set.of(), Duration.ofDays(1)),
+        "node a1 does not name bolt");
+  }
+
+  @Test
+  void aRemovedPeerComesBackWithAnotherOwnerOnlyIfTheAdministratorSaysSo() throws IOException {
+    admin.removePeer("acme");
+    JoinRequest a1 = request("a1", "a1", "acme");
+    JoinRequest a2 = request("a2", "a2", "acme");
+    admit(false, a1, a2);
+    Placement other = new OwnerFolder(folder.resolve("other")).place("acme", a1, a2, true);
+    assertRefused(() -> admin.place(other, false), "another owner's key");
+    admin.place(other, true);
+  }
+
   /** For b2 and b1, by an owner who has found that node complete under that placement. */
   private Placement seeing(String home, long placementMillis) {
     var seen = List.of(new History.CompleteCopy(key(home), placementMillis));

@@ -97,7 +97,8 @@ public final class ClusterCommand {
     }
   }
 
-  @Command(description = "Show each node and each copy. Exits with 1 unless all are serving.")
+  @Command(
+      description = "Show each node and each copy. Exits with 1 unless all are serving and paired.")
   int status(@Parameters(paramLabel = "DIR", description = FOLDER) Path folder) {
     try (Cluster cluster = Target.readCluster(folder)) {
       List<ClusterStatus.Copy> copies = ClusterStatus.take(cluster);
@@ -110,7 +111,9 @@ public final class ClusterCommand {
           Screen.OUT,
           List.of("Peer", "Primary", "Replica", "Version"),
           cluster.peers().stream().map(peer -> peerRow(peer, copies)).toList());
-      return copies.stream().allMatch(ClusterStatus.Copy::isServing) ? Exit.OK : Exit.FAILED;
+      return copies.stream().allMatch(copy -> copy.isServing() && copy.isPaired())
+          ? Exit.OK
+          : Exit.FAILED;
     }
   }
 
@@ -152,8 +155,8 @@ public final class ClusterCommand {
     long version = Math.max(both.getFirst().version(), both.getLast().version());
     return List.of(
         peer.name(),
-        peer.primary().name() + " " + both.getFirst().state(),
-        peer.replica().name() + " " + both.getLast().state(),
+        peer.primary().name() + " " + both.getFirst().describe(),
+        peer.replica().name() + " " + both.getLast().describe(),
         version == ClusterStatus.NO_VERSION ? "-" : Long.valueOf(version));
   }
 }

@@ -12,7 +12,16 @@ import org.peerlog.client.RefusedException;
 /** What each copy in a cluster says of itself. */
 final class ClusterStatus {
   /** One peer's copy on one node, with no version if it did not answer. */
-  record Copy(Cluster.Peer peer, Cluster.Node node, String state, long version) {
+  record Copy(Cluster.Peer peer, Cluster.Node node, String state, long version, boolean isPaired) {
+    Copy(Cluster.Peer peer, Cluster.Node node, String state, long version) {
+      this(peer, node, state, version, false);
+    }
+
+    /** Two copies that serve but have lost each other take no writes. */
+    String describe() {
+      return isServing() && !isPaired ? "serving, not paired" : state;
+    }
+
     boolean isServing() {
       return state.equals("serving");
     }
@@ -59,7 +68,7 @@ final class ClusterStatus {
   private static Copy ask(Cluster cluster, Cluster.Peer peer, Cluster.Node node) {
     try {
       var status = cluster.client(peer.name(), peer.ownerToken(), List.of(node)).status();
-      return new Copy(peer, node, status.state(), status.version());
+      return new Copy(peer, node, status.state(), status.version(), status.paired());
     } catch (RefusedException | IllegalArgumentException _) {
       return new Copy(peer, node, "refuses the token, or has no such peer", NO_VERSION);
     } catch (IOException _) {

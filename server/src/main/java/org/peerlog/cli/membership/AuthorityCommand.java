@@ -117,7 +117,9 @@ public final class AuthorityCommand {
     published(admin, before);
   }
 
-  @Command(description = "Remove a peer with the nodes that hold no other, or an empty node.")
+  @Command(
+      description =
+          "Remove a peer with its present and former nodes that hold no other, or an empty node.")
   void remove(
       @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
       @Option(names = "--peer", paramLabel = "PEER", description = "The peer to remove.")

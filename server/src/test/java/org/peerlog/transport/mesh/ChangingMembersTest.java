@@ -168,7 +168,14 @@ class ChangingMembersTest {
 
     var later =
         new Register(
-            9, 3, 3, register.nodes(), register.peers(), register.placements(), register.moves(), List.of());
+            9,
+            3,
+            3,
+            register.nodes(),
+            register.peers(),
+            register.placements(),
+            register.moves(),
+            List.of());
     String stale = formerKey.publish(later, AuthorityChain.of(formerKey.certificate())).text();
     assertThatThrownBy(() -> restarted.folder.offer(stale)).hasMessageContaining("not signed by");
 
