@@ -229,6 +229,15 @@ class PeerClientTest {
     }
   }
 
+  @Test
+  void aRevocationReachesThePrimaryThoughTheRolesHaveBeenSwapped() throws IOException {
+    String token = Tokens.PREFIX + "whole";
+    URI replica = node(503, "{\"error\":{\"message\":\"" + PeerClient.REVOKED_AT_REPLICA + "\"}}");
+    new PeerClient(Http.standard(), List.of(replica, node(200, "{}")), "acme", token)
+        .revokeToken("43c0");
+    assertThat(requests).hasSize(2).allMatch(request -> request.contains(token));
+  }
+
   private static PeerClient client(URI... nodes) {
     return new PeerClient(Http.standard(), List.of(nodes), "acme", "secret");
   }

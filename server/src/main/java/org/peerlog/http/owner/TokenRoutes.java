@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.peerlog.access.Keyrings;
 import org.peerlog.access.Role;
 import org.peerlog.access.Token;
+import org.peerlog.client.PeerClient;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Json;
@@ -91,7 +92,8 @@ public final class TokenRoutes {
         call.peer().primary() == thisNode
             ? "the token is revoked at the primary, but the replica is out of reach and will learn"
                 + " of it when they meet; if it is running, revoke the token there too"
-            : "the token is revoked at the replica only. The primary does not take the replica's"
+            : PeerClient.REVOKED_AT_REPLICA
+                + ". The primary does not take the replica's"
                 + " word for it, so revoke the token there too");
   }
 
