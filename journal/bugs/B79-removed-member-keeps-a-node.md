@@ -1,19 +1,18 @@
-# B79: a removed member keeps a node in the consortium
+# B79: a removed member kept a node in the consortium
 
-Status: open
+Status: mended
 
 ## How it showed
-
-Its lost machine stayed listed, with a valid certificate. Started after the removal, it linked to the others, and got each new directory. This breaks P84 of [the promises](../../docs/promise-list.md).
+A node that the peer had moved from stayed listed after `remove --peer`, linked to the others, and got each new directory.
 
 ## Cause
-
-`AuthorityFolder` removes only the nodes that hold the peer now.
+Only the peer's two present nodes were removed.
 
 ## Fix
-
-None has been made. The next thing to try: also remove empty nodes whose certificates name no remaining peer.
+An empty node is removed too if it once held the peer or its certificate names it, unless that certificate names another listed peer. The authority knows of no other tie between a node and a member.
 
 ## Test
+`JoiningTest.aRemovedPeerLeavesNoNodeBehindThatServedItAlone` failed without the fix. The case `operator/removed_member_keeps_a_node` passes.
 
-`acceptance/cases/run.py B79` runs `operator/removed_member_keeps_a_node.py`, which CI expects to fail.
+## Cost
+None.

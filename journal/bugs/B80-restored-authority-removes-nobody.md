@@ -1,19 +1,18 @@
-# B80: after the authority's folder is restored, a removal does nothing
+# B80: after the authority's folder was restored, a removal succeeded and did nothing
 
-Status: open
+Status: mended
 
 ## How it showed
-
-With a backup that was one change old, the removal got a serial that was in use. Every command succeeded, and the member was still in. This breaks P84, P93 of [the promises](../../docs/promise-list.md).
+The removal got a serial that was in use. `member install` exited with 0, and the node put its own directory back.
 
 ## Cause
-
-`MemberFolder` lets an equal serial pass.
+`member install` let an equal serial pass, whatever the contents.
 
 ## Fix
-
-None has been made. The next thing to try: refuse one whose contents differ.
+It refuses a directory with its own serial and other contents, and says how to bring the restored folder up to date.
 
 ## Test
+`JoiningTest.aSecondDirectoryWithTheSameSerialIsNotInstalled` failed without the fix. The case `operator/restored_authority_removes_nobody` passes.
 
-`acceptance/cases/run.py B80` runs `operator/restored_authority_removes_nobody.py`, which CI expects to fail.
+## Cost
+None.

@@ -3,17 +3,19 @@
 Status: open
 
 ## How it showed
-
-Everyone refused the existing node until it installed its new certificate, so its other peers got 503 for every write. `cluster status` exited with 0. This breaks P93, P100 of [the promises](../../docs/promise-list.md).
+A running node's request and a newcomer's placement went to one `admit`. Everyone refused that node until it had installed its new certificate, and `cluster status` exited with 0.
 
 ## Cause
-
-`DirectoryRules` believes a request in the same step, whose certificate can't have been installed yet.
+The authority believed a request of the same step, whose certificate can't have been installed yet.
 
 ## Fix
+For a node that keeps its key, only a certificate that was issued earlier counts. `cluster status` shows copies that are not paired, and then exits with 1; that part has no test of its own.
 
-None has been made. The next thing to try: look only at the certificate that was issued earlier, and show unpaired copies in `cluster status`.
+**What remains:** an administrator who runs `place` after `admit`, but before the node has installed the certificate, still cuts it off until it has. The authority is offline, and can't see an installation.
 
 ## Test
+`JoiningTest.noPeerIsPlacedOnANodeInTheStepThatIssuesTheCertificateForIt` failed without the fix. The case `operator/newcomer_cuts_off_its_host` passes.
+`operator/place_before_install_cuts_off_the_host` shows what remains.
 
-`acceptance/cases/run.py B88` runs `operator/newcomer_cuts_off_its_host.py`, which CI expects to fail.
+## Cost
+Such a join takes the administrator two steps.

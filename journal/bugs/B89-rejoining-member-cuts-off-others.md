@@ -1,19 +1,18 @@
-# B89: a member that rejoins with a new key takes other members out of service
+# B89: a member that rejoined with a new owner's key took other members out of service
 
-Status: open
+Status: mended
 
 ## How it showed
-
-Its former nodes refused the directory, and an uninvolved peer was still `waiting_for_partner` 40 s after a restart. This breaks P93 of [the promises](../../docs/promise-list.md).
+Its former nodes refused the whole directory, and their other peers could make no new link.
 
 ## Cause
-
-`DirectoryRules` checks only listed peers, while `owners.txt` remembers for ever.
+The authority forgot a removed peer's owner, while nodes remember it for ever.
 
 ## Fix
-
-None has been made. The next thing to try: have the authority remember removed peers' owners.
+The authority keeps each removed peer's last placement in `removed/`, and holds a returning peer to it: another key needs `--new-owner`, and an older placement is refused. Peers that were removed under 534a749 are not remembered.
 
 ## Test
+`JoiningTest.aRemovedPeerComesBackWithAnotherOwnerOnlyIfTheAdministratorSaysSo` failed without the fix. The case `operator/rejoining_member_cuts_off_its_former_host` passes.
 
-`acceptance/cases/run.py B89` runs `operator/rejoining_member_cuts_off_its_former_host.py`, which CI expects to fail.
+## Cost
+One file for each removed peer.

@@ -1,6 +1,7 @@
 package org.peerlog.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
@@ -129,6 +130,22 @@ class MembershipIT {
         await("the moved copy serves", () -> isServing(atHeir.apply("p0")));
         assertHoldsItsFacts(atHeir.apply("p0"));
         auditors.awaitAnswers("with the copy moved");
+
+        // The other copy may follow only on the heir's own word, for which the command asks it.
+        Placement unasked = sign(cluster, "p0", cluster.node(1), heir);
+        assertThatThrownBy(() -> admin.place(unasked, false)).hasMessageContaining("not been seen");
+        var owner = new OwnerFolder(cluster.folder().resolve("owners").resolve("p0"));
+        Launcher.run(
+                "owner",
+                "place",
+                owner.root(),
+                "p0",
+                "--primary",
+                cluster.node(1).folder(),
+                "--replica",
+                heir.folder())
+            .expect(0);
+        admin.place(owner.placement(), false);
       }
     } finally {
       heir.kill();
