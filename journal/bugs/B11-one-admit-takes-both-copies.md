@@ -11,7 +11,7 @@ Replacements and moves were counted apart, and a replaced machine, which keeps i
 ## Fix
 `MoveRules` judges the whole step against the published directory, by keys. Each peer must keep a key that held it before and is known to be complete.
 The directory names each peer's newcomer, which counts only once a later placement says that it was seen with the facts and tokens of the placement in force.
-`owner place` learns that from the node's metric `peerlog_copy_complete_placement`, over TLS that is pinned to the node's key. An owner who can't reach it says `--survivor-is-complete`.
+`owner place` learns that from the node's `/healthz?peer=NAME`, over TLS that is pinned to the node's key. An owner who can't reach it says `--survivor-is-complete`.
 
 A directory from 534a749 names no newcomer, so both of its copies are taken to be complete. The authority also can't know of a disk that was emptied under an unchanged key.
 
@@ -20,4 +20,4 @@ A directory from 534a749 names no newcomer, so both of its copies are taken to b
 `MembershipIT` asks a real node. `FormerFormatTest` reads files that 534a749 signed. The case `operator/replace_and_move_in_one_step` passes.
 
 ## Cost
-New formats for placements (2) and directories (3). `owner place` waits up to 5 s for a node that does not answer. An owner can't sign for both steps of a double move in advance.
+Anyone can ask a node when the placement of a peer that it serves was signed. New formats for placements (2) and directories (3). `owner place` waits up to 5 s for a node that does not answer. An owner can't sign for both steps of a double move in advance.

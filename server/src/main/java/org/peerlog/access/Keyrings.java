@@ -102,6 +102,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     /** Whether it has heard from a partner since this node started, or the peer came to it. */
     volatile boolean isCurrent;
 
+    volatile long placedAtMillis;
+
     Exchange(Text peer, Term term, Keyring keyring, @Nullable Takeover takeover) {
       this.peer = peer;
       this.term = term;
@@ -150,6 +152,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       if (last == null || !hosted.contains(peer.name()) || !last.term.equals(term)) {
         begin(peer, placement, term, last);
       }
+      exchange(peer).placedAtMillis = placement.signedAtMillis();
     }
   }
 
@@ -218,6 +221,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return byPeer.get(peer.name()) instanceof Exchange exchange
         && exchange.isCurrent
         && (exchange.takeover == null || exchange.takeover.isFinished());
+  }
+
+  /** When the placement that this copy's tokens last followed was signed. */
+  public long placedAtMillis(Peer peer) {
+    return exchange(peer).placedAtMillis;
   }
 
   /**

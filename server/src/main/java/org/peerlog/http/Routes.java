@@ -11,6 +11,7 @@ import static org.peerlog.http.ApiRoute.Needs.CURRENT_TOKENS;
 import static org.peerlog.http.ApiRoute.Needs.NOTHING;
 import static org.peerlog.http.ApiRoute.Needs.PRIMARY;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
@@ -20,6 +21,9 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.function.Function;
 import org.peerlog.access.Keyrings;
+import org.peerlog.copy.Copy;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Connections;
@@ -37,6 +41,7 @@ import org.peerlog.http.owner.TokenRoutes;
 import org.peerlog.http.owner.WriteRoutes;
 import org.peerlog.http.query.QueryChecker;
 import org.peerlog.http.query.QueryRoutes;
+import org.peerlog.value.Value;
 
 /** The whole API in one table. A test holds {@code openapi.json} to it. */
 final class Routes {
@@ -171,7 +176,22 @@ final class Routes {
   }
 
   private Future<?> health(Exchange exchange) {
-    return exchange.reply(Json.object().put("status", "ok").put("node", services.node().name()));
+    ObjectNode reply = Json.object().put("status", "ok").put("node", services.node().name());
+    String name = exchange.request().getParam("peer");
+    Directory directory = services.directory().get();
+    Keyrings keyrings = services.access().keyrings();
+    // For `owner place`, which must show a replica's host nothing that stands for the owner.
+    if (name != null
+        && directory.peer(Value.of(name)) instanceof Peer peer
+        && services.copies().apply(peer.id()) instanceof Copy copy
+        && copy.status().serving()
+        && keyrings.isComplete(peer)) {
+      reply
+          .putObject("complete_copy")
+          .put("key", directory.keyOf(services.node().id()))
+          .put("placed_at_ms", keyrings.placedAtMillis(peer));
+    }
+    return exchange.reply(reply);
   }
 
   private Future<?> metrics(Exchange exchange) {

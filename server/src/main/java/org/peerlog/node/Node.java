@@ -170,12 +170,9 @@ public final class Node implements AutoCloseable {
     mesh.listen(Lane.ACCESS, keyrings);
     mesh.listen(Lane.QUERY, workers);
     folder.onDirectoryChange(directory -> follow(directory, keyrings, copies));
-    var completeCopies = new CompleteCopies(folder, copies, keyrings, metrics);
-    folder.onDirectoryChange(_ -> completeCopies.follow());
     mesh.start();
     keyrings.start();
     copies.follow(folder.get());
-    completeCopies.follow();
     claim.announce();
     listen(api);
     parts.push(() -> api.drain(folder.get(Settings.SHUTDOWN_GRACE)));

@@ -2,8 +2,12 @@ package org.peerlog.cli.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -24,12 +28,12 @@ import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 
 /**
- * Asks nodes whether they have a peer's facts and tokens. It reads their metrics, which need no
+ * Asks nodes whether they have a peer's facts and tokens. It uses {@code /healthz}, which needs no
  * token: a replica's host must not be shown anything that stands for the owner.
  */
 final class CopyCheck {
   private static final int PATIENCE_SECONDS = 5;
-  private static final long MOST_BYTES = 16 << 20;
+  private static final long MOST_BYTES = 4096;
 
   private CopyCheck() {}
 
@@ -46,24 +50,26 @@ final class CopyCheck {
             .sslContext(trusting(host.key()))
             .build();
     return http.sendAsync(
-            HttpRequest.newBuilder(URI.create(host.url() + "/metrics")).build(),
+            HttpRequest.newBuilder(
+                    URI.create(host.url() + "/healthz?peer=" + URLEncoder.encode(peer, UTF_8)))
+                .build(),
             BodyHandlers.limiting(BodyHandlers.ofString(UTF_8), MOST_BYTES))
-        .thenApply(reply -> read(reply.body(), peer, host.key()))
+        .thenApply(reply -> read(reply.body(), host.key()))
         .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
         .exceptionally(_ -> Optional.empty())
         .whenComplete((_, _) -> http.shutdownNow());
   }
 
-  /** The key is in the metric too, since plain HTTP does not show who has answered. */
-  private static Optional<CompleteCopy> read(String metrics, String peer, String key) {
-    String name = "peerlog_copy_complete_placement{key=\"%s\",peer=\"%s\"} ".formatted(key, peer);
-    return metrics
-        .lines()
-        .filter(line -> line.startsWith(name))
-        .map(line -> (long) Double.parseDouble(line.substring(name.length())))
-        .filter(millis -> millis > 0)
-        .map(millis -> new CompleteCopy(key, millis))
-        .findAny();
+  /** The key is in the reply too, since plain HTTP does not show who has answered. */
+  private static Optional<CompleteCopy> read(String reply, String key) {
+    try {
+      JsonNode copy = new JsonMapper().readTree(reply).path("complete_copy");
+      return copy.path("key").asText().equals(key)
+          ? Optional.of(new CompleteCopy(key, copy.path("placed_at_ms").asLong()))
+          : Optional.empty();
+    } catch (JsonProcessingException _) {
+      return Optional.empty();
+    }
   }
 
   private static SSLContext trusting(String key) {
