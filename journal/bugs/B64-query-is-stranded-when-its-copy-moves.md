@@ -1,19 +1,18 @@
-# B64: a query whose copy is moved away spins until its deadline
+# B64: a query whose copy was moved away spun until its deadline, and blamed a healthy peer
 
-Status: open
+Status: mended
 
 ## How it showed
-
-The other copy could answer after 5 s. The query ended after 46 s, and called a healthy peer `unreachable`. This breaks P33, P36 of [the promises](../../docs/promise-list.md).
+The other copy could answer after 5 s, but the query ended after 46 s with another peer "unreachable".
 
 ## Cause
-
-`QueryCoordinator` retries on `ORIGIN_UNKNOWN`, even from its own node.
+The coordinator retried whenever a site did not know the origin, even when its own directory no longer put the origin there.
 
 ## Fix
-
-None has been made. The next thing to try: end the query as when its origin has stopped.
+In that case it ends as when its copy stops, so the client fails over.
 
 ## Test
+`MovedCopyTest.aQueryWhoseCopyIsMovedAwayEndsAtOnceAndBlamesNobodyElse` had no verdict without the fix. The case `operator/query_is_stranded_when_its_copy_moves` passes.
 
-`acceptance/cases/run.py B64` runs `operator/query_is_stranded_when_its_copy_moves.py`, which CI expects to fail.
+## Cost
+None.

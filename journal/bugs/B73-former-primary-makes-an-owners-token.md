@@ -1,19 +1,22 @@
-# B73: the former primary's host makes an owner's token
+# B73: a former primary's host could make an owner's token at any later restart
 
-Status: open
+Status: mended
 
 ## How it showed
-
-An owner moved its primary, and left the replica with the company that had hosted both. At a later restart, that company planted a token and replaced the rules. This breaks P89 of [the promises](../../docs/promise-list.md).
+Long after the primary had moved, the replica gave it a list that the former primary's key had signed, just after a restart. The token in it replaced the rules.
 
 ## Cause
-
-Every later placement repeats `formerPrimary`, and `Keyrings` believes it at the first exchange after every start.
+Every later placement repeated the former primary, and it was believed at the first exchange after every start.
 
 ## Fix
+A former primary is believed at one exchange in a primary's term (`Takeover`). That is marked in the data folder at once, and in the node's own folder when the replica has the new primary's list.
+A term begins only if the owner and the authority both say so, so a placement that was never in force opens nothing.
 
-None has been made. The next thing to try: believe it only until this node has first saved or signed a list for the peer.
+At that one exchange a host that has both the replica and a named key still chooses the list, since the new primary has no other source. `owner place` prints those keys, and `--drop-tokens` names none.
 
 ## Test
+`KeyringsTest.aFormerPrimarysKeyMakesNoTokenOnceTheNewOneHasTakenOver` (with the disk kept, and lost) and `aPlacementThatWasNeverInForceLetsNoReplicaMakeAToken` failed without the marks.
+In the case `security/former_primary_key_mints_owner_token` the frame is unchanged, and the host's token gets 401.
 
-`acceptance/cases/run.py B73` runs `security/former_primary_key_mints_owner_token.py`, which CI expects to fail.
+## Cost
+Two small files for each peer whose primary has moved.

@@ -1,19 +1,19 @@
-# B78: `--drop-tokens` drops nothing if the former replica is promoted
+# B78: `--drop-tokens` dropped nothing if the former replica was promoted
 
-Status: open
+Status: mended
 
 ## How it showed
-
-A thief's owner's token still wrote afterwards. This breaks P81 of [the promises](../../docs/promise-list.md).
+A thief's owner's token still replaced the rules after the move.
 
 ## Cause
-
-The replica keeps its own list.
+The option only left the former primary out of the placement, and a promoted replica had the list already.
 
 ## Fix
-
-None has been made. The next thing to try: put the dropping in the placement, or refuse the option there.
+The placement says when tokens were last dropped. From then on both copies keep tokens in another file, and lists are signed for that time, so no earlier file or list counts. Requests under way with a dropped token end.
+The authority refuses a placement that would go back on a drop.
 
 ## Test
+`KeyringsTest.droppedTokensAreRefusedAtBothCopiesAndNoOldListBringsThemBack` failed with the time ignored. The case `security/drop_tokens_keeps_them` passes.
 
-`acceptance/cases/run.py B78` runs `security/drop_tokens_keeps_them.py`, which CI expects to fail.
+## Cost
+The option now drops every token, even if the primary stays. An owner with a new folder must drop them again if the last owner ever did.

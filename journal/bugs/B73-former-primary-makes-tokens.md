@@ -1,22 +1,0 @@
-# B73: a former primary's host could make an owner's token at any later restart
-
-Status: mended
-
-## How it showed
-Long after the primary had moved, the replica gave it a list that the former primary's key had signed, just after a restart. The token in it replaced the rules.
-
-## Cause
-Every later placement repeated the former primary, and it was believed at the first exchange after every start.
-
-## Fix
-A former primary is believed at one exchange in a primary's term (`Takeover`). That is marked in the data folder at once, and in the node's own folder when the replica has the new primary's list.
-A term begins only if the owner and the authority both say so, so a placement that was never in force opens nothing.
-
-At that one exchange a host that has both the replica and a named key still chooses the list, since the new primary has no other source. `owner place` prints those keys, and `--drop-tokens` names none.
-
-## Test
-`KeyringsTest.aFormerPrimarysKeyMakesNoTokenOnceTheNewOneHasTakenOver` (with the disk kept, and lost) and `aPlacementThatWasNeverInForceLetsNoReplicaMakeAToken` failed without the marks.
-In the case `security/former_primary_key_mints_owner_token` the frame is unchanged, and the host's token gets 401.
-
-## Cost
-Two small files for each peer whose primary has moved.

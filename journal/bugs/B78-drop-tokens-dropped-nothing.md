@@ -1,19 +1,0 @@
-# B78: `--drop-tokens` dropped nothing if the former replica was promoted
-
-Status: mended
-
-## How it showed
-A thief's owner's token still replaced the rules after the move.
-
-## Cause
-The option only left the former primary out of the placement, and a promoted replica had the list already.
-
-## Fix
-The placement says when tokens were last dropped. From then on both copies keep tokens in another file, and lists are signed for that time, so no earlier file or list counts. Requests under way with a dropped token end.
-The authority refuses a placement that would go back on a drop.
-
-## Test
-`KeyringsTest.droppedTokensAreRefusedAtBothCopiesAndNoOldListBringsThemBack` failed with the time ignored. The case `security/drop_tokens_keeps_them` passes.
-
-## Cost
-The option now drops every token, even if the primary stays. An owner with a new folder must drop them again if the last owner ever did.
