@@ -108,6 +108,13 @@ class PeerClientTest {
   }
 
   @Test
+  void aNodeThatNoLongerHoldsThePeerIsPassedOver() throws IOException {
+    assertThat(client(node(404, "{}"), healthy()).ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+    assertThatThrownBy(() -> client(node(404, "{}"), node(404, "{}")).ask("?- q."))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
   void aPausedNodeIsPassedOverLongBeforeTheDeadline() throws IOException {
     // Like a stopped process, this socket takes connections and never reads from them.
     try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
@@ -220,6 +227,15 @@ class PeerClientTest {
     try (var backup = client(silent, node(200, "zip")).backup()) {
       assertThat(backup).hasContent("zip");
     }
+  }
+
+  @Test
+  void aRevocationReachesThePrimaryThoughTheRolesHaveBeenSwapped() throws IOException {
+    String token = Tokens.PREFIX + "whole";
+    URI replica = node(503, "{\"error\":{\"message\":\"" + PeerClient.REVOKED_AT_REPLICA + "\"}}");
+    new PeerClient(Http.standard(), List.of(replica, node(200, "{}")), "acme", token)
+        .revokeToken("43c0");
+    assertThat(requests).hasSize(2).allMatch(request -> request.contains(token));
   }
 
   private static PeerClient client(URI... nodes) {

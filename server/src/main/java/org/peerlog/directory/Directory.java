@@ -1,10 +1,12 @@
 package org.peerlog.directory;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
@@ -12,13 +14,36 @@ import org.peerlog.value.Value;
 /** The membership at one moment. Immutable: a change is a new directory with a higher serial. */
 public final class Directory {
   private final long serial;
+  private final long offCopiesDigest;
   private final List<NodeAddress> nodes;
   private final List<Peer> peers;
+  private final Map<Integer, String> keys;
+  private final Map<Integer, List<FormerCopy>> formerCopies;
   private final Int2ObjectMap<NodeAddress> nodesById = new Int2ObjectOpenHashMap<>();
   private final @Nullable Peer[] peersById;
   private final Map<Row, Peer> peersByName = new Object2ObjectOpenHashMap<>();
 
+  /** With no keys, and no peer that has ever moved. */
   public Directory(long serial, List<NodeAddress> nodes, List<Peer> peers) {
+    this(serial, nodes, peers, Map.of(), Map.of());
+  }
+
+  /**
+   * @param keys fingerprints, by node
+   * @param formerCopies by peer
+   */
+  public Directory(
+      long serial,
+      List<NodeAddress> nodes,
+      List<Peer> peers,
+      Map<Integer, String> keys,
+      Map<Integer, List<FormerCopy>> formerCopies) {
+    this.keys = Map.copyOf(keys);
+    this.formerCopies = Map.copyOf(formerCopies);
+    this.offCopiesDigest =
+        formerCopies.entrySet().stream()
+            .mapToLong(each -> digest(each.getKey(), each.getValue()))
+            .sum();
     this.serial = serial;
     this.nodes = List.copyOf(nodes);
     this.peers = List.copyOf(peers);
@@ -28,6 +53,12 @@ public final class Directory {
       peersById[peer.id()] = peer;
       peersByName.put(Row.of(peer.name()), peer);
     }
+  }
+
+  /** The same, as a node uses it that may no longer serve some of the peers. */
+  public Directory without(Predicate<Peer> unwanted) {
+    return new Directory(
+        serial, nodes, peers.stream().filter(unwanted.negate()).toList(), keys, formerCopies);
   }
 
   public long serial() {
@@ -44,6 +75,43 @@ public final class Directory {
 
   public @Nullable NodeAddress node(int id) {
     return nodesById.get(id);
+  }
+
+  /**
+   * The fingerprint of a node's key, or "" if it has none here. A machine that replaces another
+   * keeps the node's number, so only this tells the two apart.
+   */
+  public String keyOf(int node) {
+    return keys.getOrDefault(node, "");
+  }
+
+  /**
+   * The latest nodes that the peer has left, as its owner signed. A node has checked that signature
+   * only for the peers that it holds.
+   */
+  public List<FormerCopy> formerCopies(Peer peer) {
+    return formerCopies.getOrDefault(peer.id(), List.of());
+  }
+
+  /** Whether the owner has signed that the copy on the node with this key is off. */
+  public boolean isFormerCopyOff(Peer peer, String key) {
+    return formerCopies(peer).stream().anyMatch(copy -> copy.isOff() && copy.key().equals(key));
+  }
+
+  /**
+   * Differs between two directories that disagree on which former copies are off, and is 0 if none
+   * is. Such a copy has not confirmed that it stopped, so a node that has not heard may still use
+   * it.
+   */
+  public long offCopiesDigest() {
+    return offCopiesDigest;
+  }
+
+  private static long digest(int peer, List<FormerCopy> copies) {
+    return copies.stream()
+        .filter(FormerCopy::isOff)
+        .mapToLong(copy -> HashCommon.mix((peer + 1L) << Integer.SIZE ^ copy.key().hashCode()))
+        .sum();
   }
 
   public @Nullable Peer peer(int id) {

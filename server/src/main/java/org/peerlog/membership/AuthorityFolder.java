@@ -21,6 +21,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.trust.Authority;
 import org.peerlog.trust.AuthorityChain;
 import org.peerlog.trust.Claims;
+import org.peerlog.trust.Dismissal;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Pem;
@@ -40,10 +41,12 @@ public final class AuthorityFolder {
 
   private final Path root;
   private final IssuedCertificates issued;
+  private final RemovedPeers removed;
 
   private AuthorityFolder(Path root) {
     this.root = root;
     this.issued = new IssuedCertificates(root.resolve("issued"));
+    this.removed = new RemovedPeers(root.resolve("removed"));
   }
 
   /** Founds a consortium with no members. */
@@ -90,7 +93,7 @@ public final class AuthorityFolder {
     change(
         before -> {
           Register register =
-              new DirectoryRules(issued).admit(before, requests, placements, allowed);
+              new DirectoryRules(issued, removed).admit(before, requests, placements, allowed);
           Authority authority = current();
           for (JoinRequest request : requests) {
             issued.replace(
@@ -106,12 +109,10 @@ public final class AuthorityFolder {
    * @param newOwner whether a listed peer may be given another owner's key
    */
   public void place(Placement placement, boolean newOwner) {
-    change(
-        register ->
-            new DirectoryRules(issued).withPlacement(register, placement, newOwner, List.of()));
+    change(register -> new DirectoryRules(issued, removed).place(register, placement, newOwner));
   }
 
-  /** Removes a peer, and those of its nodes that hold no other. */
+  /** Removes a peer, and those of its present and former nodes that hold no other. */
   public void removePeer(String name) {
     change(
         before -> {
@@ -119,12 +120,25 @@ public final class AuthorityFolder {
           Register register = before.without(peer);
           for (Register.Node node : before.nodes()) {
             int id = node.address().id();
-            if (peer.livesOn(id) && register.peersOn(id).isEmpty()) {
+            if (register.peersOn(id).isEmpty()
+                && (peer.livesOn(id) || servedOnly(name, node, before))) {
               register = register.without(node);
             }
           }
+          removed.add(before.placement(name));
           return register;
         });
+  }
+
+  /** Such as a node that the peer has moved from, or was to move to. */
+  private boolean servedOnly(String peer, Register.Node node, Register register) {
+    Set<String> named = Claims.of(issued.latest(node.address().name())).peers();
+    boolean heldIt =
+        register.placement(peer).history().formerCopies().stream()
+            .anyMatch(copy -> copy.host().key().equals(node.key()));
+    return (heldIt || named.contains(peer))
+        && named.stream()
+            .noneMatch(other -> !other.equals(peer) && register.peer(other).isPresent());
   }
 
   public void removeNode(String name) {
@@ -237,9 +251,25 @@ public final class AuthorityFolder {
         before -> {
           Register after = step.apply(before.register());
           if (!after.equals(before.register())) {
-            publish(after, before.authorities());
+            publish(after.withDismissals(dismissals(before, after)), before.authorities());
           }
         });
+  }
+
+  private List<Dismissal> dismissals(SignedDirectory before, Register after) {
+    var dismissals = new ArrayList<Dismissal>();
+    for (Register.Node node : before.register().nodes()) {
+      if (!after.listsKey(node.key())) {
+        String kept =
+            before.register().peersOn(node.address().id()).stream()
+                .filter(peer -> after.peer(peer).isEmpty())
+                .findAny()
+                .orElse(Dismissal.NO_PEER);
+        dismissals.add(
+            Dismissal.sign(node.key(), before.serial() + 1, kept, trusted(before.authorities())));
+      }
+    }
+    return dismissals;
   }
 
   private void publish(Register register, AuthorityChain chain) {

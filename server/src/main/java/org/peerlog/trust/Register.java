@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.value.Text;
@@ -28,10 +30,18 @@ public record Register(
     int nextPeer,
     List<Node> nodes,
     List<Peer> peers,
-    Map<String, Placement> placements) {
-  public static final Register EMPTY = new Register(0, 0, 0, List.of(), List.of(), Map.of());
+    Map<String, Placement> placements,
+    Map<String, Move> moves,
+    List<Dismissal> dismissals) {
+  public static final Register EMPTY =
+      new Register(0, 0, 0, List.of(), List.of(), Map.of(), Map.of(), List.of());
 
-  private static final String HEADING = "peerlog-directory 2";
+  private static final int MOST_DISMISSALS = 2048;
+
+  private static final String HEADING = "peerlog-directory 3";
+
+  /** The same, but with no {@link Move}, {@link History} or {@link Dismissal}. */
+  private static final String FORMER_HEADING = "peerlog-directory 2";
 
   /**
    * @param key the fingerprint of the one key that may speak as this node
@@ -42,10 +52,24 @@ public record Register(
     }
   }
 
+  /**
+   * What the authority knows of a peer's latest moves. Unlike the owner, it knows which placements
+   * were in force.
+   *
+   * @param primarySinceMillis the time of the placement that made the present primary one, or 0
+   * @param newcomer the key of the node that has not been seen to have the peer's facts and tokens
+   *     since it came, or {@link Placement#NOBODY}
+   */
+  public record Move(long primarySinceMillis, String newcomer) {
+    public static final Move NONE = new Move(0, Placement.NOBODY);
+  }
+
   public Register {
     nodes = List.copyOf(nodes);
     peers = List.copyOf(peers);
     placements = Map.copyOf(placements);
+    moves = Map.copyOf(moves);
+    dismissals = List.copyOf(dismissals);
   }
 
   public Optional<Node> node(String name) {
@@ -66,6 +90,34 @@ public record Register(
     return requireNonNull(placements.get(peer), peer);
   }
 
+  public Move move(String peer) {
+    return moves.getOrDefault(peer, Move.NONE);
+  }
+
+  public Register withMove(String peer, Move move) {
+    var changed = new HashMap<>(moves);
+    changed.compute(peer, (_, _) -> move.equals(Move.NONE) ? null : move);
+    return new Register(serial, nextNode, nextPeer, nodes, peers, placements, changed, dismissals);
+  }
+
+  public boolean listsKey(String key) {
+    return nodes.stream().anyMatch(node -> node.key.equals(key));
+  }
+
+  public Optional<Dismissal> dismissal(String key) {
+    return dismissals.stream().filter(dismissal -> dismissal.key().equals(key)).findAny();
+  }
+
+  /** Adds these, and forgets the oldest and those of keys that are listed again. */
+  public Register withDismissals(List<Dismissal> added) {
+    List<Dismissal> all =
+        Stream.concat(dismissals.stream(), added.stream())
+            .filter(dismissal -> !listsKey(dismissal.key()))
+            .toList();
+    List<Dismissal> latest = all.subList(Math.max(0, all.size() - MOST_DISMISSALS), all.size());
+    return new Register(serial, nextNode, nextPeer, nodes, peers, placements, moves, latest);
+  }
+
   public List<String> peersOn(int node) {
     return peers.stream().filter(p -> p.livesOn(node)).map(p -> p.name().toString()).toList();
   }
@@ -78,7 +130,15 @@ public record Register(
         id == nextNode
             ? Stream.concat(nodes.stream(), Stream.of(node)).toList()
             : nodes.stream().map(old -> old.address().id() == id ? node : old).toList();
-    return new Register(serial, Math.max(nextNode, id + 1), nextPeer, changed, peers, placements);
+    return new Register(
+        serial,
+        Math.max(nextNode, id + 1),
+        nextPeer,
+        changed,
+        peers,
+        placements,
+        moves,
+        dismissals);
   }
 
   /** Adds the peer, or changes the nodes of the one with that name. */
@@ -92,19 +152,21 @@ public record Register(
             : peers.stream().map(old -> old.id() == id ? peer : old).toList();
     var signed = new HashMap<>(placements);
     signed.put(name, placement);
-    return new Register(serial, nextNode, Math.max(nextPeer, id + 1), nodes, changed, signed);
+    return new Register(
+        serial, nextNode, Math.max(nextPeer, id + 1), nodes, changed, signed, moves, dismissals);
   }
 
   public Register without(Node node) {
     List<Node> rest = nodes.stream().filter(other -> !other.equals(node)).toList();
-    return new Register(serial, nextNode, nextPeer, rest, peers, placements);
+    return new Register(serial, nextNode, nextPeer, rest, peers, placements, moves, dismissals);
   }
 
   public Register without(Peer peer) {
     List<Peer> rest = peers.stream().filter(other -> !other.equals(peer)).toList();
     var signed = new HashMap<>(placements);
     signed.remove(peer.name().toString());
-    return new Register(serial, nextNode, nextPeer, nodes, rest, signed);
+    return new Register(serial, nextNode, nextPeer, nodes, rest, signed, moves, dismissals)
+        .withMove(peer.name().toString(), Move.NONE);
   }
 
   /**
@@ -146,11 +208,25 @@ public record Register(
   }
 
   Register withNextSerial() {
-    return new Register(serial + 1, nextNode, nextPeer, nodes, peers, placements);
+    return new Register(
+        serial + 1, nextNode, nextPeer, nodes, peers, placements, moves, dismissals);
   }
 
   Directory directory() {
-    return new Directory(serial, nodes.stream().map(Node::address).toList(), peers);
+    var formerCopies = new HashMap<Integer, List<FormerCopy>>();
+    for (Peer peer : peers) {
+      formerCopies.put(
+          peer.id(),
+          placement(peer.name().toString()).history().formerCopies().stream()
+              .map(copy -> new FormerCopy(copy.host().key(), copy.host().url(), copy.isOff()))
+              .toList());
+    }
+    return new Directory(
+        serial,
+        nodes.stream().map(Node::address).toList(),
+        peers,
+        nodes.stream().collect(toMap(node -> node.address().id(), Node::key)),
+        formerCopies);
   }
 
   /** One line for each node and peer, so that members can read and compare directories. */
@@ -167,8 +243,14 @@ public record Register(
       text.append(" " + peer.primary() + " " + peer.replica());
       Placement signed = placement(peer.name().toString());
       text.append(" " + signed.ownerKey() + " " + signed.signedAtMillis());
-      text.append(" " + signed.formerPrimary() + " " + signed.signature() + "\n");
+      text.append(" " + signed.historyText() + " " + signed.signature());
+      Move move = move(peer.name().toString());
+      if (!move.equals(Move.NONE)) {
+        text.append(" " + move.primarySinceMillis + " " + move.newcomer);
+      }
+      text.append("\n");
     }
+    dismissals.forEach(dismissal -> text.append(dismissal.line()));
     return text.toString();
   }
 
@@ -177,7 +259,7 @@ public record Register(
    * name twice, or it could hide a node of its own behind one that an owner has signed for.
    */
   static Register parse(String text) {
-    if (!text.startsWith(HEADING + "\n")) {
+    if (!text.startsWith(HEADING + "\n") && !text.startsWith(FORMER_HEADING + "\n")) {
       throw new TrustException(
           "the directory is not in the format \"" + HEADING + "\", which this Peerlog reads");
     }
@@ -189,7 +271,13 @@ public record Register(
     var nodes = new LinkedHashMap<Integer, Node>();
     var peers = new LinkedHashMap<Integer, Peer>();
     var placements = new HashMap<String, Placement>();
+    var moves = new HashMap<String, Move>();
+    var dismissals = new ArrayList<Dismissal>();
     for (String[] words : lines.subList(3, lines.size())) {
+      if (words[0].equals(Dismissal.WORD)) {
+        dismissals.add(Dismissal.parse(words));
+        continue;
+      }
       int id = Integer.parseInt(words[1]);
       String name = words[2];
       Claims.checkName("node or peer", name);
@@ -210,6 +298,9 @@ public record Register(
             name,
             new Placement(
                 name, words[5], signedAt, primary.host(), replica.host(), words[7], words[8]));
+        if (words.length > 9) {
+          moves.put(name, new Move(Long.parseLong(words[9]), words[10]));
+        }
       }
     }
     String[] next = lines.get(2);
@@ -219,7 +310,9 @@ public record Register(
         Integer.parseInt(next[2]),
         List.copyOf(nodes.values()),
         List.copyOf(peers.values()),
-        placements);
+        placements,
+        moves,
+        dismissals);
   }
 
   private static <K, V> void putOnce(Map<K, V> map, K key, V value) {

@@ -68,6 +68,7 @@ final class Peers {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Directory directory;
   private final EngineLimits limits;
+  private final Map<Integer, Directory> otherDirectories = new HashMap<>();
   private UnaryOperator<Message> tamper = UnaryOperator.identity();
   private long nowMillis;
   private long latestVersion = 1;
@@ -303,7 +304,20 @@ final class Peers {
     originLacksNewcomer = true;
   }
 
+  /** From now on, these nodes use that directory. */
+  void useDirectoryAt(IntPredicate nodes, UnaryOperator<Directory> change) {
+    Directory changed = change.apply(directory);
+    for (int node = 0; node < engines.size(); node++) {
+      if (nodes.test(node)) {
+        otherDirectories.put(node, changed);
+      }
+    }
+  }
+
   private Directory directoryAt(int node) {
+    if (otherDirectories.get(node) instanceof Directory other) {
+      return other;
+    }
     if (originLacksNewcomer && node == 0) {
       return new Directory(0, directory.nodes(), directory.peers().subList(0, programs.size() - 1));
     }

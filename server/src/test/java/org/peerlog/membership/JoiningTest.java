@@ -20,6 +20,7 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.History;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
@@ -156,15 +157,133 @@ class JoiningTest {
   }
 
   @Test
-  void aFormerPrimaryIsNamedUnlessItBecomesTheReplicaOrTheOwnerDropsIt() {
+  void aFormerPrimaryIsNamedUnlessTheOwnerDropsItsTokens() {
     JoinRequest b1 = request("b1", "b1", "acme");
-    String a1 = Keys.fingerprint(member("a1").lastRequest().key());
-    assertThat(sign("acme", "b1", "a2").formerPrimary()).isEqualTo(a1);
-    assertThat(sign("acme", "b1", "a2").formerPrimary()).isEqualTo(a1);
-    assertThat(sign("acme", "a2", "b1").formerPrimary()).isEqualTo(Placement.NOBODY);
+    assertThat(sign("acme", "b1", "a2").history().formerPrimaries()).containsExactly(key("a1"));
+    assertThat(sign("acme", "b1", "a2").history().formerPrimaries()).containsExactly(key("a1"));
     var owner = new OwnerFolder(folder.resolve("acme"));
-    assertThat(owner.place("acme", member("a1").lastRequest(), b1, false).formerPrimary())
-        .isEqualTo(Placement.NOBODY);
+    assertThat(
+            owner.place("acme", member("a2").lastRequest(), b1, false).history().formerPrimaries())
+        .isEmpty();
+  }
+
+  @Test
+  void theDirectorySaysWhichFormerCopiesTheOwnerHasSignedOff() {
+    JoinRequest b1 = request("b1", "b1", "acme");
+    admit(false, b1);
+    place("acme", "a1", "b1");
+    var acme = admin.directory().register().peer("acme").orElseThrow();
+    assertThat(admin.directory().directory().isFormerCopyOff(acme, key("a2"))).isFalse();
+
+    var off = new OwnerChoices(false, true, List.of());
+    new OwnerFolder(folder.resolve("acme")).place("acme", member("a1").lastRequest(), b1, off);
+    place("acme", "a1", "b1");
+    assertThat(admin.directory().directory().isFormerCopyOff(acme, key("a2"))).isTrue();
+
+    place("acme", "a1", "a2");
+    assertThat(admin.directory().directory().isFormerCopyOff(acme, key("a2"))).isFalse();
+    assertThat(admin.directory().directory().isFormerCopyOff(acme, key("b1"))).isFalse();
+  }
+
+  @Test
+  void oneStepCannotReplaceOneCopyAndMoveTheOther() throws IOException {
+    List<JoinRequest> requests = List.of(request("x1", "a1", "acme"), request("b1", "b1", "acme"));
+    List<Placement> placements = List.of(sign("acme", "x1", "b1"));
+    assertRefused(
+        () -> admin.admit(requests, placements, Set.of(Allowance.NEW_KEY), Duration.ofDays(1)),
+        "would lose its facts");
+  }
+
+  @Test
+  void twoPlacementsInOneStepCannotMoveBothCopies() throws IOException {
+    List<JoinRequest> requests = List.of(request("b1", "b1", "acme"), request("b2", "b2", "acme"));
+    List<Placement> placements = List.of(sign("acme", "a1", "b2"), sign("acme", "b1", "b2"));
+    assertRefused(
+        () -> admin.admit(requests, placements, Set.of(), Duration.ofDays(1)),
+        "would lose its facts");
+  }
+
+  @Test
+  void aPeerIsLeftWithItsNewestCopyOnlyOnceThatHasBeenSeenToBeComplete() throws IOException {
+    admit(false, request("b1", "b1", "acme"), request("b2", "b2", "acme"));
+    long founded = admin.directory().register().placement("acme").signedAtMillis();
+    place("acme", "a1", "b2");
+    place("acme", "b2", "a1"); // A swap proves nothing.
+    long swapped = admin.directory().register().placement("acme").signedAtMillis();
+
+    for (Placement early :
+        List.of(sign("acme", "b2", "b1"), seeing("b2", founded), seeing("a1", swapped))) {
+      assertRefused(() -> admin.place(early, false), "has not been seen to have its facts");
+    }
+    admin.place(seeing("b2", swapped), false);
+    assertThat(admin.directory().register().move("acme").newcomer()).isEqualTo(key("b1"));
+  }
+
+  @Test
+  void aPrimaryThatCouldNotTakeOverTheTokensIsRefused() throws IOException {
+    admit(false, request("b1", "b1", "acme"));
+    Files.delete(folder.resolve("acme/placement.txt"));
+    Placement forgetful = sign("acme", "b1", "a2");
+    assertRefused(() -> admin.place(forgetful, false), "could not take over its tokens");
+    var _ = sign("acme", "a1", "a2");
+    place("acme", "b1", "a2");
+  }
+
+  @Test
+  void aRemovedPeerLeavesNoNodeBehindThatServedItAlone() {
+    admit(false, request("b1", "b1", "acme"), request("spare", "spare", "acme"));
+    admit(false, request("c1", "c1", "bolt"));
+    place("acme", "a1", "b1");
+    admin.removePeer("acme");
+    assertThat(admin.directory().register().nodes())
+        .extracting(node -> node.address().name())
+        .containsExactly("c1");
+  }
+
+  @Test
+  void aSecondDirectoryWithTheSameSerialIsNotInstalled() throws IOException {
+    String backup = Files.readString(admin.directoryFile());
+    admit(false, request("b1", "b1", "bolt"));
+    install(admin.directoryFile());
+    Files.writeString(admin.directoryFile(), backup);
+    admit(false, request("b2", "b2", "bolt"));
+    assertRefused(() -> install(admin.directoryFile()), "restored from a backup");
+  }
+
+  @Test
+  void noPeerIsPlacedOnANodeInTheStepThatIssuesTheCertificateForIt() throws IOException {
+    List<JoinRequest> requests =
+        List.of(request("b1", "b1", "bolt"), request("a1", "a1", "acme", "bolt"));
+    List<Placement> placements = List.of(sign("bolt", "b1", "a1"));
+    assertRefused(
+        () -> admin.admit(requests, placements, Set.of(), Duration.ofDays(1)),
+        "node a1 does not name bolt");
+  }
+
+  @Test
+  void aRemovedPeerComesBackWithAnotherOwnerOnlyIfTheAdministratorSaysSo() throws IOException {
+    admin.removePeer("acme");
+    JoinRequest a1 = request("a1", "a1", "acme");
+    JoinRequest a2 = request("a2", "a2", "acme");
+    admit(false, a1, a2);
+    Placement other = new OwnerFolder(folder.resolve("other")).place("acme", a1, a2, true);
+    assertRefused(() -> admin.place(other, false), "another owner's key");
+    admin.place(other, true);
+  }
+
+  /** For b2 and b1, by an owner who has found that node complete under that placement. */
+  private Placement seeing(String home, long placementMillis) {
+    var seen = List.of(new History.CompleteCopy(key(home), placementMillis));
+    return new OwnerFolder(folder.resolve("acme"))
+        .place(
+            "acme",
+            member("b2").lastRequest(),
+            member("b1").lastRequest(),
+            new OwnerChoices(false, false, seen));
+  }
+
+  private String key(String home) {
+    return Keys.fingerprint(member(home).lastRequest().key());
   }
 
   private Placement sign(String peer, String primary, String replica) {

@@ -6,6 +6,8 @@ import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.access.TokenCommand;
@@ -14,7 +16,9 @@ import org.peerlog.client.Http;
 import org.peerlog.client.PeerClient;
 import org.peerlog.config.TextFiles;
 import org.peerlog.membership.MemberFolder;
+import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
+import org.peerlog.trust.History;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
@@ -53,13 +57,43 @@ public final class OwnerCommand {
       @Option(
               names = "--drop-tokens",
               description =
-                  "Keep a new primary from taking over tokens that the former one signed. Use it"
-                      + " if that node's key was stolen.")
-          boolean dropTokens) {
+                  "Have both copies refuse every token that has been made so far. Use it if a"
+                      + " primary's key was stolen.")
+          boolean dropTokens,
+      @Option(
+              names = "--former-is-off",
+              description =
+                  "Vouch that the copy which this replaces is off, and will stay so. Without this,"
+                      + " writes wait until its node has confirmed that it stopped.")
+          boolean formerIsOff,
+      @Option(
+              names = "--survivor-is-complete",
+              description =
+                  "Vouch that the copy which stays has the peer's facts and tokens. This is needed"
+                      + " only if that copy was the last to come, and can't be asked from here.")
+          boolean survivorIsComplete) {
     var owner = new OwnerFolder(folder);
-    Placement placement = owner.place(peer, request(primary), request(replica), !dropTokens);
+    JoinRequest first = request(primary);
+    JoinRequest second = request(replica);
+    var hosts = new ArrayList<>(List.of(Placement.Host.of(first), Placement.Host.of(second)));
+    owner.lastPlacement().ifPresent(last -> hosts.add(last.primary()));
+    var choices =
+        new OwnerChoices(dropTokens, formerIsOff, survivorIsComplete, CopyCheck.ask(peer, hosts));
+    Placement placement = owner.place(peer, first, second, choices);
     Screen.say("Primary  " + placement.primary().url() + "  " + placement.primary().key());
     Screen.say("Replica  " + placement.replica().url() + "  " + placement.replica().key());
+    for (History.FormerCopy copy : placement.history().formerCopies()) {
+      if (copy.isOff()) {
+        Screen.say("Off      " + copy.host().url() + "  " + copy.host().key());
+      }
+    }
+    for (String key : placement.history().formerPrimaries()) {
+      Screen.say("A new primary may take over, once, the tokens of " + key);
+    }
+    if (placement.history().tokensDroppedAtMillis() > 0) {
+      var dropped = Instant.ofEpochMilli(placement.history().tokensDroppedAtMillis());
+      Screen.say("Tokens are dropped as of the placement of " + dropped + ".");
+    }
     Screen.say("Send " + owner.placementFile() + " to the administrator. It holds no secret.");
     Screen.say("Back " + folder + " up, and keep it off the nodes.");
     Screen.say("The owner's key, for others to compare: " + Keys.fingerprint(placement.owner()));
