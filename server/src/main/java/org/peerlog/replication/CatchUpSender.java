@@ -20,6 +20,7 @@ final class CatchUpSender implements AutoCloseable {
   private final @Nullable Transfer checkpoint;
   private long nextVersion;
   private long sent;
+  private long taken;
   private boolean finished;
 
   CatchUpSender(Store store, ReplicatorHost host, ReplicationLimits limits, Position partnersEnd) {
@@ -32,10 +33,21 @@ final class CatchUpSender implements AutoCloseable {
     finished = logWillDo && nextVersion > store.lastVersion();
   }
 
-  /** Sends as much as there is room for, given how many frames the partner has taken. */
-  void pour(long taken, Consumer<ReplicationMessage> partner) {
+  /** The partner has taken this many frames in all. */
+  void confirm(long frames) {
+    if (frames > sent) {
+      throw new MalformedException("%d frames were confirmed, of %d sent".formatted(frames, sent));
+    }
+    taken = Math.max(taken, frames);
+  }
+
+  /**
+   * Sends as much as there is room for. It is called once for each flush, and not for each event,
+   * or a burst of frames from a hostile partner would have a window read into memory for each.
+   */
+  void pour(Consumer<ReplicationMessage> partner) {
     int room = host.isCongested() ? 1 : limits.catchUpFrames();
-    while (!finished && sent - Math.min(taken, sent) < room) {
+    while (!finished && sent - taken < room) {
       partner.accept(checkpoint == null ? nextEntries() : nextPiece(checkpoint));
       sent++;
     }

@@ -154,6 +154,7 @@ public abstract sealed class Replicator permits Primary, Replica {
    * @return whether there is more to do, even with no further event
    */
   public final boolean flush() {
+    guard(this::pour);
     release(); // What is ready need not wait for the sync.
     guard(this::sync);
     release();
@@ -234,7 +235,12 @@ public abstract sealed class Replicator permits Primary, Replica {
   final void feed(Reconciliation current) {
     conflict = null;
     current.feed = new CatchUpSender(store, host, limits, current.partnersEnd);
-    current.feed.pour(0, this::send);
+  }
+
+  private void pour() {
+    if (reconciliation != null && reconciliation.feed != null) {
+      reconciliation.feed.pour(this::send);
+    }
   }
 
   /** The messages of a catch-up, which runs the same way in either direction. */
@@ -248,8 +254,8 @@ public abstract sealed class Replicator permits Primary, Replica {
       case ReplicationMessage.Install(long pieces) when current.isReceiving() ->
           current.catchUpReceiver.install(pieces, this::withdraw);
       case ReplicationMessage.Confirm(long taken, Position end) when current.feed != null -> {
+        current.feed.confirm(taken);
         current.partnersEnd = end;
-        current.feed.pour(taken, this::send);
       }
       default ->
           throw new MalformedException(message.getClass().getSimpleName() + " came out of turn");
