@@ -21,6 +21,16 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
+import org.peerlog.directory.FormerCopy;
+import org.peerlog.replication.Assignment;
+import org.peerlog.replication.CopyRecord;
+import org.peerlog.replication.Handover;
+import org.peerlog.replication.Standing;
+import org.peerlog.store.StoreFailedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.replication.Replicator;
 import org.peerlog.store.Pin;
@@ -34,9 +44,21 @@ import org.peerlog.value.Text;
  * All the copies on one node. They share a few threads and one lane of links.
  *
  * <p>Invariant: a copy hears only from the node that the directory names as its partner, so nobody
- * else can read its log or write to it.
+ * else can read its log or write to it. Any other may only say that its own former copy has
+ * stopped.
  */
 public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
+  /**
+   * This node, as its copies know it.
+   *
+   * @param secret an HMAC key that only this node has, and that outlives its data folder
+   * @param key the fingerprint of the key that it has now
+   * @param folder the node's own, which outlives its data folder too
+   */
+  public record Identity(int node, SecretKey secret, Supplier<String> key, Path folder) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
+
   /** These threads mostly wait for the disk, so their number does not follow the cores. */
   private static final int THREADS = 16;
 
@@ -44,6 +66,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   private static final Reading NOT_HERE = new Reading.Unavailable();
 
   private final Path dataFolder;
+  private final Supplier<String> key;
   private final ThreadPoolExecutor pool;
   private final ScheduledThreadPoolExecutor timer;
   private final CopyResources resources;
@@ -57,29 +80,23 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   private final Map<Path, CompletableFuture<Void>> vacating = new HashMap<>();
   private boolean closed;
 
-  /**
-   * Hosts nothing until {@link #follow} is called.
-   *
-   * @param secret an HMAC key that only this node has, and that outlives its data folder
-   */
-  public Copies(
-      int node,
-      SecretKey secret,
-      Path dataFolder,
-      Stores stores,
-      Links links,
-      MeterRegistry registry) {
-    this(node, secret, dataFolder, stores, links, registry, ReplicationLimits.DEFAULTS);
+  /** The directory that {@link #hosted} follows. */
+  private volatile Directory directory = new Directory(-1, List.of(), List.of());
+
+  /** Hosts nothing until {@link #follow} is called. */
+  public Copies(Identity self, Path dataFolder, Stores stores, Links links, MeterRegistry registry) {
+    this(self, dataFolder, stores, links, registry, ReplicationLimits.DEFAULTS);
   }
 
   Copies(
-      int node,
-      SecretKey secret,
+      Identity self,
       Path dataFolder,
       Stores stores,
       Links links,
       MeterRegistry registry,
       ReplicationLimits limits) {
+    key = self.key();
+    var records = new CopyRecords(self.folder().resolve("copies"));
     this.dataFolder = dataFolder;
     pool =
         new ThreadPoolExecutor(
@@ -96,7 +113,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     timer.setRemoveOnCancelPolicy(true);
     timer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     var meters = new CopyMeters(registry, this::all);
-    resources = new CopyResources(node, secret, stores, links, pool, timer, meters, limits);
+    resources = new CopyResources(self.node(), self.secret(), key, records, stores, links, pool, timer, meters, limits);
     var _ =
         timer.scheduleWithFixedDelay(
             () -> hosted.values().forEach(HostedCopy::tick),
@@ -114,9 +131,48 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
    * Starts, stops and reassigns copies to match a directory, in the background. The folder of a
    * copy that has moved away is left for the operator to delete.
    */
-  public synchronized void follow(Directory directory) {
-    if (!closed) {
-      host(directory.peers().stream().filter(peer -> peer.livesOn(resources.node())).toList());
+  public synchronized void follow(Directory next) {
+    if (closed || next.serial() < directory.serial()) {
+      return;
+    }
+    host(next.peers().stream().filter(peer -> peer.livesOn(resources.node())).toList(), next);
+    directory = next;
+    for (Peer peer : next.peers()) {
+      CopyRecord record = resources.records().get(peer);
+      if (record != null && !peer.livesOn(resources.node())) {
+        // In turn with the closing of the copy, and before the next one opens.
+        vacating.put(folderOf(peer), vacated(peer).thenRun(() -> noteLeaving(peer)));
+      }
+    }
+  }
+
+  /** The machine with this key, which the directory no longer lists, has stopped serving. */
+  public void departed(String formerKey) {
+    hosted.values().forEach(copy -> copy.departed(formerKey));
+  }
+
+  private void noteLeaving(Peer peer) {
+    CopyRecord record = resources.records().get(peer);
+    try {
+      if (record != null && record.standing() != Standing.LEFT) {
+        resources.records().save(peer, record.with(Standing.LEFT));
+      }
+    } catch (StoreFailedException e) {
+      LOG.error("{}: this node can't confirm that its copy has left: {}", peer.name(), e.getMessage());
+    }
+  }
+
+  private void answerHandover(int asker, Text name, byte[] frame) {
+    Directory now = directory;
+    Peer peer = now.peer(name);
+    if (peer == null || peer.livesOn(resources.node()) || !peer.livesOn(asker)) {
+      return;
+    }
+    byte[] answer =
+        Handover.answer(frame, now.serial(), resources.node(), key.get(), resources.records().get(peer));
+    if (answer != null) {
+      resources.links().send(asker, answer);
+      resources.links().flush();
     }
   }
 
@@ -136,17 +192,19 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   @Override
   public void received(int node, byte[] frame) {
-    HostedCopy copy;
     try {
-      copy = byName.get(Replicator.peerOf(frame));
+      Text name = Replicator.peerOf(frame);
+      HostedCopy copy = byName.get(name);
+      if (copy != null && (copy.partner() == node || Handover.isPartOfOne(frame))) {
+        resources.meters().bytesReceived.increment(frame.length);
+        copy.received(node, frame);
+      } else if (Handover.isPartOfOne(frame)) {
+        answerHandover(node, name, frame);
+      } else {
+        resources.meters().framesRejected.increment();
+      }
     } catch (MalformedException _) {
-      copy = null;
-    }
-    if (copy == null || copy.partner() != node) {
       resources.meters().framesRejected.increment();
-    } else {
-      resources.meters().bytesReceived.increment(frame.length);
-      copy.received(node, frame);
     }
   }
 
@@ -164,18 +222,18 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    host(List.of());
+    host(List.of(), directory);
     vacating.values().forEach(CompletableFuture::join);
     timer.shutdownNow();
     pool.shutdown();
   }
 
-  private void host(List<Peer> peers) {
+  private void host(List<Peer> peers, Directory source) {
     Int2ObjectMap<HostedCopy> previous = hosted;
     var next = new Int2ObjectLinkedOpenHashMap<HostedCopy>();
     for (Peer peer : peers) {
       HostedCopy kept = previous.get(peer.id());
-      next.put(peer.id(), kept == null ? new HostedCopy(peer, resources) : kept);
+      next.put(peer.id(), kept == null ? new HostedCopy(peer, assignment(peer, source), resources) : kept);
     }
     byName = next.values().stream().collect(toMap(copy -> copy.peer().name(), copy -> copy));
     hosted = next; // First, so that the reply to a new copy's first frame finds it.
@@ -189,12 +247,27 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     for (Peer peer : peers) {
       HostedCopy copy = next.get(peer.id());
       if (previous.containsKey(peer.id())) {
-        copy.assign(peer);
+        copy.assign(peer, assignment(peer, source));
       } else {
-        Path folder = folderOf(peer);
-        copy.start(folder, vacating.getOrDefault(folder, CompletableFuture.completedFuture(null)));
+        copy.start(folderOf(peer), vacated(peer));
       }
     }
+  }
+
+  private CompletableFuture<Void> vacated(Peer peer) {
+    return vacating.getOrDefault(folderOf(peer), CompletableFuture.completedFuture(null));
+  }
+
+  private Assignment assignment(Peer peer, Directory source) {
+    int partner = peer.partnerOf(resources.node());
+    List<FormerCopy> formers = source.formerCopies(peer);
+    return new Assignment(
+        source.serial(),
+        resources.node(),
+        partner,
+        source.keyOf(partner),
+        formers.stream().map(FormerCopy::key).collect(Collectors.toUnmodifiableSet()),
+        formers.stream().filter(FormerCopy::isOff).map(FormerCopy::key).collect(Collectors.toUnmodifiableSet()));
   }
 
   private Path folderOf(Peer peer) {

@@ -2,6 +2,7 @@ package org.peerlog.copy;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import javax.crypto.SecretKey;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Stores;
@@ -11,6 +12,8 @@ import org.peerlog.transport.Links;
 record CopyResources(
     int node,
     SecretKey secret,
+    Supplier<String> key,
+    CopyRecords records,
     Stores stores,
     Links links,
     Executor pool,

@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
+import org.peerlog.replication.Assignment;
+import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Pins;
@@ -43,13 +45,15 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private final AtomicBoolean wantsTick = new AtomicBoolean();
 
   private volatile Peer peer;
+  private volatile Assignment assignment;
   private volatile Status status;
   private volatile @Nullable Store store;
 
   /** Null until the store is open, if it would not open, and once closed. */
   private @Nullable Replicator replicator;
 
-  HostedCopy(Peer peer, CopyResources node) {
+  HostedCopy(Peer peer, Assignment assignment, CopyResources node) {
+    this.assignment = assignment;
     this.peer = peer;
     this.node = node;
     this.status = without(CopyState.WAITING_FOR_PARTNER, "opening its store");
@@ -132,7 +136,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     } catch (StoreFailedException e) {
       publish(without(CopyState.STOPPED, String.valueOf(e.getMessage())));
       if (mayRebuild && e instanceof StoreDamagedException) {
-        rebuild(folder);
+        rebuild(folder, 0);
       }
     }
   }
@@ -142,12 +146,12 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     if (failure instanceof StoreDamagedException) {
       copy.close(String.valueOf(failure.getMessage()));
       replicator = null;
-      rebuild(folder);
+      rebuild(folder, copy.knownVersion());
     }
   }
 
   /** Starts again from an empty store, which the next reconciliation fills. */
-  private void rebuild(Path folder) {
+  private void rebuild(Path folder, long knownVersion) {
     LOG.warn(
         "{}: this copy will be rebuilt from the other. Its damaged files are kept in {}",
         nameOf(peer),
@@ -157,7 +161,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
       try (Store _ = store) {
         store = null;
       }
-      node.stores().setAside(folder, status.version());
+      node.stores().setAside(folder, knownVersion);
       open(folder, /* mayRebuild= */ false);
     } catch (StoreFailedException e) {
       publish(without(CopyState.STOPPED, String.valueOf(e.getMessage())));
@@ -165,16 +169,21 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   }
 
   /** The directory may have moved this peer's other copy, or swapped their roles. */
-  void assign(Peer placed) {
+  void assign(Peer placed, Assignment next) {
     mailbox.post(
         () -> {
-          if (placed.equals(peer)) {
+          if (placed.equals(peer) && next.partnerKey().equals(assignment.partnerKey())) {
+            assignment = next;
+            if (replicator != null) {
+              replicator.directoryChanged();
+            }
             return;
           }
           if (replicator != null) {
             replicator.close("the peer's copies are being moved"); // Said to the old partner.
           }
           peer = placed;
+          assignment = next;
           if (replicator != null) {
             replicator = replicator.successor(role());
           }
@@ -189,12 +198,18 @@ final class HostedCopy implements Copy, Mailbox.Owner {
           try {
             if (replicator != null && from == partner()) {
               replicator.received(frame);
+            } else if (replicator != null) {
+              replicator.receivedFromFormer(from, frame);
             }
           } catch (MalformedException e) {
             node.meters().framesRejected.increment();
             LOG.warn("{}: node {} sent a malformed frame: {}", nameOf(peer), from, e.getMessage());
           }
         });
+  }
+
+  void departed(String key) {
+    post(copy -> copy.departed(key));
   }
 
   void lost() {
@@ -309,6 +324,32 @@ final class HostedCopy implements Copy, Mailbox.Owner {
       node.meters().bytesSent.increment(frame.length);
       node.links().send(partner(), frame);
       node.links().flush();
+    }
+
+    @Override
+    public void sendToFormer(int former, byte[] frame) {
+      node.links().send(former, frame);
+      node.links().flush();
+    }
+
+    @Override
+    public String key() {
+      return node.key().get();
+    }
+
+    @Override
+    public Assignment assignment() {
+      return assignment;
+    }
+
+    @Override
+    public @Nullable CopyRecord record() {
+      return node.records().get(peer);
+    }
+
+    @Override
+    public void save(CopyRecord record) {
+      node.records().save(peer, record);
     }
 
     @Override

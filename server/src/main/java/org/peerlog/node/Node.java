@@ -40,6 +40,7 @@ import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.mesh.Mesh;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.trust.Keys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,8 +119,11 @@ public final class Node implements AutoCloseable {
     Copies copies =
         own(
             new Copies(
-                id,
-                folder.credentials().secret(),
+                new Copies.Identity(
+                    id,
+                    folder.credentials().secret(),
+                    () -> Keys.fingerprint(folder.credentials().certificate().getPublicKey()),
+                    folder.root()),
                 data,
                 stores,
                 mesh.links(Lane.REPLICATION),
@@ -170,6 +174,7 @@ public final class Node implements AutoCloseable {
     mesh.listen(Lane.ACCESS, keyrings);
     mesh.listen(Lane.QUERY, workers);
     folder.onDirectoryChange(directory -> follow(directory, keyrings, copies));
+    folder.onDeparture(copies::departed);
     mesh.start();
     keyrings.start();
     copies.follow(folder.get());

@@ -3,6 +3,7 @@ package org.peerlog.replication;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.peerlog.store.Store;
 import org.peerlog.value.ByteReader;
@@ -15,6 +16,9 @@ import org.peerlog.value.ByteWriter;
  *
  * <p>Invariant: an entry is given up only with such a proof. Whatever is forgotten here can turn a
  * fork into a conflict for an operator to settle, but can never lose a write.
+ *
+ * <p>It also keeps the last place that the peer is known to have reached, apart from the log, so
+ * that a copy which loses entries still knows that they existed.
  */
 final class Epochs {
   /** How many ends are remembered: those with the highest versions. */
@@ -27,32 +31,88 @@ final class Epochs {
    */
   record End(long epoch, Position position) {}
 
+  /** No epoch has this name, so the known place is saved as its end, in the format of any other. */
+  private static final long KNOWN = 0;
+
   private final Store store;
   private long adopted;
   private List<End> ends = List.of();
+  private Position known = Position.START;
+  private Position savedKnown = Position.START;
 
-  Epochs(Store store) {
+  /**
+   * @param standing an unreadable store is taken to have had a write, unless this says otherwise
+   */
+  Epochs(Store store, Standing standing) {
     this.store = store;
+    boolean wasEmpty = standing == Standing.UNWRITTEN && store.lostVersion() == 1;
+    long lost = wasEmpty ? 0 : store.lostVersion();
     var saved = new ByteReader(store.metadata());
     if (saved.remaining() == 0) {
       // Any entry of a restored backup may have been read.
-      adopted = Math.max(store.lastVersion(), store.lostVersion());
+      adopted = Math.max(store.lastVersion(), lost);
       return;
     }
-    adopted = Math.max(saved.getLong(), store.lostVersion());
+    adopted = Math.max(saved.getLong(), lost);
     var read = new ArrayList<End>();
     while (saved.remaining() > 0) {
-      read.add(new End(saved.getLong(), new Position(saved.getLong(), saved.getLong())));
+      var end = new End(saved.getLong(), new Position(saved.getLong(), saved.getLong()));
+      if (end.epoch() == KNOWN) {
+        known = end.position();
+        savedKnown = known;
+      } else {
+        read.add(end);
+      }
     }
     ends = List.copyOf(read);
   }
 
-  LogSummary summary(boolean serving) {
-    return new LogSummary(serving, Position.endOf(store), store.lastMac(), adopted, ends);
+  LogSummary summary(boolean serving, Standing standing) {
+    Position end = Position.endOf(store);
+    return new LogSummary(
+        serving, end, store.lastMac(), adopted, ends, known, !known.isIn(store), standing);
+  }
+
+  Position known() {
+    return known;
+  }
+
+  /** The peer has reached this place. That is saved with the next change, or by {@link #sync}. */
+  void learn(Position reached) {
+    if (reached.version() > known.version()) {
+      known = reached;
+    }
+  }
+
+  /**
+   * Saves how far a partner's log goes. What that partner knows may be a second old, so the length
+   * of its log counts too; but not its last entry, which may yet be given up.
+   */
+  void expect(LogSummary partner) {
+    learn(partner.known());
+    // Otherwise this log may end in a write that must stay free to be given up.
+    boolean isShort = store.lastVersion() == 0 || adopted > store.lastVersion();
+    long wanted = isShort ? Math.max(adopted, partner.end().version()) : adopted;
+    if (needsSync() || wanted > adopted) {
+      save(wanted, List.of(), store::saveInterimMetadata);
+    }
+  }
+
+  boolean needsSync() {
+    return !known.equals(savedKnown);
+  }
+
+  void sync() {
+    if (needsSync()) {
+      save(adopted, List.of(), store::saveInterimMetadata);
+    }
   }
 
   /** Whether this copy's log has every entry of the partner's that a client may have seen. */
   boolean covers(LogSummary partner) {
+    if (!partner.known().isIn(store)) {
+      return false;
+    }
     return partner.end().isIn(store)
         || Stream.concat(ends.stream(), partner.ends().stream())
             .filter(end -> end.epoch() == partner.end().epoch())
@@ -62,15 +122,15 @@ final class Epochs {
 
   /** An epoch begins. From now on every entry in the log may be read, even an unconfirmed one. */
   void open(List<End> partnersEnds) {
-    save(store.lastVersion(), partnersEnds);
+    save(store.lastVersion(), partnersEnds, store::saveMetadata);
   }
 
   /** This copy has been the replica of an epoch, and will confirm no more of its entries. */
   void leave(long epoch) {
-    save(adopted, List.of(new End(epoch, Position.endOf(store))));
+    save(adopted, List.of(new End(epoch, Position.endOf(store))), store::saveMetadata);
   }
 
-  private void save(long newAdopted, List<End> more) {
+  private void save(long newAdopted, List<End> more, Consumer<byte[]> disk) {
     List<End> newEnds =
         Stream.concat(more.stream(), ends.stream())
             .distinct()
@@ -78,11 +138,12 @@ final class Epochs {
             .limit(MOST_ENDS)
             .toList();
     var out = new ByteWriter(256).putLong(newAdopted);
-    for (End end : newEnds) {
+    for (End end : Stream.concat(newEnds.stream(), Stream.of(new End(KNOWN, known))).toList()) {
       out.putLong(end.epoch()).putLong(end.position().version()).putLong(end.position().epoch());
     }
-    store.saveMetadata(out.toArray());
+    disk.accept(out.toArray());
     adopted = newAdopted;
     ends = newEnds;
+    savedKnown = known;
   }
 }

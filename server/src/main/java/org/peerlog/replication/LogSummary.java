@@ -8,15 +8,32 @@ import java.util.List;
  * @param mac the {@link org.peerlog.store.Entry#mac} of its last entry
  * @param adopted the version at which it last began an epoch. Entries up to there may have been
  *     read, whether or not they were ever acknowledged. It is kept apart from the log, so damage to
- *     the log can leave it beyond the end.
+ *     the log can leave it beyond the end, as can a rebuild that is not finished.
  * @param ends the ends of past epochs that it knows of
+ * @param known the last place that it knows the peer to have reached. It serves no log without it.
+ * @param lacksKnown whether its own log is without that place
  */
-record LogSummary(boolean serving, Position end, long mac, long adopted, List<Epochs.End> ends) {
-  static final LogSummary UNKNOWN = new LogSummary(false, new Position(0, 0), 0, 0, List.of());
+record LogSummary(
+    boolean serving,
+    Position end,
+    long mac,
+    long adopted,
+    List<Epochs.End> ends,
+    Position known,
+    boolean lacksKnown,
+    Standing standing) {
+  static final LogSummary UNKNOWN =
+      new LogSummary(
+          false, Position.START, 0, 0, List.of(), Position.START, false, Standing.FOUNDING);
 
   /** Whether the log is known to have lost entries. */
   boolean isDamaged() {
-    return adopted > end.version();
+    return adopted > end.version() || lacksKnown;
+  }
+
+  /** The highest version that the peer is known to have reached. */
+  long reached() {
+    return Math.max(adopted, known.version());
   }
 
   /** Whether damage has taken entries from one log that the other does not have either. */
@@ -24,5 +41,30 @@ record LogSummary(boolean serving, Position end, long mac, long adopted, List<Ep
     return !serving
         && !other.serving
         && Math.max(adopted, other.adopted) > Math.max(end.version(), other.end.version());
+  }
+
+  /** Whether both are empty, though the peer is not known to be new. */
+  boolean isEmptiedTogetherWith(LogSummary other) {
+    if (serving || other.serving || end.version() > 0 || other.end.version() > 0) {
+      return false;
+    }
+    List<Standing> both = List.of(standing, other.standing);
+    return both.contains(Standing.WRITTEN)
+        || !(both.contains(Standing.UNWRITTEN) || both.stream().allMatch(Standing.FOUNDING::equals));
+  }
+
+  /** Whether one is left over from before a move, and the other can't bring it up to date. */
+  boolean isLeftOverTogetherWith(LogSummary other) {
+    return (isLeftOver() && !other.hasKeptUp()) || (other.isLeftOver() && !hasKeptUp());
+  }
+
+  private boolean isLeftOver() {
+    return standing == Standing.LEFT && end.version() > 0;
+  }
+
+  private boolean hasKeptUp() {
+    return serving
+        || standing == Standing.UNWRITTEN
+        || (standing == Standing.WRITTEN && end.version() > 0);
   }
 }

@@ -8,7 +8,8 @@ import org.peerlog.store.Store;
  * Which versions a query may see.
  *
  * <p>Invariant: only a version that is on both disks is ever read. One that is on a single disk may
- * yet be lost, and its number given to another write.
+ * yet be lost, and its number given to another write. And a copy offers a version as its latest
+ * only once the other knows it to be on both disks, so either can repeat the answer alone.
  */
 public final class Pins {
   private static final Reading UNAVAILABLE = new Reading.Unavailable();
@@ -28,7 +29,7 @@ public final class Pins {
           new Reading.VersionGone(
               "version %d does not exist yet; the newest is %d".formatted(version, readable));
       case Pin.AsOf(long version) ->
-          version <= readable ? store.snapshot(version, readable) : UNAVAILABLE;
+          version <= status.safeVersion() ? store.snapshot(version, Math.max(version, readable)) : UNAVAILABLE;
       // The partner served it, which proves what its lost confirmation would have said.
       case Pin.Served(long version) ->
           version <= stored ? store.snapshot(version, Math.max(version, readable)) : UNAVAILABLE;

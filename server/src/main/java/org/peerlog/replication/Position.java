@@ -7,8 +7,14 @@ import org.peerlog.store.Store;
  * bits, so two logs that share a position share everything before it.
  */
 record Position(long version, long epoch) {
+  /** Before the first entry, and so in every log. */
+  static final Position START = new Position(0, 0);
+
   static Position endOf(Store store) {
-    long version = store.lastVersion();
+    return at(store.lastVersion(), store);
+  }
+
+  static Position at(long version, Store store) {
     return new Position(version, store.epochAt(version));
   }
 

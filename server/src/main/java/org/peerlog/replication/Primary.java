@@ -14,7 +14,7 @@ import org.peerlog.value.Text;
  * The copy that calls reconciliations, decides which log is kept, and takes writes.
  *
  * <p>Invariant: an entry is synced here before it is sent, and readable here only once the replica
- * has confirmed it. Any doubt, such as a lost frame, ends the reconciliation: the next one sorts it
+ * has confirmed it. It is acknowledged once the replica shows it too. Any doubt, such as a lost frame, ends the reconciliation: the next one sorts it
  * out.
  */
 final class Primary extends Replicator {
@@ -27,6 +27,9 @@ final class Primary extends Replicator {
 
   private int failedReconciliations;
 
+  /** Whether the last meeting found both copies empty, though the peer is not new. */
+  private boolean isEmptied;
+
   Primary(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.PRIMARY, store, host, limits);
     pipeline = new Pipeline(store, limits, this::later, this::addMac);
@@ -36,7 +39,7 @@ final class Primary extends Replicator {
   void seekPartner() {
     // Positive, so that it fits in a frame as an epoch, and never NO_RECONCILIATION.
     convene(host.random() >>> 2 | 1, Phase.CALLING);
-    send(new ReplicationMessage.Hello(summary()));
+    send(new ReplicationMessage.Hello(summary(), holders.introduce()));
     quietTicks = 0;
   }
 
@@ -56,8 +59,9 @@ final class Primary extends Replicator {
       case ReplicationMessage.Opened _ when current.phase == Phase.OPENING -> {
         current.phase = Phase.OPEN;
         failedReconciliations = 0;
-        serve(store.lastVersion());
+        show(store.lastVersion());
       }
+      case ReplicationMessage.Shown(long version) when current.phase == Phase.OPEN -> shown(current, version);
       case Confirm confirm when current.phase == Phase.OPEN -> confirmed(current, confirm.end());
       default -> catchUp(current, message);
     }
@@ -69,17 +73,25 @@ final class Primary extends Replicator {
    */
   private void compareLogs(Reconciliation current, Welcome welcome) {
     LogSummary theirs = welcome.summary();
-    current.match(theirs);
-    if (summary().isShortTogetherWith(theirs)) {
+    meet(current, theirs, welcome.introduction());
+    LogSummary mine = summary();
+    boolean isShort = mine.isShortTogetherWith(theirs);
+    // A write waits here only if it is the owner's decision to begin afresh.
+    isEmptied =
+        mine.isEmptiedTogetherWith(theirs) && !isShort && pipeline.isEmpty();
+    boolean mineWillDo = epochs.covers(theirs) && !mine.lacksKnown();
+    boolean theirsWillDo = welcome.holdsYours() && !theirs.lacksKnown();
+    if (isShort || isEmptied || mine.isLeftOverTogetherWith(theirs)) {
       send(new ReplicationMessage.Conflict());
       enterConflict(current);
-    } else if (theirs.end().isIn(store)) {
+    } else if (mineWillDo && theirs.end().isIn(store)) {
       feed(current);
-    } else if (welcome.holdsYours() && mayTake(theirs)) {
+    } else if (theirsWillDo && mayTake(theirs)) {
+      expect(theirs);
       send(new ReplicationMessage.Fetch(Position.endOf(store)));
-    } else if (epochs.covers(theirs)) {
+    } else if (mineWillDo) {
       feed(current);
-    } else if (welcome.holdsYours()) {
+    } else if (theirsWillDo) {
       leave(
           ("the replica claims versions up to %d, with no proof that this node wrote them, and this"
                   + " copy is at version %d. Neither has been changed. Keep both folders, and see"
@@ -96,11 +108,12 @@ final class Primary extends Replicator {
    * able to write, so it has to show that this disk has really gone back in time, by naming a later
    * version with this node's own code. A copy that has not yet written as the primary, such as an
    * empty one, has no such means, and must believe its partner. A copy that knows itself that it
-   * has lost entries needs no proof of that.
+   * has lost entries, or that the peer has been elsewhere, needs no proof of that.
    */
   private boolean mayTake(LogSummary theirs) {
     LogSummary mine = summary();
     return mine.isDamaged()
+        || mine.standing() == Standing.LEFT
         || !isOwnWork(mine)
         || (isOwnWork(theirs) && theirs.end().version() > Math.max(mine.adopted(), readable()));
   }
@@ -118,13 +131,37 @@ final class Primary extends Replicator {
       throw new MalformedException("the replica confirmed " + end + ", which was not sent");
     }
     current.partnersEnd = end;
-    serve(end.version());
-    pipeline.settle(end.version());
+    show(end.version());
   }
 
-  /** The replica is seen to serve a moment before its word arrives, so writes wait out that gap. */
+  private void show(long version) {
+    secure(version);
+    serve(version);
+    send(new ReplicationMessage.Show(version));
+  }
+
+  private void shown(Reconciliation current, long version) {
+    if (version < current.shown || version > readable()) {
+      throw new MalformedException("the replica shows version " + version + ", unasked");
+    }
+    current.shown = version;
+    pipeline.settle(version);
+  }
+
+  /**
+   * Writes wait out the last steps of a meeting. An emptied peer takes only rules: giving it those
+   * is how its owner begins afresh.
+   */
   @Override
   boolean accept(Write write, Receipt receipt) {
+    if (hasStopped() || holders.hasFormers()) {
+      return false;
+    }
+    if (isEmptied && write instanceof Write.Rules) {
+      pipeline.add(write, receipt);
+      restored();
+      return true;
+    }
     if (reconciliation == null
         || (reconciliation.phase != Phase.OPEN && reconciliation.phase != Phase.OPENING)) {
       return false;
@@ -146,7 +183,10 @@ final class Primary extends Replicator {
       if (!group.isEmpty()) {
         send(new ReplicationMessage.Entries(group));
       }
-      pipeline.settle(readable());
+      pipeline.settle(current.shown);
+    }
+    if (holders.hasFormers() && !pipeline.isEmpty()) {
+      pipeline.abandon("a former copy may still be serving"); // The partner has just named it.
     }
   }
 
@@ -166,12 +206,12 @@ final class Primary extends Replicator {
 
   @Override
   boolean hasBacklog() {
-    return reconciliation != null && reconciliation.phase == Phase.OPEN && pipeline.canCommit();
+    return reconciliation != null && reconciliation.phase == Phase.OPEN && pipeline.canCommit() && !holders.hasFormers();
   }
 
   @Override
   boolean isWaiting() {
-    return reconciliation == null || reconciliation.phase != Phase.OPEN || !pipeline.isEmpty();
+    return reconciliation == null || !reconciliation.isPaired() || !pipeline.isEmpty();
   }
 
   /** Links report a dead or paused node. Patience is for a live one whose disk hangs. */

@@ -25,7 +25,10 @@ final class Reconciliation implements AutoCloseable {
   /** As the partner described itself at the start. */
   LogSummary partnersLog = LogSummary.UNKNOWN;
 
-  Position partnersEnd = new Position(0, 0);
+  Position partnersEnd = Position.START;
+
+  /** The newest version that queries see at both copies; negative until both serve. */
+  long shown = -1;
 
   /** Set at the copy whose log is kept. */
   @Nullable CatchUpSender feed;
@@ -47,9 +50,13 @@ final class Reconciliation implements AutoCloseable {
     return phase == Phase.MATCHING && feed == null;
   }
 
+  boolean isPaired() {
+    return shown >= 0;
+  }
+
   Status.Partner partner() {
     CopyState state =
-        partnersLog.serving() || phase == Phase.OPEN ? CopyState.SERVING : CopyState.CATCHING_UP;
+        partnersLog.serving() || isPaired() ? CopyState.SERVING : CopyState.CATCHING_UP;
     return new Status.Partner(state, partnersEnd.version());
   }
 

@@ -12,8 +12,8 @@ import org.peerlog.value.Text;
 /**
  * The copy that answers the primary's reconciliations and confirms its writes.
  *
- * <p>Invariant: an entry is synced and readable here before it is confirmed, so a query that is
- * sent after an acknowledgement sees the write at either copy.
+ * <p>Invariant: an entry is synced here, and can be read by its number, before it is confirmed. It
+ * becomes the latest only on the primary's word, so the primary can repeat any such answer alone.
  */
 final class Replica extends Replicator {
   Replica(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
@@ -50,6 +50,7 @@ final class Replica extends Replicator {
       }
       case ReplicationMessage.Conflict _ when current.isReceiving() -> enterConflict(current);
       case ReplicationMessage.Open open when current.phase == Phase.MATCHING -> open(current, open);
+      case ReplicationMessage.Show(long version) when current.phase == Phase.OPEN -> show(current, version);
       default -> catchUp(current, message);
     }
   }
@@ -60,20 +61,29 @@ final class Replica extends Replicator {
    */
   private void welcome(long reconciliationId, ReplicationMessage.Hello hello) {
     Reconciliation current = convene(reconciliationId, Phase.MATCHING);
-    current.match(hello.summary());
-    send(new ReplicationMessage.Welcome(summary(), epochs.covers(hello.summary())));
+    meet(current, hello.summary(), hello.introduction());
+    send(new ReplicationMessage.Welcome(summary(), epochs.covers(hello.summary()), holders.introduce()));
   }
 
   private void open(Reconciliation current, ReplicationMessage.Open open) {
-    if (!open.end().equals(Position.endOf(store))) {
+    if (!open.end().equals(Position.endOf(store)) || !epochs.known().isIn(store)) {
       throw new MalformedException("the primary opened an epoch before the logs matched");
     }
     current.close();
     epochs.open(current.partnersLog.ends());
     current.phase = Phase.OPEN;
     current.partnersEnd = open.end();
-    serve(open.end().version());
+    secure(open.end().version());
     send(new ReplicationMessage.Opened());
+  }
+
+  private void show(Reconciliation current, long version) {
+    if (version < readable() || version > current.partnersEnd.version()) {
+      throw new MalformedException("version " + version + " can't be shown");
+    }
+    serve(version);
+    current.shown = version;
+    send(new ReplicationMessage.Shown(version));
   }
 
   @Override
@@ -85,7 +95,7 @@ final class Replica extends Replicator {
     }
     if (current.phase == Phase.OPEN) {
       current.partnersEnd = confirm.end();
-      serve(confirm.end().version());
+      secure(confirm.end().version());
     }
     send(confirm);
   }
@@ -93,7 +103,7 @@ final class Replica extends Replicator {
   /** A knock may be lost too, and only a probe is sure to show it. */
   @Override
   boolean isWaiting() {
-    return reconciliation == null || reconciliation.phase != Phase.OPEN;
+    return reconciliation == null || !reconciliation.isPaired();
   }
 
   @Override

@@ -14,6 +14,11 @@ import org.peerlog.replication.ReplicationMessage.Open;
 import org.peerlog.replication.ReplicationMessage.Opened;
 import org.peerlog.replication.ReplicationMessage.Piece;
 import org.peerlog.replication.ReplicationMessage.Welcome;
+import org.peerlog.replication.ReplicationMessage.Introduction;
+import org.peerlog.replication.ReplicationMessage.Show;
+import org.peerlog.replication.ReplicationMessage.Shown;
+import org.peerlog.replication.ReplicationMessage.Vacate;
+import org.peerlog.replication.ReplicationMessage.Vacated;
 import org.peerlog.store.Entry;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -38,6 +43,12 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int OPENED = 10;
   private static final int LEAVE = 11;
   private static final int CONFLICT = 12;
+  private static final int SHOW = 13;
+  private static final int SHOWN = 14;
+  private static final int VACATE = 15;
+  private static final int VACATED = 16;
+
+  private static final int LONGEST_KEY = 128;
 
   /** Leaves room to count on from any version that a partner names. */
   private static final long LARGEST_NUMBER = Long.MAX_VALUE / 2;
@@ -49,9 +60,13 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     ByteWriter whole =
         switch (message) {
           case Knock _ -> out.putByte(KNOCK);
-          case Hello(LogSummary summary) -> put(out.putByte(HELLO), summary);
-          case Welcome(LogSummary summary, boolean holdsYours) ->
-              put(put(out.putByte(WELCOME), summary), holdsYours);
+          case Hello(LogSummary summary, Introduction from) -> put(put(out.putByte(HELLO), summary).putVarint(from.serial()), from.self(), from.others());
+          case Welcome(LogSummary summary, boolean holdsYours, Introduction from) ->
+              put(put(put(out.putByte(WELCOME), summary), holdsYours).putVarint(from.serial()), from.self(), from.others());
+          case Show(long version) -> out.putByte(SHOW).putVarint(version);
+          case Shown(long version) -> out.putByte(SHOWN).putVarint(version);
+          case Vacate(long serial) -> out.putByte(VACATE).putVarint(serial);
+          case Vacated(Machine machine, List<Machine> others) -> put(out.putByte(VACATED), machine, others);
           case Conflict _ -> out.putByte(CONFLICT);
           case Fetch(Position end) -> put(out.putByte(FETCH), end);
           case Entries(List<Entry> entries) -> put(out.putByte(ENTRIES), entries);
@@ -79,12 +94,25 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     return frame;
   }
 
+  /** Reads only the header. */
+  static boolean isHandover(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    var _ = in.getBytes();
+    var _ = in.getLong();
+    int tag = in.getByte();
+    return tag == VACATE || tag == VACATED;
+  }
+
   private static ReplicationMessage message(ByteReader in) {
     int tag = in.getByte();
     return switch (tag) {
       case KNOCK -> new Knock();
-      case HELLO -> new Hello(summary(in));
-      case WELCOME -> new Welcome(summary(in), flag(in));
+      case HELLO -> new Hello(summary(in), new Introduction(number(in), machine(in), machines(in)));
+      case WELCOME -> new Welcome(summary(in), flag(in), new Introduction(number(in), machine(in), machines(in)));
+      case SHOW -> new Show(number(in));
+      case SHOWN -> new Shown(number(in));
+      case VACATE -> new Vacate(number(in));
+      case VACATED -> new Vacated(machine(in), machines(in));
       case CONFLICT -> new Conflict();
       case FETCH -> new Fetch(position(in));
       case ENTRIES -> new Entries(entries(in));
@@ -122,6 +150,16 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
         .putVarint(summary.adopted());
     out.putVarint(summary.ends().size());
     summary.ends().forEach(end -> put(out.putVarint(end.epoch()), end.position()));
+    return put(put(out, summary.known()), summary.lacksKnown()).putString(summary.standing().name());
+  }
+
+  private static ByteWriter put(ByteWriter out, Machine machine) {
+    return out.putVarint(machine.node()).putString(machine.firstKey()).putString(machine.key());
+  }
+
+  private static ByteWriter put(ByteWriter out, Machine first, List<Machine> others) {
+    put(out, first).putVarint(others.size());
+    others.forEach(other -> put(out, other));
     return out;
   }
 
@@ -153,7 +191,36 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   }
 
   private static LogSummary summary(ByteReader in) {
-    return new LogSummary(flag(in), position(in), in.getLong(), number(in), ends(in));
+    return new LogSummary(flag(in), position(in), in.getLong(), number(in), ends(in), position(in), flag(in), standing(in));
+  }
+
+  private static Standing standing(ByteReader in) {
+    try {
+      return Standing.valueOf(in.getString());
+    } catch (IllegalArgumentException _) {
+      throw new MalformedException("there is no such standing");
+    }
+  }
+
+  private static Machine machine(ByteReader in) {
+    return new Machine(in.getInt(Integer.MAX_VALUE), key(in), key(in));
+  }
+
+  private static List<Machine> machines(ByteReader in) {
+    var machines = new ArrayList<Machine>();
+    for (int left = in.getInt(Holders.MOST); left > 0; left--) {
+      machines.add(machine(in));
+    }
+    return machines;
+  }
+
+  /** It is saved in a line of text, and shown to operators. */
+  private static String key(ByteReader in) {
+    String key = in.getString();
+    if (key.length() > LONGEST_KEY || key.chars().anyMatch(c -> c <= ' ' || c > '~')) {
+      throw new MalformedException("that is no key's fingerprint");
+    }
+    return key;
   }
 
   private static List<Epochs.End> ends(ByteReader in) {

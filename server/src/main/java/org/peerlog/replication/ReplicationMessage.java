@@ -15,21 +15,31 @@ import org.peerlog.store.Entry;
  *  (Fetch -->)                         only if the replica's log is the one to keep
  *  (Conflict -->)                      if neither log may be given up; this ends it
  *   Entries or Pieces, Confirm         in either direction, until the logs match
- *   Open -->                           each begins the new epoch, and serves
- *           &lt;-- Opened
+ *   Open -->                           each begins the new epoch
+ *           &lt;-- Opened                 the primary serves
+ *   Show -->                           the replica serves
+ *           &lt;-- Shown
  *   Entries -->                        writes, for as long as the reconciliation lasts
- *           &lt;-- Confirm
+ *           &lt;-- Confirm                the primary shows them to queries
+ *   Show -->                           the replica does too
+ *           &lt;-- Shown                  they are acknowledged
  * </pre>
+ *
+ * <p>After a move, each copy sends {@link Vacate} to the former holder until it answers {@link
+ * Vacated}, and then tells its partner. Those two carry a random number in a reconciliation's place.
  */
 sealed interface ReplicationMessage {
   record Knock() implements ReplicationMessage {}
 
-  record Hello(LogSummary summary) implements ReplicationMessage {}
+  /** Who is speaking, by which directory, and which other machines it believes may be serving the peer. */
+  record Introduction(long serial, Machine self, List<Machine> others) {}
+
+  record Hello(LogSummary summary, Introduction introduction) implements ReplicationMessage {}
 
   /**
    * @param holdsYours whether the replica {@link Epochs#covers} the primary's log
    */
-  record Welcome(LogSummary summary, boolean holdsYours) implements ReplicationMessage {}
+  record Welcome(LogSummary summary, boolean holdsYours, Introduction introduction) implements ReplicationMessage {}
 
   record Fetch(Position end) implements ReplicationMessage {}
 
@@ -53,6 +63,17 @@ sealed interface ReplicationMessage {
   record Open(Position end) implements ReplicationMessage {}
 
   record Opened() implements ReplicationMessage {}
+
+  /** The primary knows that this version is on both disks, so the replica may offer it. */
+  record Show(long version) implements ReplicationMessage {}
+
+  record Shown(long version) implements ReplicationMessage {}
+
+  /** Asks a former holder whether it has stopped serving, as of the directory with this serial. */
+  record Vacate(long serial) implements ReplicationMessage {}
+
+  /** This machine has stopped serving. It may have left these others running. */
+  record Vacated(Machine machine, List<Machine> others) implements ReplicationMessage {}
 
   /** Ends the reconciliation. */
   record Leave(boolean stopped, String reason) implements ReplicationMessage {}

@@ -1,10 +1,12 @@
 package org.peerlog.replication;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Leave;
+import org.peerlog.replication.ReplicationMessage.Vacated;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Write;
@@ -18,7 +20,8 @@ import org.peerlog.value.Text;
  *
  * <p>Invariant: a serving copy holds every write that was acknowledged or read. A copy that starts
  * can't know that of its disk, so it serves only once a reconciliation has matched both logs. From
- * then on no write is acknowledged without it, so it stays right however long it is alone.
+ * then on no write is acknowledged without it, so it stays right however long it is alone. That
+ * holds after a move too, since writes wait until it has stopped; see {@link Holders}.
  */
 public abstract sealed class Replicator permits Primary, Replica {
   /** The reconciliation id of a frame that belongs to none. */
@@ -26,10 +29,14 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   static final String UNREACHABLE = "the other copy is out of reach";
 
+  /** How long the version that this copy has reached may go unsaved, outside its log. */
+  static final int UNSAVED_TICKS = 10;
+
   final Store store;
   final ReplicatorHost host;
   final ReplicationLimits limits;
   final Epochs epochs;
+  final Holders holders;
   @Nullable Reconciliation reconciliation;
 
   private final Text peer;
@@ -40,6 +47,13 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   private boolean serving;
   private long readable;
+  private long safe;
+  private int unsavedTicks;
+  private int unaskedTicks;
+
+  /** Random. A former holder's answer counts only if it was asked for in this round. */
+  private long round;
+
   private @Nullable String failure;
   private String whyApart = "waiting for the other copy, since this disk may be old or empty";
 
@@ -55,13 +69,15 @@ public abstract sealed class Replicator permits Primary, Replica {
     this.store = store;
     this.host = host;
     this.limits = limits;
-    this.epochs = new Epochs(store);
+    this.holders = new Holders(host, store);
+    this.epochs = new Epochs(store, holders.standing());
   }
 
   /** A copy that has just been opened, and is about to seek its partner. */
   public static Replicator start(
       Text peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     Replicator copy = create(peer, role, store, host, limits);
+    copy.directoryChanged();
     copy.restored();
     return copy;
   }
@@ -88,9 +104,12 @@ public abstract sealed class Replicator permits Primary, Replica {
     Replicator next = create(peer, newRole, store, host, limits);
     next.serving = serving;
     next.readable = readable;
+    next.safe = safe;
+    next.epochs.learn(epochs.known());
     next.whyApart = UNREACHABLE;
     next.failure = failure;
     next.conflict = conflict;
+    next.directoryChanged();
     next.restored();
     return next;
   }
@@ -114,9 +133,85 @@ public abstract sealed class Replicator permits Primary, Replica {
         part((stopped ? "the other copy has stopped: " : "the other copy left: ") + reason);
         absentPartner = stopped ? new Status.Partner(CopyState.STOPPED, 0) : null;
       }
-    } else {
+    } else if (message instanceof Vacated(Machine former, List<Machine> others)) {
+      if (reconciliation != null && frame.reconciliation() == reconciliation.id) {
+        guard(() -> holders.stopped(former, others));
+      } else {
+        receivedFromFormer(host.assignment().partnerNode(), bytes);
+      }
+    } else if (!(message instanceof ReplicationMessage.Vacate)) {
       guard(() -> handle(frame.reconciliation(), message));
     }
+  }
+
+  /**
+   * A frame from any other node, which may only speak for itself.
+   *
+   * @throws MalformedException if it can't be decoded; nothing has changed
+   */
+  public final void receivedFromFormer(int node, byte[] bytes) {
+    ReplicationFrame frame = ReplicationFrame.decode(bytes);
+    if (frame.message() instanceof Vacated vacated
+        && round != NO_RECONCILIATION
+        && frame.reconciliation() == round
+        && vacated.machine().node() == node) {
+      guard(() -> vacated(vacated));
+    }
+  }
+
+  /** The machine with this key, which the directory no longer lists, has said that it stopped. */
+  public final void departed(String key) {
+    holders.formersThatMayDepart(key)
+        .forEach(former -> guard(() -> vacated(new Vacated(former, List.of()))));
+  }
+
+  private void vacated(Vacated news) {
+    holders.stopped(news.machine(), news.others());
+    if (reconciliation != null && reconciliation.phase != Phase.CALLING) {
+      send(news); // The partner may be unable to reach that machine.
+    }
+  }
+
+  /** The {@link ReplicatorHost#assignment} is from a new directory. */
+  public final void directoryChanged() {
+    guard(this::beginRound);
+  }
+
+  private void beginRound() {
+    round = NO_RECONCILIATION;
+    holders.beginRound();
+    askFormers();
+  }
+
+  private void askFormers() {
+    unaskedTicks = 0;
+    Assignment now = host.assignment();
+    for (Machine former : holders.formers()) {
+      // A machine that was replaced can't be reached at its number.
+      if (former.node() != now.node() && former.node() != now.partnerNode()) {
+        if (round == NO_RECONCILIATION) {
+          round = host.random() | 1;
+        }
+        var ask = new ReplicationFrame(peer, round, new ReplicationMessage.Vacate(now.serial()));
+        later(() -> host.sendToFormer(former.node(), ask.encode()));
+      }
+    }
+  }
+
+  /** The partner has described itself. */
+  final void meet(
+      Reconciliation current, LogSummary theirs, ReplicationMessage.Introduction introduction) {
+    holders.meet(introduction);
+    beginRound();
+    current.match(theirs);
+  }
+
+  /** A version that the store's data is known to have reached, in case it has to be set aside. */
+  public final long knownVersion() {
+    long last = store.lastVersion();
+    // What a replica was sent is on the primary's disk too. What a primary wrote may not be.
+    boolean wasSent = role == CopyRole.REPLICA && store.lastMac() != host.mac(last, store.epochAt(last));
+    return Math.max(epochs.known().version(), wasSent ? last : 0);
   }
 
   /** Frames to or from the partner may have been lost. */
@@ -134,11 +229,18 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** Time has passed; see {@link ReplicationLimits#TICK_MILLIS}. */
   public final void tick() {
     guard(this::waited);
+    if (epochs.needsSync() && ++unsavedTicks >= UNSAVED_TICKS) {
+      unsavedTicks = 0;
+      guard(epochs::sync);
+    }
+    if (holders.hasFormers() && ++unaskedTicks >= limits.retryTicks()) {
+      guard(this::askFormers);
+    }
   }
 
   /** Whether {@link #tick} would do nothing. */
   public final boolean isIdle() {
-    return failure != null || !isWaiting();
+    return failure != null || !(isWaiting() || epochs.needsSync() || holders.hasFormers());
   }
 
   public final void write(Write write, Receipt receipt) {
@@ -157,6 +259,9 @@ public abstract sealed class Replicator permits Primary, Replica {
     guard(this::pour);
     release(); // What is ready need not wait for the sync.
     guard(this::sync);
+    if (reconciliation != null && reconciliation.isPaired()) {
+      guard(holders::paired);
+    }
     release();
     return hasBacklog();
   }
@@ -193,7 +298,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   abstract void parted(Reconciliation ended, String reason);
 
   final LogSummary summary() {
-    return epochs.summary(serving);
+    return epochs.summary(serving, holders.standing());
   }
 
   final boolean hasStopped() {
@@ -203,29 +308,60 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** Stops serving, since the partner may hold acknowledged writes that this copy lacks. */
   final void enterConflict(Reconciliation current) {
     long theirs = current.partnersEnd.version();
-    LogSummary mine = summary();
-    String problem =
-        mine.isShortTogetherWith(current.partnersLog)
-            ? "a damaged disk had reached version %d or later, so both copies may lack acknowledged writes"
-                .formatted(Math.max(mine.adopted(), current.partnersLog.adopted()))
-            : "the copies hold two histories, and each may have acknowledged writes that the other"
-                + " lacks";
-    conflict =
-        ("%s. This one goes up to version %d and the other up to %d. Neither has been changed. An"
-             + " operator must keep both folders, and choose what to go on from; see the runbook")
-            .formatted(problem, store.lastVersion(), theirs);
+    conflict = describeConflict(summary(), current.partnersLog);
     part(conflict);
     absentPartner = new Status.Partner(CopyState.CONFLICT, theirs);
     withdraw();
   }
 
+  private static String describeConflict(LogSummary mine, LogSummary theirs) {
+    String problem;
+    if (mine.isShortTogetherWith(theirs) || mine.lacksKnown() || theirs.lacksKnown()) {
+      problem =
+          "a damaged disk had reached version %d or later, so both copies may lack acknowledged writes"
+              .formatted(Math.max(mine.reached(), theirs.reached()));
+    } else if (mine.isEmptiedTogetherWith(theirs)) {
+      return "both copies are empty, but this peer is not new. Put a disk back, or restore a backup."
+          + " To give up its facts for good, run `peerlog rules install --afresh`; see the runbook";
+    } else if (mine.isLeftOverTogetherWith(theirs)) {
+      problem =
+          "one copy is left over from before the peer was moved, and the other has none of the"
+              + " later writes";
+    } else {
+      problem =
+          "the copies hold two histories, and each may have acknowledged writes that the other lacks";
+    }
+    return ("%s. This one goes up to version %d and the other up to %d. Neither has been changed. An"
+            + " operator must keep both folders, and choose what to go on from; see the runbook")
+        .formatted(problem, mine.end().version(), theirs.end().version());
+  }
+
   /** Everything up to this version is on both disks, in a reconciliation that both have opened. */
+  final void secure(long version) {
+    holders.settle(version > 0);
+    epochs.learn(Position.at(version, store));
+    safe = version;
+  }
+
+  /** The partner, too, knows that this version is secure, so it may be offered as the latest. */
   final void serve(long version) {
     serving = true;
     conflict = null;
     readable = version;
     // Or a partner that has only missed the last few writes would stop serving, for a checkpoint.
     store.keepLogAfter(version);
+  }
+
+  /**
+   * This copy is about to be filled from its partner. If it has been left behind, it first saves
+   * how far it has to go, lest it serve the half that it has once that partner's disk is lost too.
+   */
+  final void expect(LogSummary theirs) {
+    boolean isEmptied = !serving && store.lastVersion() == 0 && holders.standing() != Standing.UNWRITTEN;
+    if (isEmptied || summary().isDamaged() || !theirs.known().isIn(store)) {
+      withdraw();
+      epochs.expect(theirs);
+    }
   }
 
   final long readable() {
@@ -246,6 +382,11 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** The messages of a catch-up, which runs the same way in either direction. */
   final void catchUp(Reconciliation current, ReplicationMessage message) {
     conflict = null;
+    if (current.isReceiving()
+        && (message instanceof ReplicationMessage.Entries
+            || message instanceof ReplicationMessage.Piece)) {
+      expect(current.partnersLog);
+    }
     switch (message) {
       case ReplicationMessage.Entries entries when current.isReceiving() ->
           current.catchUpReceiver.take(entries.entries());
@@ -266,6 +407,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   private void withdraw() {
     serving = false;
     readable = 0;
+    safe = 0;
     release();
   }
 
@@ -297,6 +439,9 @@ public abstract sealed class Replicator permits Primary, Replica {
     if (ended != null) {
       try (ended) {
         parted(ended, reason);
+        if (failure == null) {
+          epochs.sync();
+        }
       } catch (StoreFailedException e) {
         stop(String.valueOf(e.getMessage()));
       }
@@ -324,12 +469,12 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   private Status status() {
-    boolean paired = reconciliation != null && reconciliation.phase == Phase.OPEN;
+    boolean paired = reconciliation != null && reconciliation.isPaired();
     Status.Partner partner =
         reconciliation == null || reconciliation.phase == Phase.CALLING || conflict != null
             ? absentPartner
             : reconciliation.partner();
-    return new Status(role, state(), readable, store.lastVersion(), paired, partner, reason());
+    return new Status(role, state(), readable, safe, store.lastVersion(), paired, partner, reason());
   }
 
   private CopyState state() {
@@ -359,7 +504,17 @@ public abstract sealed class Replicator permits Primary, Replica {
           ? "this copy was damaged, and will be rebuilt from the other; " + whyApart
           : whyApart;
     }
-    return reconciliation.phase == Phase.OPEN ? "" : reconciliation.describe();
+    if (reconciliation.phase == Phase.MATCHING) {
+      return reconciliation.describe();
+    }
+    List<Machine> formers = holders.formers();
+    if (!formers.isEmpty()) {
+      return ("writes wait until the former copy, on the node with the key %s, says that it has"
+              + " stopped. If it is off for good, sign that with `peerlog owner place"
+              + " --former-is-off`")
+          .formatted(formers.getFirst().key());
+    }
+    return reconciliation.isPaired() ? "" : reconciliation.describe();
   }
 
   /**

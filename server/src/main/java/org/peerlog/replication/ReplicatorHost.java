@@ -1,9 +1,29 @@
 package org.peerlog.replication;
 
+import org.jspecify.annotations.Nullable;
+
 /** All that a {@link Replicator} asks of the world, besides its store. */
 public interface ReplicatorHost {
   /** To the partner, under the guarantees of a link: once and in order, or reported as lost. */
   void send(byte[] frame);
+
+  /** To a node that once held the peer. The frame may be lost. */
+  void sendToFormer(int node, byte[] frame);
+
+  Assignment assignment();
+
+  /** The fingerprint of the key that this node has now, whatever the directory says. */
+  String key();
+
+  /** What {@link #save} last saved, if anything. */
+  @Nullable CopyRecord record();
+
+  /**
+   * Durable when it returns.
+   *
+   * @throws org.peerlog.store.StoreFailedException if it can't be saved
+   */
+  void save(CopyRecord record);
 
   /** Asks for a sign of life from the partner's node. */
   void probe();

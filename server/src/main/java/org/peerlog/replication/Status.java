@@ -5,9 +5,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a copy stands at one moment.
  *
- * @param version the newest that is known to be on both disks; 0 until the copy is serving
+ * @param version the newest that both copies are known to be able to answer at; 0 until the copy is
+ *     serving
+ * @param safeVersion the newest that is known to be on both disks, and at least {@code version}
  * @param storedVersion the newest on this disk
- * @param paired whether both copies are in step, so that the primary takes writes
+ * @param paired whether both copies are in step. Writes then wait only for a former copy to stop.
  * @param partner null while it is out of reach
  * @param reason for people: what keeps this copy from serving or the peer from taking writes; empty
  *     if nothing does
@@ -16,10 +18,16 @@ public record Status(
     CopyRole role,
     CopyState state,
     long version,
+    long safeVersion,
     long storedVersion,
     boolean paired,
     @Nullable Partner partner,
     String reason) {
+
+  /** For a copy that knows of no version beyond the one that it offers. */
+  public Status(CopyRole role, CopyState state, long version, long storedVersion, boolean paired, @Nullable Partner partner, String reason) {
+    this(role, state, version, version, storedVersion, paired, partner, reason);
+  }
 
   /** The other copy, as last heard of. */
   public record Partner(CopyState state, long storedVersion) {}

@@ -78,6 +78,9 @@ public interface Store extends AutoCloseable {
    */
   void saveMetadata(byte[] metadata);
 
+  /** The same, for a store that may not have been rebuilt yet: it keeps its {@link #lostVersion}. */
+  void saveInterimMetadata(byte[] metadata);
+
   /**
    * If the store's data was {@link Stores#setAside set aside}, and no metadata has been saved
    * since: a version that the data is known to have reached, and at least 1. Otherwise 0.

@@ -137,7 +137,7 @@ class CopiesTest {
     rack.stop(0);
     rack.start(2, folder.resolve("n2"));
     var moved = new Peer(ACME.id(), ACME.name(), 2, 1);
-    rack.place(moved);
+    rack.move(moved, 0, /* isOff= */ true);
     await(
         () -> {
           assertThat(rack.copy(1, moved).status().serving()).isTrue();
@@ -146,6 +146,55 @@ class CopiesTest {
 
     assertThat(rack.copy(2, moved).write(add(10, 11)).join()).isEqualTo(3);
     assertThat(facts(rack.copy(2, moved), LATEST)).isEqualTo(range(0, 11));
+  }
+
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {0, 1})
+  void noWriteIsTakenWhileAMovedCopyMayStillServeEvenAfterRestarts(int former) {
+    rack.cutOff.add(former);
+    rack.start(2, folder.resolve("n2"));
+    var moved = new Peer(ACME.id(), ACME.name(), former == 0 ? 2 : 0, former == 0 ? 1 : 2);
+    rack.move(moved, former, /* isOff= */ false);
+    rack.awaitPaired();
+    for (int node : List.of(1 - former, 2)) {
+      rack.stop(node);
+      rack.start(node, folder.resolve("emptied" + node));
+      rack.awaitPaired();
+    }
+    Copy primary = rack.copy(moved.primary(), moved);
+    assertThat(rack.copy(former, ACME).status().serving()).isTrue();
+    assertThatThrownBy(() -> primary.write(add(0, 1)).join()).hasMessageContaining("--former-is-off");
+
+    rack.reconnect(former);
+    await(() -> primary.status().paired() && primary.status().reason().isEmpty());
+    assertThat(primary.write(add(0, 1)).join()).isEqualTo(2);
+  }
+
+  @Test
+  void twoNewCopiesOfAPeerThatHasBeenElsewhereDoNotPassForANewPeer() {
+    var moved = new Peer(ACME.id(), ACME.name(), 2, 3);
+    rack.move(moved, 0, /* isOff= */ true);
+    rack.start(2, folder.resolve("n2"));
+    rack.start(3, folder.resolve("n3"));
+    assertEndsInConflict(2);
+  }
+
+  @Test
+  void norDoTwoEmptiedDisksEvenIfTheNodesRecordsAreDamagedToo() throws IOException {
+    for (int node = 0; node < 2; node++) {
+      rack.stop(node);
+      Path record = folder.resolve("home" + node + "/copies/acme");
+      Files.writeString(record, Files.readString(record).replaceFirst("WRITTEN", "UNWRITTEN"));
+    }
+    rack.start(0, folder.resolve("emptied0"));
+    rack.start(1, folder.resolve("emptied1"));
+    assertEndsInConflict(0);
+  }
+
+  private void assertEndsInConflict(int node) {
+    Copy copy = rack.copy(node, ACME);
+    await(() -> copy.status().serving() || copy.status().state() == CopyState.CONFLICT);
+    assertThat(copy.status().reason()).contains("this peer is not new");
   }
 
   @Test

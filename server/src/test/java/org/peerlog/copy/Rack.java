@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import org.peerlog.directory.FormerCopy;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -41,6 +43,11 @@ final class Rack implements AutoCloseable {
   private static final StoreSettings SETTINGS =
       new StoreSettings(64 << 20, true, Duration.ofDays(1), 1);
 
+  private static final Map<Integer, String> KEYS = Map.of(0, "key0", 1, "key1", 2, "key2", 3, "key3");
+
+  /** Nodes that hear no frame and no directory. */
+  final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();
+
   /** For folders that no node has open. */
   final RocksStores stores = new RocksStores(SETTINGS);
 
@@ -50,7 +57,7 @@ final class Rack implements AutoCloseable {
   private Directory directory;
 
   Rack(Peer... peers) {
-    directory = new Directory(1, List.of(), List.of(peers));
+    directory = new Directory(1, List.of(), List.of(peers), KEYS, Map.of());
   }
 
   static Write add(long from, long to) {
@@ -93,7 +100,9 @@ final class Rack implements AutoCloseable {
     var own = new RocksStores(SETTINGS);
     disks.put(node, own);
     var secret = new SecretKeySpec(new byte[] {(byte) node}, "HmacSHA256");
-    var copies = new Copies(node, secret, data, own, new Wire(node), meters(node), limits);
+    Path home = data.resolveSibling("home" + node);
+    var self = new Copies.Identity(node, secret, () -> "key" + node, home);
+    var copies = new Copies(self, data, own, new Wire(node), meters(node), limits);
     running.put(node, copies);
     copies.follow(directory);
     running.values().forEach(other -> other.restored(node));
@@ -106,8 +115,23 @@ final class Rack implements AutoCloseable {
   }
 
   void place(Peer... peers) {
-    directory = new Directory(directory.serial() + 1, List.of(), List.of(peers));
-    running.values().forEach(copies -> copies.follow(directory));
+    publish(List.of(peers), Map.of());
+  }
+
+  /** With the owner's word, or not, that the copy on a former node is off. */
+  void move(Peer peer, int formerNode, boolean isOff) {
+    var former = new FormerCopy("key" + formerNode, "", isOff);
+    publish(List.of(peer), Map.of(peer.id(), List.of(former)));
+  }
+
+  private void publish(List<Peer> peers, Map<Integer, List<FormerCopy>> formers) {
+    directory = new Directory(directory.serial() + 1, List.of(), peers, KEYS, formers);
+    running.keySet().stream().filter(node -> !cutOff.contains(node)).forEach(this::reconnect);
+  }
+
+  void reconnect(int node) {
+    cutOff.remove(node);
+    node(node).follow(directory);
   }
 
   void awaitPaired() {
@@ -150,7 +174,7 @@ final class Rack implements AutoCloseable {
     @Override
     public void send(int node, byte[] frame) {
       Copies to = running.get(node);
-      if (to != null) {
+      if (to != null && !cutOff.contains(node) && !cutOff.contains(self)) {
         to.received(self, frame);
       }
     }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.store.Write;
 
 /** One damaged disk is made good. Where two have lost the same writes, neither copy serves. */
 class DamagedDisksTest {
@@ -47,6 +48,94 @@ class DamagedDisksTest {
     Image damaged = pair.primary.disk().withoutMetadata().setAside(0);
     pair.restartBoth(atPrimary ? damaged : Image.EMPTY, atPrimary ? Image.EMPTY : damaged);
     assertNeitherServes();
+  }
+
+  @Test
+  void twoLogsThatLoseTheirEndAfterACleanStopDoNotServe() {
+    pair.save("d");
+    pair.primary.stop();
+    pair.replica.stop();
+    pair.restartBoth(pair.primary.disk().withoutLast(1), pair.replica.disk().withoutLast(1));
+    assertNeitherServes();
+  }
+
+  @Test
+  void norAfterACrashThatCameASecondAfterTheLastWrite() {
+    pair.save("d");
+    pair.primary.tick(Replicator.UNSAVED_TICKS);
+    pair.restartBoth(pair.primary.disk().withoutLast(1), Image.EMPTY);
+    assertNeitherServes();
+  }
+
+  @Test
+  void aReplicaThatFindsDamageBeforeAnyMeetingRemembersHowFarItsStoreWent() {
+    Image old = pair.primary.disk();
+    pair.save("d");
+    pair.restart(pair.replica, pair.replica.disk());
+    pair.replica.setAside();
+    pair.restartBoth(old, pair.replica.disk());
+    assertNeitherServes();
+  }
+
+  @ParameterizedTest(name = "at the primary: {0}")
+  @ValueSource(booleans = {true, false})
+  void aHalfRebuiltCopyDoesNotServeItsHalf(boolean atPrimary) {
+    pair.save("a long write", "another one", "and a third");
+    SimulatedNode emptied = atPrimary ? pair.primary : pair.replica;
+    pair.restart(emptied, Image.EMPTY);
+    pair.runUntil(() -> emptied.store().lastVersion() > 0);
+    Image half = emptied.disk();
+    pair.restartBoth(atPrimary ? half : Image.EMPTY, atPrimary ? Image.EMPTY : half);
+    assertNeitherServes();
+
+    pair.restart(emptied, half.asBackup()); // The operator accepts the loss.
+    pair.settle();
+    assertThat(latest(pair.primary)).isEqualTo(half.content());
+  }
+
+  @Test
+  void norIfItsSourceWasKilledBeforeItCouldNoteItsLastWrites() {
+    pair.save("a long write", "another one", "and a third");
+    pair.restartBoth(pair.primary.disk(), Image.EMPTY);
+    pair.runUntil(() -> pair.replica.store().lastVersion() > 3);
+    pair.restartBoth(Image.EMPTY, pair.replica.disk());
+    assertNeitherServes();
+  }
+
+  @Test
+  void aLongerHistoryDoesNotStandInForTheOneThatADamagedCopyKnew() {
+    Image backup = pair.primary.disk().asBackup();
+    pair.save("d");
+    pair.replica.stop();
+    Image damaged = pair.replica.disk().withoutLast(1);
+    pair.restartBoth(backup, Image.EMPTY);
+    pair.settle();
+    pair.save("other 1", "other 2");
+    pair.restart(pair.replica, damaged);
+    assertNeitherServes();
+  }
+
+  @Test
+  void twoEmptiedDisksServeOnlyOnceTheOwnerGivesThemRules() {
+    pair.restartBoth(Image.EMPTY, Image.EMPTY);
+    assertNeitherServes();
+    assertThat(pair.send("a fact")).isCompletedExceptionally();
+    assertNeitherServes();
+
+    var outcome = pair.send(new Write.Rules("afresh"));
+    pair.settle();
+    assertThat(outcome).isCompletedWithValue(1L);
+    assertThat(latest(pair.replica)).containsExactly("afresh");
+  }
+
+  @ParameterizedTest(name = "at the primary: {0}")
+  @ValueSource(booleans = {true, false})
+  void anUnreadableStoreOfAPeerThatHadNoWriteNeedsNoOperator(boolean atPrimary) {
+    var unwritten = new Pair();
+    Image sound = unwritten.primary.disk();
+    unwritten.restartBoth(atPrimary ? sound.setAside(0) : sound, atPrimary ? sound : sound.setAside(0));
+    unwritten.settle();
+    unwritten.save("a");
   }
 
   private void assertNeitherServes() {

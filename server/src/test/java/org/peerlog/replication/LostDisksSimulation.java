@@ -42,19 +42,21 @@ final class LostDisksSimulation {
       }
       List<String> primarys = pair.primary.disk().content();
       List<String> replicas = pair.replica.disk().content();
-      if (deliver(random.nextInt(4) == 0 ? random.nextInt(8) : Integer.MAX_VALUE)) {
-        judgeMeeting(primarys, replicas);
+      boolean isKnownToBeShort = isShort(pair.primary) && isShort(pair.replica);
+      if (deliver(random.nextInt(4) == 0 ? random.nextInt(10) : Integer.MAX_VALUE)) {
+        judgeMeeting(primarys, replicas, isKnownToBeShort);
       }
       for (int left = random.nextInt(3); left > 0; left--) {
         String name = "w" + ++writes;
         var _ = pair.send(name).thenRun(() -> acknowledged.add(name));
-        var _ = deliver(random.nextInt(4));
+        var _ = deliver(random.nextInt(8)); // Half are acknowledged, which takes four frames.
       }
     }
     return conflicts;
   }
 
   private Image anyDisk(SimulatedNode node) {
+    node.record = null; // The node's own folder is lost too, or it would refuse to begin anew.
     Image old = disks.get(random.nextInt(disks.size()));
     return switch (random.nextInt(5)) {
       case 0 -> Image.EMPTY;
@@ -79,7 +81,7 @@ final class LostDisksSimulation {
     return pair.isQuiet();
   }
 
-  private void judgeMeeting(List<String> primarys, List<String> replicas) {
+  private void judgeMeeting(List<String> primarys, List<String> replicas, boolean isKnownToBeShort) {
     List<String> states =
         Stream.of(pair.primary, pair.replica).map(node -> node.status().state().label()).toList();
     boolean inConflict = states.equals(List.of("conflict", "conflict"));
@@ -88,11 +90,21 @@ final class LostDisksSimulation {
     if (lacksAny(primarys, replicas) && lacksAny(replicas, primarys)) {
       conflicts++;
       check(inConflict, "%s", story);
+    } else if (isKnownToBeShort) {
+      check(inConflict, "%s", story);
     } else if (primarys.containsAll(replicas) || replicas.containsAll(primarys)) {
       check(serving, "%s", story);
     } else {
       check(serving || inConflict, "%s", story);
     }
+  }
+
+  /** Whether this log lacks a place that either disk has noted, as a half-filled one does. */
+  private boolean isShort(SimulatedNode node) {
+    boolean isAlone = !pair.primary.status().serving() && !pair.replica.status().serving();
+    return Stream.of(pair.primary, pair.replica)
+        .map(noter -> new Epochs(noter.store(), Standing.WRITTEN).summary(false, Standing.WRITTEN))
+        .anyMatch(noted -> !noted.known().isIn(node.store()) || (isAlone && noted.adopted() > node.store().lastVersion()));
   }
 
   /** Whether a log lacks an acknowledged write that another has. */

@@ -84,6 +84,15 @@ final class Pair {
     restart(primary, primarysDisk);
   }
 
+  /** Two empty disks, and the owner's decision to go on from nothing, which is a first write. */
+  void beginAfresh(String rules) {
+    restartBoth(Image.EMPTY, Image.EMPTY);
+    settle();
+    var outcome = send(new Write.Rules(rules));
+    settle();
+    var _ = outcome.resultNow();
+  }
+
   void settle() {
     runUntil(() -> false);
   }

@@ -136,9 +136,7 @@ class ReconciliationTest {
     pair.settle();
     pair.save("real");
     Image real = pair.replica.disk();
-    pair.restartBoth(Image.EMPTY, Image.EMPTY);
-    pair.settle();
-    pair.save("mistake");
+    pair.beginAfresh("mistake");
 
     pair.restart(pair.replica, real);
     pair.settle();

@@ -2,6 +2,8 @@ package org.peerlog.replication;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,14 @@ final class SimulatedNode implements ReplicatorHost {
   Runnable diskHazard = () -> {};
 
   Runnable sendHazard = () -> {};
+  Runnable recordHazard = () -> {};
+  BiConsumer<Integer, byte[]> toFormer = (_, _) -> {};
+  Assignment assignment;
+  String key;
+
+  /** In the node's own folder, so it outlives the disk. */
+  @Nullable CopyRecord record;
+
   CopyRole role;
   boolean congested;
 
@@ -47,11 +57,17 @@ final class SimulatedNode implements ReplicatorHost {
   private Status status;
 
   SimulatedNode(CopyRole role, ReplicationLimits limits, int logEntries, RandomGenerator random) {
+    this(role, role.ordinal(), limits, logEntries, random);
+  }
+
+  SimulatedNode(CopyRole role, int id, ReplicationLimits limits, int logEntries, RandomGenerator random) {
+    this.assignment = new Assignment(1, id, 1 - id, "key" + (1 - id), Set.of(), Set.of());
+    this.key = "key" + id;
     this.role = role;
     this.limits = limits;
     this.logEntries = logEntries;
     this.random = random;
-    this.secret = role == CopyRole.PRIMARY ? 0 : 1;
+    this.secret = id;
     this.store = new SimulatedStore(Image.EMPTY, logEntries, () -> {});
     this.status = new Status(role, CopyState.STOPPED, 0, 0, false, null, "not running");
   }
@@ -74,7 +90,11 @@ final class SimulatedNode implements ReplicatorHost {
 
   void start() {
     replaceDisk(disk());
-    replicator = Replicator.start(PEER, role, store, this, limits);
+    try {
+      replicator = Replicator.start(PEER, role, store, this, limits);
+    } catch (Crash crash) {
+      crash();
+    }
     flush();
   }
 
@@ -86,18 +106,43 @@ final class SimulatedNode implements ReplicatorHost {
     probed = false;
   }
 
+  /** As a signal stops it. */
+  void stop() {
+    event(copy -> copy.close("its node is shutting down"));
+    crash();
+  }
+
+  /** The running copy finds its store unreadable. */
+  void setAside() {
+    event(
+        copy -> {
+          copy.stop("corrupt");
+          copy.close("corrupt");
+          replaceDisk(disk().setAside(copy.knownVersion()));
+        });
+  }
+
+  void tick(int times) {
+    for (int i = 0; i < times; i++) {
+      event(Replicator::tick);
+      flush();
+    }
+  }
+
   void replaceDisk(Image image) {
     crash();
     store = new SimulatedStore(image, logEntries, () -> diskHazard.run());
   }
 
   void assume(CopyRole newRole) {
+    assume(newRole, assignment);
+  }
+
+  void assume(CopyRole newRole, Assignment next) {
     role = newRole;
-    event(
-        copy -> {
-          copy.close("moved");
-          replicator = copy.successor(newRole);
-        });
+    event(copy -> copy.close("moved"));
+    assignment = next;
+    event(copy -> replicator = copy.successor(newRole));
   }
 
   /** Does nothing while the process is down. */
@@ -126,6 +171,33 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
+  public void sendToFormer(int node, byte[] frame) {
+    toFormer.accept(node, frame);
+  }
+
+  @Override
+  public Assignment assignment() {
+    return assignment;
+  }
+
+  @Override
+  public String key() {
+    return key;
+  }
+
+  @Override
+  public @Nullable CopyRecord record() {
+    return record;
+  }
+
+  @Override
+  public void save(CopyRecord next) {
+    recordHazard.run();
+    record = next;
+    recordHazard.run();
+  }
+
+  @Override
   public void probe() {
     probed = true;
   }
@@ -148,7 +220,7 @@ final class SimulatedNode implements ReplicatorHost {
   /** Differs between the two nodes and between places, which is all that the protocol needs. */
   @Override
   public long mac(long version, long epoch) {
-    return (31 * epoch + version) * 4 + secret + 1;
+    return (31 * epoch + version) * 64 + secret + 1;
   }
 
   @Override

@@ -215,6 +215,11 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+  public void saveInterimMetadata(byte[] metadata) {
+    sync(new Image(image.entries, image.firstLogged, metadata, image.lostVersion));
+  }
+
+  @Override
   public long lostVersion() {
     return image.lostVersion;
   }

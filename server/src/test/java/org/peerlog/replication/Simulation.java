@@ -51,6 +51,7 @@ final class Simulation {
   private boolean rolesWereSwapped;
   private boolean metadataWasLost;
   private int thinning = 1;
+  private int extraTurns;
   private int writes;
   private int acknowledgements;
 
@@ -76,6 +77,7 @@ final class Simulation {
               throw new StoreFailedException("the disk is full", null);
             }
           };
+      node.recordHazard = node.diskHazard;
     }
     actions =
         List.of(
@@ -122,6 +124,12 @@ final class Simulation {
     return runEpisodes(() -> nodes.get(random.nextInt(4) / 3), this::any);
   }
 
+  /** The same, aimed at the later messages, by which the replica comes to show a version. */
+  int runLongerEpisodes() {
+    extraTurns = 2;
+    return runEpisodes();
+  }
+
   /** As long as the replica lives, the primary's disk may do anything, and needs no operator. */
   int runEpisodesAtThePrimary() {
     hasOperator = false;
@@ -145,7 +153,7 @@ final class Simulation {
       nodes.forEach(this::revive);
       nodes.getLast().inFlight.clear();
       nodes.getFirst().event(Replicator::restored);
-      for (int turn = 0, turns = oneOf(3, 4, 5, 5, 6, 7, 7, 9); turn < turns; turn++) {
+      for (int turn = 0, turns = oneOf(3, 4, 5, 5, 6, 7, 7, 9) + extraTurns; turn < turns; turn++) {
         SimulatedNode node = nodes.get(turn % 2);
         while (!other(node).inFlight.isEmpty()) {
           deliver(other(node));
@@ -201,7 +209,7 @@ final class Simulation {
       } else if (primaryInDirectory.status().reason().startsWith("the replica claims versions")) {
         check(rolesWereSwapped, "the only primary there has been disowns the replica's entries");
         SimulatedNode replica = nodes.get(1 - nodes.indexOf(primaryInDirectory));
-        LogSummary claimed = new Epochs(replica.store()).summary(false);
+        LogSummary claimed = new Epochs(replica.store(), Standing.WRITTEN).summary(false, Standing.WRITTEN);
         check(
             claimed.mac() == replica.mac(claimed.end().version(), claimed.end().epoch()),
             "the primary disowns an entry that the other node did not write");
@@ -236,6 +244,10 @@ final class Simulation {
       check(
           nodes.stream().anyMatch(node -> node.disk().lostVersion() > 0),
           "two empty copies are in conflict, though no store was set aside");
+      check(
+          nodes.stream()
+              .noneMatch(node -> node.disk().lostVersion() == 1 && node.record != null && node.record.standing() == Standing.UNWRITTEN),
+          "a copy that knew its peer to have no writes needs an operator");
       requireNonNull(tampered, "two sound disks are in conflict").replaceDisk(Image.EMPTY);
       return;
     }

@@ -2,11 +2,12 @@ package org.peerlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** {@code -Dseed=N} replays one seed, and {@code -Dseeds=N} sets how many the long run tries. */
+/** {@code -Dseed=N} replays one seed. {@code -Dfirst=N -Dseeds=M} chooses those of the long run and of the other searches. */
 class SimulationTest {
   @Test
   void nothingAcknowledgedOrReadIsEverLostOrChanged() {
@@ -23,14 +24,33 @@ class SimulationTest {
   @Tag("long")
   void norOverManyMoreSeeds() {
     long seeds = Long.getLong("seeds", 50_000);
-    assertThat(runAll(2000, seeds)).as("writes acknowledged").isGreaterThan(5 * seeds);
+    assertThat(runAll(Long.getLong("first", 2000), seeds)).as("writes acknowledged").isGreaterThan(5 * seeds);
   }
 
   @Test
   void twoHistoriesAreNeverSettledByLosingAWrite() {
     int seeds = 2000;
-    long conflicts = LongStream.range(0, seeds).parallel().map(SimulationTest::runLostDisks).sum();
+    long conflicts = runEach(seeds, seed -> new LostDisksSimulation(seed).run());
     assertThat(conflicts).as("meetings of two acknowledged histories").isGreaterThan(seeds);
+  }
+
+  @Test
+  void norIfAFaultStrikesWhileAVersionIsBeingShown() {
+    assertThat(runEach(1000, seed -> new Simulation(seed).runLongerEpisodes())).isGreaterThan(1000);
+  }
+
+  @Test
+  void noCopyServesWithoutAVersionThatItKnew() {
+    assertThat(runEach(2000, seed -> new ForgettingSimulation(seed).run()))
+        .as("losses that only an operator could settle")
+        .isGreaterThan(2000);
+  }
+
+  @Test
+  void noCopyAnswersFromThePastHoweverThePeerIsMoved() {
+    assertThat(runEach(1000, seed -> new MovesSimulation(seed).run()))
+        .as("writes acknowledged after a move")
+        .isGreaterThan(1000);
   }
 
   @Test
@@ -43,12 +63,19 @@ class SimulationTest {
     return LongStream.range(first, first + seeds).parallel().map(SimulationTest::run).sum();
   }
 
-  private static int runLostDisks(long seed) {
-    try {
-      return new LostDisksSimulation(seed).run();
-    } catch (RuntimeException e) {
-      throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
-    }
+  private static long runEach(long usualSeeds, LongToIntFunction search) {
+    long first = Long.getLong("first", 0);
+    return LongStream.range(first, first + Long.getLong("seeds", usualSeeds))
+        .parallel()
+        .map(
+            seed -> {
+              try {
+                return search.applyAsInt(seed);
+              } catch (RuntimeException e) {
+                throw new AssertionError("-Dfirst=" + seed + ": " + e.getMessage(), e);
+              }
+            })
+        .sum();
   }
 
   private static int run(long seed) {

@@ -21,11 +21,9 @@ class TwoHistoriesTest {
   void aRealDiskComesBackAfterAWriteToEmptyVolumes(boolean atPrimary) {
     pair.save("real 1", "real 2");
     Image real = node(atPrimary).disk();
-    pair.restartBoth(Image.EMPTY, Image.EMPTY);
-    pair.settle();
+    pair.beginAfresh("mistake");
     pair.restartBoth(pair.primary.disk(), pair.replica.disk());
     pair.settle();
-    pair.save("mistake");
 
     meetInConflict(node(atPrimary), real);
   }
@@ -108,9 +106,7 @@ class TwoHistoriesTest {
   void aServingReplicaThatMissedTheNewsOfAConflictIsToldAgain() {
     pair.save("real");
     Image real = pair.primary.disk();
-    pair.restartBoth(Image.EMPTY, Image.EMPTY);
-    pair.settle();
-    pair.save("mistake");
+    pair.beginAfresh("mistake");
     pair.restart(pair.primary, real);
     pair.runUntil(() -> isSending(pair.replica, ReplicationMessage.Welcome.class));
     pair.deliver(pair.replica);

@@ -13,6 +13,9 @@ final class Witness {
 
   private long acknowledged;
 
+  /** The highest version that a query has been given without asking for it. */
+  private long offered;
+
   void acknowledged(long version, String write, List<String> primarysDisk) {
     check(
         version <= primarysDisk.size() && primarysDisk.get((int) version - 1).equals(write),
@@ -62,6 +65,9 @@ final class Witness {
         version,
         acknowledged);
     saw(content(latest));
+    offered = Math.max(offered, version);
+    Reading repeat = node.open(new Pin.AsOf(offered));
+    check(repeat instanceof Reading.Ready, "an answer at %d can't be repeated: %s", offered, repeat);
 
     Reading failover = node.open(new Pin.Served(seen.size()));
     check(failover instanceof Reading.Ready, "a served version got %s at the other copy", failover);

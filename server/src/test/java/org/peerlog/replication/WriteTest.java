@@ -21,11 +21,37 @@ class WriteTest {
 
     pair.deliver(pair.primary);
     assertThat(outcome).isNotDone();
+    assertThat(latest(pair.replica)).isEmpty();
+
+    pair.deliver(pair.replica);
+    assertThat(outcome).isNotDone();
+    assertThat(latest(pair.primary)).containsExactly("a");
+
+    pair.deliver(pair.primary);
+    assertThat(outcome).isNotDone();
     assertThat(latest(pair.replica)).containsExactly("a");
 
     pair.deliver(pair.replica);
     assertThat(outcome).isCompletedWithValue(1L);
-    assertThat(latest(pair.primary)).containsExactly("a");
+  }
+
+  @Test
+  void whateverOneCopyAnswersDuringAWriteOrAMeetingTheOtherCanRepeatAlone() {
+    var _ = pair.strand("adopted");
+    pair.primary.event(Replicator::lost);
+    pair.primary.event(Replicator::restored);
+    pair.primary.flush();
+    pair.runUntil(this::checkRepeatable);
+    var _ = pair.send("a");
+    pair.runUntil(this::checkRepeatable);
+    assertThat(latest(pair.replica)).containsExactly("adopted", "a");
+  }
+
+  private boolean checkRepeatable() {
+    var newest = new Pin.AsOf(Math.max(latest(pair.primary).size(), latest(pair.replica).size()));
+    assertThat(pair.primary.open(newest)).isInstanceOf(Reading.Ready.class);
+    assertThat(pair.replica.open(newest)).isInstanceOf(Reading.Ready.class);
+    return false;
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
+import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.PeerClient;
@@ -12,6 +13,7 @@ import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -69,10 +71,23 @@ public final class RulesCommand {
       description = "Replace the peer's program. Its facts stay.",
       abbreviateSynopsis = true,
       sortOptions = false)
-  void install(@Parameters(paramLabel = "FILE", description = FILE) Path file, @Mixin Target target)
+  void install(
+      @Parameters(paramLabel = "FILE", description = FILE) Path file,
+      @Option(
+              names = "--afresh",
+              description = "Begin again with no facts, at a peer that has lost both its disks.")
+          boolean afresh,
+      @Mixin Target target)
       throws IOException {
     Source program = Source.read(file);
     PeerClient peer = target.connect();
+    // New rules are what starts an emptied peer afresh, which no routine job should do.
+    if (!afresh && peer.status().state().equals("conflict")) {
+      throw new Failure(
+          Exit.FAILED,
+          peer.peer() + " is in conflict, and may have lost writes; see the runbook. If both its"
+              + " copies are empty, --afresh gives up its facts for good");
+    }
     long version = program.send(peer::installRules);
     Screen.say(
         "Installed %s at %s, now at version %d.".formatted(program.name(), peer.peer(), version));

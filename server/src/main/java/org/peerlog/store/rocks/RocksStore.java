@@ -187,6 +187,15 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public void saveInterimMetadata(byte[] bytes) {
+    inTurn(
+        () -> {
+          folder.writeInterimMetadata(bytes);
+          metadata = bytes.clone();
+        });
+  }
+
+  @Override
   public long lostVersion() {
     return lostVersion;
   }

@@ -163,8 +163,12 @@ public final class StoreFolder {
     return bytes;
   }
 
-  public void writeMetadata(byte[] metadata) throws IOException {
+  public void writeInterimMetadata(byte[] metadata) throws IOException {
     replace(root.resolve("metadata"), seal(metadata));
+  }
+
+  public void writeMetadata(byte[] metadata) throws IOException {
+    writeInterimMetadata(metadata);
     if (Files.deleteIfExists(root.resolve("lost"))) {
       sync(root);
     }

@@ -1,0 +1,392 @@
+package org.peerlog.replication;
+
+import static org.peerlog.value.Invariants.check;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.replication.SimulatedStore.Image;
+
+/**
+ * One peer on five nodes, whose operator moves copies, replaces machines, changes keys and swaps
+ * roles without waiting. Machines hear of directories late or skip them, crash, and are cut off.
+ * Whatever happens, every copy that serves has every acknowledged write.
+ *
+ * <p>The owner is honest: a machine that it signs is off has really stopped.
+ */
+final class MovesSimulation {
+  private static final int NODES = 5;
+  private static final int STEPS = 3000;
+  private static final int CALM_ROUNDS = 400;
+
+  // Ways to change the directory. Any other number is a move.
+  private static final int REPLACE = 0;
+  private static final int NEW_KEY = 1;
+  private static final int SWAP = 2;
+  private static final int SIGN_OFF = 3;
+
+  /** Each node's key, by number. */
+  private record Edition(int serial, int primary, int replica, List<String> keys, Set<String> formers, Set<String> off) {
+    boolean holds(Host host) {
+      return (host.node == primary || host.node == replica) && lists(host);
+    }
+
+    boolean lists(Host host) {
+      return keys.get(host.node).equals(host.copy.key);
+    }
+  }
+
+  private record Letter(Host from, Host to, byte[] frame) {}
+
+  private final class Host {
+    final int node;
+    final SimulatedNode copy;
+    Edition edition;
+    boolean isRunning = true;
+    boolean isDestroyed;
+    boolean isCutOff;
+
+    Host(int node, String key, Edition edition) {
+      this.node = node;
+      this.edition = edition;
+      copy = new SimulatedNode(CopyRole.REPLICA, hosts.size(), Pair.LIMITS, logEntries, random);
+      copy.key = key;
+      copy.toFormer = (to, frame) -> post(this, to, frame);
+      copy.recordHazard = MovesSimulation.this::maybeCrash;
+      copy.diskHazard = MovesSimulation.this::maybeCrash;
+    }
+  }
+
+  private final SplittableRandom random;
+  private final Witness witness = new Witness();
+  private final List<Host> hosts = new ArrayList<>();
+  private final List<Edition> editions = new ArrayList<>();
+  private final List<Letter> letters = new ArrayList<>();
+  private final int logEntries;
+  private final int crashesInThousand;
+  private final int changesInThousand;
+
+  /** Whether the operator lets each new copy fill before the next change, as the runbook asks. */
+  private final boolean isPatient;
+
+  /**
+   * The peer is back on a node that never heard that it had left, and the operator may take the
+   * other copy away before they meet. A write that was read but never acknowledged can go with it.
+   */
+  private boolean mayLoseReads;
+
+  private List<String> acknowledged = List.of();
+  private boolean stormy = true;
+  private int keys = NODES;
+  private int writes;
+  private int acknowledgedAfterAMove;
+
+  MovesSimulation(long seed) {
+    random = new SplittableRandom(seed);
+    logEntries = random.nextBoolean() ? 1 : 1000;
+    crashesInThousand = random.nextInt(3) * 15;
+    changesInThousand = 3 + random.nextInt(3) * 10;
+    isPatient = random.nextBoolean();
+    var first = new Edition(1, 0, 1, List.of("k0", "k1", "k2", "k3", "k4"), Set.of(), Set.of());
+    editions.add(first);
+    for (int node = 0; node < NODES; node++) {
+      hosts.add(new Host(node, first.keys.get(node), first));
+    }
+    hosts.forEach(this::follow);
+  }
+
+  /** Returns how many writes were acknowledged after a move; throws if a promise is broken. */
+  int run() {
+    for (int step = 0; step < STEPS; step++) {
+      Host host = hosts.get(random.nextInt(hosts.size()));
+      int draw = random.nextInt(1000);
+      if (draw < changesInThousand) {
+        change();
+      } else if (draw < 40) {
+        harm(host);
+      } else if (draw < 140) {
+        int newest = random.nextBoolean() ? editions.size() : 1 + random.nextInt(editions.size());
+        adopt(host, editions.get(newest - 1));
+      } else if (draw < 260) {
+        work(host);
+      } else if (!letters.isEmpty()) {
+        Letter any = letters.get(random.nextInt(letters.size()));
+        deliver(letters.stream().filter(l -> l.from == any.from && l.to == any.to).findFirst().orElseThrow());
+      }
+      observe();
+    }
+    if (isPatient) {
+      recover();
+    }
+    return acknowledgedAfterAMove;
+  }
+
+  private void change() {
+    Edition last = editions.getLast();
+    if (isPatient && !holders(last).stream().allMatch(host -> hasFilled(host, last))) {
+      return;
+    }
+    change(random.nextInt(8));
+  }
+
+  private void change(int way) {
+    Edition last = editions.getLast();
+    boolean atPrimary = random.nextBoolean();
+    int changing = atPrimary ? last.primary : last.replica;
+    int staying = atPrimary ? last.replica : last.primary;
+    var nextKeys = new ArrayList<>(last.keys);
+    var off = new HashSet<>(last.off);
+    switch (way) {
+      case REPLACE, NEW_KEY -> nextKeys.set(changing, "k" + keys++);
+      case SWAP -> atPrimary = !atPrimary;
+      case SIGN_OFF -> {
+        hosts.stream().filter(host -> !last.holds(host)).forEach(this::switchOff);
+        off.addAll(last.formers);
+      }
+      default -> changing = (staying + 1 + random.nextInt(NODES - 1)) % NODES;
+    }
+    var formers = new HashSet<>(last.formers);
+    formers.addAll(List.of(last.keys.get(last.primary), last.keys.get(last.replica)));
+    formers.removeAll(List.of(nextKeys.get(changing), nextKeys.get(staying)));
+    off.retainAll(formers);
+    var next = new Edition(last.serial + 1, atPrimary ? changing : staying, atPrimary ? staying : changing, nextKeys, formers, off);
+    editions.add(next);
+    for (Host host : holders(next)) {
+      CopyRecord record = host.copy.record;
+      boolean isUnaware = record != null && record.standing() != Standing.LEFT;
+      mayLoseReads |= !isPatient && isUnaware && host.node != last.primary && host.node != last.replica;
+    }
+    if (way == REPLACE) {
+      hosts.add(new Host(changing, nextKeys.get(changing), next));
+      follow(hosts.getLast());
+    } else if (way == NEW_KEY) {
+      Host host = holders(last).get(atPrimary ? 0 : 1);
+      host.copy.key = nextKeys.get(changing);
+      adopt(host, next);
+    }
+  }
+
+  private boolean hasFilled(Host host, Edition last) {
+    return host.edition.equals(last) && host.copy.status().paired();
+  }
+
+  private List<Host> holders(Edition edition) {
+    return List.of(edition.primary, edition.replica).stream()
+        .flatMap(node -> hosts.stream().filter(host -> host.node == node && edition.lists(host)))
+        .toList();
+  }
+
+  /** A machine that is still a member comes back only with the current directory. */
+  private void switchOff(Host host) {
+    host.copy.crash();
+    host.isRunning = false;
+    host.isDestroyed = !editions.getLast().lists(host);
+    host.edition = editions.getLast();
+  }
+
+  private void harm(Host host) {
+    switch (random.nextInt(6)) {
+      case 0 -> {
+        host.copy.crash();
+        host.isRunning = false;
+      }
+      case 1 -> host.isCutOff = true;
+      case 2 -> {
+        if (!host.edition.holds(host) && host.edition.lists(host) && random.nextBoolean()) {
+          host.copy.replaceDisk(Image.EMPTY); // The operator deletes what a move has left.
+        }
+      }
+      default -> host.isCutOff = false;
+    }
+  }
+
+  private void adopt(Host host, Edition edition) {
+    if (host.isDestroyed || edition.serial <= host.edition.serial) {
+      return;
+    }
+    host.edition = edition;
+    if (host.isRunning) {
+      follow(host);
+    }
+  }
+
+  /** What a node does with a directory. */
+  private void follow(Host host) {
+    Edition edition = host.edition;
+    SimulatedNode copy = host.copy;
+    if (!edition.holds(host)) {
+      copy.stop();
+      collect(host);
+      boolean hasMovedAway = host.node != edition.primary && host.node != edition.replica;
+      if (copy.record != null && hasMovedAway) {
+        copy.record = copy.record.with(Standing.LEFT);
+      }
+      return;
+    }
+    CopyRole role = host.node == edition.primary ? CopyRole.PRIMARY : CopyRole.REPLICA;
+    int partner = role == CopyRole.PRIMARY ? edition.replica : edition.primary;
+    var next = new Assignment(edition.serial, host.node, partner, edition.keys.get(partner), edition.formers, edition.off);
+    if (!copy.isUp()) {
+      copy.role = role;
+      copy.assignment = next;
+      copy.start();
+    } else if (role == copy.role && next.partnerKey().equals(copy.assignment.partnerKey())) {
+      copy.assignment = next;
+      copy.event(Replicator::directoryChanged);
+    } else {
+      copy.assume(role, next);
+    }
+    copy.flush();
+    collect(host);
+  }
+
+  private void work(Host host) {
+    if (host.isDestroyed) {
+      return;
+    }
+    host.isRunning = true;
+    if (!host.copy.isUp()) {
+      follow(host);
+    }
+    if (!host.edition.lists(host) && !host.isCutOff) {
+      hosts.stream()
+          .filter(other -> !other.isCutOff && !other.edition.lists(host) && other.edition.serial >= host.edition.serial)
+          .filter(_ -> random.nextBoolean())
+          .forEach(other -> other.copy.event(copy -> copy.departed(host.copy.key)));
+    }
+    host.copy.tick(1 + random.nextInt(3));
+    write(host);
+    hosts.forEach(this::collect);
+  }
+
+  private void write(Host host) {
+    String name = "w" + ++writes;
+    var receipt =
+        new Receipt() {
+          @Override
+          public void acknowledged(long version) {
+            List<String> history = host.copy.disk().content().subList(0, (int) version);
+            check(history.getLast().equals(name), "%s is not version %d", name, version);
+            checkHoldsAcknowledged(history);
+            acknowledged = history;
+            acknowledgedAfterAMove += host.edition.serial > 1 ? 1 : 0;
+            observe();
+          }
+
+          @Override
+          public void failed(RuntimeException reason) {}
+        };
+    host.copy.event(copy -> copy.write(SimulatedStore.write(name), receipt));
+    host.copy.flush();
+  }
+
+  private void collect(Host host) {
+    while (!host.copy.inFlight.isEmpty()) {
+      post(host, host.copy.assignment.partnerNode(), host.copy.inFlight.remove());
+    }
+  }
+
+  private void post(Host from, int node, byte[] frame) {
+    hosts.stream()
+        .filter(to -> to.node == node && from.edition.lists(to))
+        .forEach(to -> letters.add(new Letter(from, to, frame)));
+  }
+
+  private void deliver(Letter letter) {
+    letters.remove(letter);
+    Host from = letter.from;
+    Host to = letter.to;
+    if (from.isCutOff || to.isCutOff || !to.isRunning || !to.edition.lists(from)) {
+      if (from.copy.assignment.partnerNode() == to.node) {
+        from.copy.event(Replicator::lost);
+        from.copy.flush();
+      }
+    } else if (to.edition.holds(to)) {
+      boolean isPartner = to.copy.assignment.partnerNode() == from.node;
+      to.copy.event(
+          copy -> {
+            if (isPartner) {
+              copy.received(letter.frame);
+            } else {
+              copy.receivedFromFormer(from.node, letter.frame);
+            }
+          });
+      to.copy.flush();
+      collect(to);
+    } else {
+      byte @Nullable [] answer = Handover.answer(letter.frame, to.edition.serial, to.node, to.copy.key, to.copy.record);
+      if (answer != null) {
+        post(to, from.node, answer);
+      }
+    }
+  }
+
+  /** Once every machine that is left has heard, writes resume. */
+  private void recover() {
+    stormy = false;
+    int before = acknowledged.size();
+    for (int round = 0; acknowledged.size() < before + 3; round++) {
+      if (round == CALM_ROUNDS / 2 && mayNeedASignature()) {
+        change(SIGN_OFF);
+      }
+      Edition last = editions.getLast();
+      check(round < CALM_ROUNDS, "no recovery: %s", holders(last).stream().map(host -> host.copy.status() + " " + host.copy.record).toList());
+      holders(last).forEach(this::settleByTheRunbook);
+      for (Host host : hosts) {
+        host.isCutOff = false;
+        adopt(host, last);
+        work(host);
+      }
+      while (!letters.isEmpty()) {
+        deliver(letters.getFirst());
+      }
+    }
+  }
+
+  /**
+   * A folder that a move left behind, or a swap of roles in mid-write, can bring back a write that
+   * was never acknowledged. That needs an operator, just as in {@link Simulation}.
+   */
+  private void settleByTheRunbook(Host host) {
+    SimulatedNode copy = host.copy;
+    String reason = copy.status().reason();
+    boolean isLeftOver = copy.record != null && copy.record.standing() == Standing.LEFT;
+    if (reason.startsWith("the replica claims")
+        || (isLeftOver && reason.startsWith("the copies hold two histories"))) {
+      copy.replaceDisk(Image.EMPTY);
+    }
+  }
+
+  /** After a replacement among other changes, only the owner can say that all are off. */
+  private boolean mayNeedASignature() {
+    Edition last = editions.getLast();
+    return last.formers.size() > 1 && hosts.stream().anyMatch(host -> !last.lists(host));
+  }
+
+  private void observe() {
+    for (Host host : hosts) {
+      if (host.copy.status().serving()) {
+        List<String> latest = Pair.latest(host.copy);
+        checkHoldsAcknowledged(latest);
+        if (!mayLoseReads) {
+          witness.saw(latest);
+        }
+      }
+    }
+  }
+
+  private void checkHoldsAcknowledged(List<String> history) {
+    check(
+        history.size() >= acknowledged.size() && history.subList(0, acknowledged.size()).equals(acknowledged),
+        "%s is served after %s was acknowledged", history, acknowledged);
+  }
+
+  private void maybeCrash() {
+    if (stormy && random.nextInt(1000) < crashesInThousand) {
+      throw new SimulatedNode.Crash();
+    }
+  }
+}
