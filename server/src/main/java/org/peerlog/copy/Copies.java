@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -112,8 +113,9 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
             1, Thread.ofPlatform().name("replication-timer").daemon().factory());
     timer.setRemoveOnCancelPolicy(true);
     timer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+    Map<Integer, CatchUpBudget> budgets = new ConcurrentHashMap<>();
     var meters = new CopyMeters(registry, this::all);
-    resources = new CopyResources(self.node(), self.secret(), key, records, stores, links, pool, timer, meters, limits);
+    resources = new CopyResources(self.node(), self.secret(), key, records, stores, links, node -> budgets.computeIfAbsent(node, _ -> new CatchUpBudget()), pool, timer, meters, limits);
     var _ =
         timer.scheduleWithFixedDelay(
             () -> hosted.values().forEach(HostedCopy::tick),

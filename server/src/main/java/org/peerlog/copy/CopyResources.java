@@ -3,6 +3,7 @@ package org.peerlog.copy;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import javax.crypto.SecretKey;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Stores;
@@ -16,6 +17,7 @@ record CopyResources(
     CopyRecords records,
     Stores stores,
     Links links,
+    IntFunction<CatchUpBudget> budgetFor,
     Executor pool,
     ScheduledExecutorService timer,
     CopyMeters meters,

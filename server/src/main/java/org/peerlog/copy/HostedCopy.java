@@ -16,6 +16,7 @@ import org.peerlog.replication.CopyState;
 import org.peerlog.replication.Pins;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
+import org.peerlog.replication.SendWindow;
 import org.peerlog.replication.Status;
 import org.peerlog.replication.Transfer;
 import org.peerlog.replication.UnavailableException;
@@ -360,6 +361,11 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     @Override
     public boolean isCongested() {
       return node.links().isCongested(partner());
+    }
+
+    @Override
+    public SendWindow openWindow() {
+      return node.budgetFor().apply(partner()).open(() -> mailbox.post(() -> {}));
     }
 
     @Override

@@ -1,6 +1,9 @@
 package org.peerlog.replication;
 
+
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Entry;
@@ -11,7 +14,8 @@ import org.peerlog.value.MalformedException;
  * The sending side of a catch-up: the entries that the partner lacks if the log still has them, or
  * else a checkpoint. Nothing is written meanwhile, since writes need both copies.
  *
- * <p>Invariant: only a few frames are unconfirmed, so memory is bounded at both ends.
+ * <p>Invariant: only a few frames are unconfirmed, and their bytes fit in a window that all
+ * copies share, so memory is bounded at both ends and on the link.
  */
 final class CatchUpSender implements AutoCloseable {
   private final Store store;
@@ -19,8 +23,16 @@ final class CatchUpSender implements AutoCloseable {
   private final ReplicationLimits limits;
   private final @Nullable Transfer checkpoint;
   private long nextVersion;
+  private final SendWindow window;
+
+  /** What each frame holds of the window, oldest first. */
+  private final Queue<Long> unconfirmed = new ArrayDeque<>();
+
+  /** What the next frame needs of it. An entry can be much larger than a usual frame. */
+  private long nextBytes;
+
+  private boolean isInLine;
   private long sent;
-  private long taken;
   private boolean finished;
 
   CatchUpSender(Store store, ReplicatorHost host, ReplicationLimits limits, Position partnersEnd) {
@@ -31,6 +43,8 @@ final class CatchUpSender implements AutoCloseable {
     boolean logWillDo = partnersEnd.isIn(store) && nextVersion >= store.firstLoggedVersion();
     checkpoint = logWillDo ? null : host.checkpoint();
     finished = logWillDo && nextVersion > store.lastVersion();
+    window = host.openWindow();
+    nextBytes = usualBytes();
   }
 
   /** The partner has taken this many frames in all. */
@@ -38,7 +52,9 @@ final class CatchUpSender implements AutoCloseable {
     if (frames > sent) {
       throw new MalformedException("%d frames were confirmed, of %d sent".formatted(frames, sent));
     }
-    taken = Math.max(taken, frames);
+    while (sent - unconfirmed.size() < frames) {
+      window.release(unconfirmed.remove());
+    }
   }
 
   /**
@@ -47,19 +63,42 @@ final class CatchUpSender implements AutoCloseable {
    */
   void pour(Consumer<ReplicationMessage> partner) {
     int room = host.isCongested() ? 1 : limits.catchUpFrames();
-    while (!finished && sent - taken < room) {
-      partner.accept(checkpoint == null ? nextEntries() : nextPiece(checkpoint));
-      sent++;
+    while (!finished && (isInLine || unconfirmed.size() < room)) {
+      isInLine = !window.tryTake(nextBytes);
+      if (isInLine) {
+        return;
+      }
+      long held = nextBytes;
+      ReplicationMessage frame = checkpoint == null ? nextEntries(held) : nextPiece(checkpoint);
+      if (frame == null) {
+        window.release(held);
+      } else {
+        partner.accept(frame);
+        unconfirmed.add(held);
+        sent++;
+      }
     }
   }
 
-  private ReplicationMessage nextEntries() {
+  /** A frame of entries closes only once it has passed its size. */
+  private long usualBytes() {
+    return (checkpoint == null ? 2L : 1L) * limits.frameBytes();
+  }
+
+  /** Null if they need more room. They are read again then, so that waiting takes no memory. */
+  private @Nullable ReplicationMessage nextEntries(long room) {
     List<Entry> entries = store.readLog(nextVersion, limits.frameBytes());
     if (entries.isEmpty()) {
       // The store has dropped a damaged log. This ends the reconciliation, and the next sends a
       // checkpoint.
       throw new MalformedException("the log lost version " + nextVersion + " during a catch-up");
     }
+    long bytes = entries.stream().mapToLong(entry -> entry.payload().length).sum();
+    if (bytes > room) {
+      nextBytes = bytes;
+      return null;
+    }
+    nextBytes = usualBytes();
     nextVersion += entries.size();
     finished = nextVersion > store.lastVersion();
     return new ReplicationMessage.Entries(entries);
@@ -81,6 +120,7 @@ final class CatchUpSender implements AutoCloseable {
 
   @Override
   public void close() {
+    window.close();
     if (checkpoint != null) {
       checkpoint.close();
     }

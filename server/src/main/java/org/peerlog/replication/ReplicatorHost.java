@@ -31,6 +31,9 @@ public interface ReplicatorHost {
   /** Whether much is already queued for the partner's node, by any copy. */
   boolean isCongested();
 
+  /** For a catch-up that is about to begin. */
+  SendWindow openWindow();
+
   /** Queries must see this status before this call returns. */
   void publish(Status status);
 

@@ -31,6 +31,7 @@ final class ForgettingSimulation {
     random = new SplittableRandom(seed);
     pair = new Pair(random.nextBoolean() ? 1 : 1000, random);
     nodes = List.of(pair.primary, pair.replica);
+    nodes.forEach(node -> node.windowBytes = random.nextInt(100));
   }
 
   /** Returns how often an operator was needed; throws if a promise is broken. */

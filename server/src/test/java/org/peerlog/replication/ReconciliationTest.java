@@ -48,6 +48,17 @@ class ReconciliationTest {
   }
 
   @Test
+  void aCatchUpOfLargeWritesSendsNoMoreBytesAheadThanTheLinkCanHold() {
+    pair.save("a".repeat(100), "b".repeat(100), "c".repeat(100));
+    pair.primary.windowBytes = 150;
+    pair.restart(pair.replica, Image.EMPTY);
+    pair.runUntil(() -> isSending(pair.primary, ReplicationMessage.Entries.class));
+    assertThat(pair.primary.inFlight).hasSize(1);
+    pair.settle();
+    assertThat(latest(pair.replica)).hasSize(3);
+  }
+
+  @Test
   void anAdoptedWriteIsNotOverruledByALaterOneThatWasNeverConfirmed() {
     Image empty = pair.primary.disk();
     Image withA = pair.strand("a");

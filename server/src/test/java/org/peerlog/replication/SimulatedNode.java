@@ -41,6 +41,7 @@ final class SimulatedNode implements ReplicatorHost {
 
   CopyRole role;
   boolean congested;
+  long windowBytes = Long.MAX_VALUE / 2;
 
   /** A frame of this process was lost, and it has yet to hear so. */
   boolean owedLoss;
@@ -205,6 +206,28 @@ final class SimulatedNode implements ReplicatorHost {
   @Override
   public boolean isCongested() {
     return congested;
+  }
+
+  @Override
+  public SendWindow openWindow() {
+    return new SendWindow() {
+      private long held;
+
+      @Override
+      public boolean tryTake(long bytes) {
+        boolean fits = held == 0 || held + bytes <= windowBytes;
+        held += fits ? bytes : 0;
+        return fits;
+      }
+
+      @Override
+      public void release(long bytes) {
+        held -= bytes;
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Override
