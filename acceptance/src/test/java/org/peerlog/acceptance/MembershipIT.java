@@ -130,6 +130,8 @@ class MembershipIT {
         await("the moved copy serves", () -> isServing(atHeir.apply("p0")));
         assertHoldsItsFacts(atHeir.apply("p0"));
         auditors.awaitAnswers("with the copy moved");
+        await(
+            "the former copy confirms that it has stopped", () -> takesAWrite(cluster.owner("p0")));
 
         // The other copy may follow only on the heir's own word, for which the command asks it.
         Placement unasked = sign(cluster, "p0", cluster.node(1), heir);
@@ -183,6 +185,14 @@ class MembershipIT {
             new MemberFolder(primary.folder()).lastRequest(),
             new MemberFolder(replica.folder()).lastRequest(),
             true);
+  }
+
+  private static boolean takesAWrite(PeerClient peer) {
+    try {
+      return peer.installRules(peer.rules()) > 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static void assertHoldsItsFacts(PeerClient copy) throws IOException {

@@ -16,30 +16,30 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
-import org.peerlog.directory.FormerCopy;
 import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.Handover;
-import org.peerlog.replication.Standing;
-import org.peerlog.store.StoreFailedException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.replication.Replicator;
+import org.peerlog.replication.Standing;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Stores;
 import org.peerlog.transport.Links;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All the copies on one node. They share a few threads and one lane of links.
@@ -85,7 +85,8 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   private volatile Directory directory = new Directory(-1, List.of(), List.of());
 
   /** Hosts nothing until {@link #follow} is called. */
-  public Copies(Identity self, Path dataFolder, Stores stores, Links links, MeterRegistry registry) {
+  public Copies(
+      Identity self, Path dataFolder, Stores stores, Links links, MeterRegistry registry) {
     this(self, dataFolder, stores, links, registry, ReplicationLimits.DEFAULTS);
   }
 
@@ -115,7 +116,19 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     timer.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     Map<Integer, CatchUpBudget> budgets = new ConcurrentHashMap<>();
     var meters = new CopyMeters(registry, this::all);
-    resources = new CopyResources(self.node(), self.secret(), key, records, stores, links, node -> budgets.computeIfAbsent(node, _ -> new CatchUpBudget()), pool, timer, meters, limits);
+    resources =
+        new CopyResources(
+            self.node(),
+            self.secret(),
+            key,
+            records,
+            stores,
+            links,
+            node -> budgets.computeIfAbsent(node, _ -> new CatchUpBudget()),
+            pool,
+            timer,
+            meters,
+            limits);
     var _ =
         timer.scheduleWithFixedDelay(
             () -> hosted.values().forEach(HostedCopy::tick),
@@ -160,7 +173,8 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
         resources.records().save(peer, record.with(Standing.LEFT));
       }
     } catch (StoreFailedException e) {
-      LOG.error("{}: this node can't confirm that its copy has left: {}", peer.name(), e.getMessage());
+      LOG.error(
+          "{}: this node can't confirm that its copy has left: {}", peer.name(), e.getMessage());
     }
   }
 
@@ -171,7 +185,8 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
       return;
     }
     byte[] answer =
-        Handover.answer(frame, now.serial(), resources.node(), key.get(), resources.records().get(peer));
+        Handover.answer(
+            frame, now.serial(), resources.node(), key.get(), resources.records().get(peer));
     if (answer != null) {
       resources.links().send(asker, answer);
       resources.links().flush();
@@ -235,7 +250,9 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     var next = new Int2ObjectLinkedOpenHashMap<HostedCopy>();
     for (Peer peer : peers) {
       HostedCopy kept = previous.get(peer.id());
-      next.put(peer.id(), kept == null ? new HostedCopy(peer, assignment(peer, source), resources) : kept);
+      next.put(
+          peer.id(),
+          kept == null ? new HostedCopy(peer, assignment(peer, source), resources) : kept);
     }
     byName = next.values().stream().collect(toMap(copy -> copy.peer().name(), copy -> copy));
     hosted = next; // First, so that the reply to a new copy's first frame finds it.
@@ -269,7 +286,10 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
         partner,
         source.keyOf(partner),
         formers.stream().map(FormerCopy::key).collect(Collectors.toUnmodifiableSet()),
-        formers.stream().filter(FormerCopy::isOff).map(FormerCopy::key).collect(Collectors.toUnmodifiableSet()));
+        formers.stream()
+            .filter(FormerCopy::isOff)
+            .map(FormerCopy::key)
+            .collect(Collectors.toUnmodifiableSet()));
   }
 
   private Path folderOf(Peer peer) {

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * Any thread may read, and one at a time may save for any one peer.
  *
  * <p>A file is one line, written twice so that it survives damage to either: a checksum, the peer's
- * number, the standing, this machine's first key, the settled keys, and each other machine's node and two keys.
+ * number, the standing, this machine's first key, the settled keys, and each other machine's node
+ * and two keys.
  */
 final class CopyRecords {
   private static final Logger LOG = LoggerFactory.getLogger(CopyRecords.class);
@@ -98,7 +99,8 @@ final class CopyRecords {
         }
         Set<String> settled = words[3].isEmpty() ? Set.of() : Set.of(words[3].split(",", -1));
         var record = new CopyRecord(words[2], Standing.valueOf(words[1]), others, settled);
-        byName.put(String.valueOf(file.getFileName()), new Saved(Integer.parseInt(words[0]), record));
+        byName.put(
+            String.valueOf(file.getFileName()), new Saved(Integer.parseInt(words[0]), record));
         return;
       }
     }

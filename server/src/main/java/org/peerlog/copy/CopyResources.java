@@ -2,8 +2,8 @@ package org.peerlog.copy;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Supplier;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import javax.crypto.SecretKey;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Stores;

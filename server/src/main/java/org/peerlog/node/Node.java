@@ -39,8 +39,8 @@ import org.peerlog.store.Stores;
 import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.mesh.Mesh;
-import org.peerlog.value.ByteWriter;
 import org.peerlog.trust.Keys;
+import org.peerlog.value.ByteWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -14,8 +14,8 @@ import org.peerlog.value.MalformedException;
  * The sending side of a catch-up: the entries that the partner lacks if the log still has them, or
  * else a checkpoint. Nothing is written meanwhile, since writes need both copies.
  *
- * <p>Invariant: only a few frames are unconfirmed, and their bytes fit in a window that all
- * copies share, so memory is bounded at both ends and on the link.
+ * <p>Invariant: only a few frames are unconfirmed, and their bytes fit in a window that all copies
+ * share, so memory is bounded at both ends and on the link.
  */
 final class CatchUpSender implements AutoCloseable {
   private final Store store;

@@ -10,7 +10,8 @@ import java.util.Set;
  * @param others every other machine that may be serving the peer, as far as this one knows
  * @param settledKeys the directory's former holders, when none of them could still be serving
  */
-public record CopyRecord(String firstKey, Standing standing, List<Machine> others, Set<String> settledKeys) {
+public record CopyRecord(
+    String firstKey, Standing standing, List<Machine> others, Set<String> settledKeys) {
   public CopyRecord {
     others = List.copyOf(others);
     settledKeys = Set.copyOf(settledKeys);

@@ -3,9 +3,9 @@ package org.peerlog.replication;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.ReplicationMessage.Introduction;
 import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
@@ -25,7 +25,9 @@ final class Holders {
   private final ReplicatorHost host;
   private CopyRecord record;
   private boolean isSaved;
-  private long partnersSerial;
+
+  /** Of the directory that the partner had when the two last met; as high as can be until then. */
+  private long partnersSerial = Long.MAX_VALUE;
 
   /** The former holders in a directory that the partner had too, when the two last met. */
   private @Nullable Set<String> formerKeysAtMeeting;
@@ -49,7 +51,8 @@ final class Holders {
     return new CopyRecord(
         key,
         isWritten ? Standing.WRITTEN : Standing.UNWRITTEN,
-        List.of(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey())), Set.of());
+        List.of(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey())),
+        Set.of());
   }
 
   Standing standing() {
@@ -142,7 +145,9 @@ final class Holders {
     return now.formerKeys().stream()
         .filter(key -> !record.settledKeys().contains(key) && !now.offKeys().contains(key))
         .allMatch(
-            key -> Stream.concat(others.stream(), stopped.stream()).anyMatch(other -> other.key().equals(key)));
+            key ->
+                Stream.concat(others.stream(), stopped.stream())
+                    .anyMatch(other -> other.key().equals(key)));
   }
 
   /** The two copies are in step. */
@@ -170,15 +175,13 @@ final class Holders {
   }
 
   private void replace(List<Machine> others) {
-    // A later directory may have given the peer back to a machine that was once off.
+    // A later directory may have given the peer back to a machine that was once off. And
+    // before a meeting, a key that is off may be only the old key of the partner itself.
     Assignment now = host.assignment();
     boolean isCurrent = partnersSerial <= now.serial();
     Set<String> off = isCurrent && accountsForEveryMove(others) ? now.offKeys() : Set.of();
     List<Machine> running =
-        others.stream()
-            .filter(other -> !off.contains(other.key()))
-            .distinct()
-            .toList();
+        others.stream().filter(other -> !off.contains(other.key())).distinct().toList();
     if (running.size() > MOST) {
       throw new MalformedException("over " + MOST + " machines are said to hold this peer");
     }

@@ -50,7 +50,8 @@ record LogSummary(
     }
     List<Standing> both = List.of(standing, other.standing);
     return both.contains(Standing.WRITTEN)
-        || !(both.contains(Standing.UNWRITTEN) || both.stream().allMatch(Standing.FOUNDING::equals));
+        || !(both.contains(Standing.UNWRITTEN)
+            || both.stream().allMatch(Standing.FOUNDING::equals));
   }
 
   /** Whether one is left over from before a move, and the other can't bring it up to date. */

@@ -29,7 +29,9 @@ public final class Pins {
           new Reading.VersionGone(
               "version %d does not exist yet; the newest is %d".formatted(version, readable));
       case Pin.AsOf(long version) ->
-          version <= status.safeVersion() ? store.snapshot(version, Math.max(version, readable)) : UNAVAILABLE;
+          version <= status.safeVersion()
+              ? store.snapshot(version, Math.max(version, readable))
+              : UNAVAILABLE;
       // The partner served it, which proves what its lost confirmation would have said.
       case Pin.Served(long version) ->
           version <= stored ? store.snapshot(version, Math.max(version, readable)) : UNAVAILABLE;

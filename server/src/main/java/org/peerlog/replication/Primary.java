@@ -14,8 +14,8 @@ import org.peerlog.value.Text;
  * The copy that calls reconciliations, decides which log is kept, and takes writes.
  *
  * <p>Invariant: an entry is synced here before it is sent, and readable here only once the replica
- * has confirmed it. It is acknowledged once the replica shows it too. Any doubt, such as a lost frame, ends the reconciliation: the next one sorts it
- * out.
+ * has confirmed it. It is acknowledged once the replica shows it too. Any doubt, such as a lost
+ * frame, ends the reconciliation: the next one sorts it out.
  */
 final class Primary extends Replicator {
   private static final int MOST_DOUBLINGS = 5;
@@ -61,7 +61,8 @@ final class Primary extends Replicator {
         failedReconciliations = 0;
         show(store.lastVersion());
       }
-      case ReplicationMessage.Shown(long version) when current.phase == Phase.OPEN -> shown(current, version);
+      case ReplicationMessage.Shown(long version) when current.phase == Phase.OPEN ->
+          shown(current, version);
       case Confirm confirm when current.phase == Phase.OPEN -> confirmed(current, confirm.end());
       default -> catchUp(current, message);
     }
@@ -77,8 +78,7 @@ final class Primary extends Replicator {
     LogSummary mine = summary();
     boolean isShort = mine.isShortTogetherWith(theirs);
     // A write waits here only if it is the owner's decision to begin afresh.
-    isEmptied =
-        mine.isEmptiedTogetherWith(theirs) && !isShort && pipeline.isEmpty();
+    isEmptied = mine.isEmptiedTogetherWith(theirs) && !isShort && pipeline.isEmpty();
     boolean mineWillDo = epochs.covers(theirs) && !mine.lacksKnown();
     boolean theirsWillDo = welcome.holdsYours() && !theirs.lacksKnown();
     if (isShort || isEmptied || mine.isLeftOverTogetherWith(theirs)) {
@@ -206,7 +206,10 @@ final class Primary extends Replicator {
 
   @Override
   boolean hasBacklog() {
-    return reconciliation != null && reconciliation.phase == Phase.OPEN && pipeline.canCommit() && !holders.hasFormers();
+    return reconciliation != null
+        && reconciliation.phase == Phase.OPEN
+        && pipeline.canCommit()
+        && !holders.hasFormers();
   }
 
   @Override

@@ -50,7 +50,8 @@ final class Replica extends Replicator {
       }
       case ReplicationMessage.Conflict _ when current.isReceiving() -> enterConflict(current);
       case ReplicationMessage.Open open when current.phase == Phase.MATCHING -> open(current, open);
-      case ReplicationMessage.Show(long version) when current.phase == Phase.OPEN -> show(current, version);
+      case ReplicationMessage.Show(long version) when current.phase == Phase.OPEN ->
+          show(current, version);
       default -> catchUp(current, message);
     }
   }
@@ -62,7 +63,9 @@ final class Replica extends Replicator {
   private void welcome(long reconciliationId, ReplicationMessage.Hello hello) {
     Reconciliation current = convene(reconciliationId, Phase.MATCHING);
     meet(current, hello.summary(), hello.introduction());
-    send(new ReplicationMessage.Welcome(summary(), epochs.covers(hello.summary()), holders.introduce()));
+    send(
+        new ReplicationMessage.Welcome(
+            summary(), epochs.covers(hello.summary()), holders.introduce()));
   }
 
   private void open(Reconciliation current, ReplicationMessage.Open open) {

@@ -8,17 +8,17 @@ import org.peerlog.replication.ReplicationMessage.Entries;
 import org.peerlog.replication.ReplicationMessage.Fetch;
 import org.peerlog.replication.ReplicationMessage.Hello;
 import org.peerlog.replication.ReplicationMessage.Install;
+import org.peerlog.replication.ReplicationMessage.Introduction;
 import org.peerlog.replication.ReplicationMessage.Knock;
 import org.peerlog.replication.ReplicationMessage.Leave;
 import org.peerlog.replication.ReplicationMessage.Open;
 import org.peerlog.replication.ReplicationMessage.Opened;
 import org.peerlog.replication.ReplicationMessage.Piece;
-import org.peerlog.replication.ReplicationMessage.Welcome;
-import org.peerlog.replication.ReplicationMessage.Introduction;
 import org.peerlog.replication.ReplicationMessage.Show;
 import org.peerlog.replication.ReplicationMessage.Shown;
 import org.peerlog.replication.ReplicationMessage.Vacate;
 import org.peerlog.replication.ReplicationMessage.Vacated;
+import org.peerlog.replication.ReplicationMessage.Welcome;
 import org.peerlog.store.Entry;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
@@ -60,13 +60,21 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     ByteWriter whole =
         switch (message) {
           case Knock _ -> out.putByte(KNOCK);
-          case Hello(LogSummary summary, Introduction from) -> put(put(out.putByte(HELLO), summary).putVarint(from.serial()), from.self(), from.others());
+          case Hello(LogSummary summary, Introduction from) ->
+              put(
+                  put(out.putByte(HELLO), summary).putVarint(from.serial()),
+                  from.self(),
+                  from.others());
           case Welcome(LogSummary summary, boolean holdsYours, Introduction from) ->
-              put(put(put(out.putByte(WELCOME), summary), holdsYours).putVarint(from.serial()), from.self(), from.others());
+              put(
+                  put(put(out.putByte(WELCOME), summary), holdsYours).putVarint(from.serial()),
+                  from.self(),
+                  from.others());
           case Show(long version) -> out.putByte(SHOW).putVarint(version);
           case Shown(long version) -> out.putByte(SHOWN).putVarint(version);
           case Vacate(long serial) -> out.putByte(VACATE).putVarint(serial);
-          case Vacated(Machine machine, List<Machine> others) -> put(out.putByte(VACATED), machine, others);
+          case Vacated(Machine machine, List<Machine> others) ->
+              put(out.putByte(VACATED), machine, others);
           case Conflict _ -> out.putByte(CONFLICT);
           case Fetch(Position end) -> put(out.putByte(FETCH), end);
           case Entries(List<Entry> entries) -> put(out.putByte(ENTRIES), entries);
@@ -108,7 +116,9 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     return switch (tag) {
       case KNOCK -> new Knock();
       case HELLO -> new Hello(summary(in), new Introduction(number(in), machine(in), machines(in)));
-      case WELCOME -> new Welcome(summary(in), flag(in), new Introduction(number(in), machine(in), machines(in)));
+      case WELCOME ->
+          new Welcome(
+              summary(in), flag(in), new Introduction(number(in), machine(in), machines(in)));
       case SHOW -> new Show(number(in));
       case SHOWN -> new Shown(number(in));
       case VACATE -> new Vacate(number(in));
@@ -150,7 +160,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
         .putVarint(summary.adopted());
     out.putVarint(summary.ends().size());
     summary.ends().forEach(end -> put(out.putVarint(end.epoch()), end.position()));
-    return put(put(out, summary.known()), summary.lacksKnown()).putString(summary.standing().name());
+    return put(put(out, summary.known()), summary.lacksKnown())
+        .putString(summary.standing().name());
   }
 
   private static ByteWriter put(ByteWriter out, Machine machine) {
@@ -191,7 +202,15 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   }
 
   private static LogSummary summary(ByteReader in) {
-    return new LogSummary(flag(in), position(in), in.getLong(), number(in), ends(in), position(in), flag(in), standing(in));
+    return new LogSummary(
+        flag(in),
+        position(in),
+        in.getLong(),
+        number(in),
+        ends(in),
+        position(in),
+        flag(in),
+        standing(in));
   }
 
   private static Standing standing(ByteReader in) {

@@ -26,12 +26,16 @@ import org.peerlog.store.Entry;
  * </pre>
  *
  * <p>After a move, each copy sends {@link Vacate} to the former holder until it answers {@link
- * Vacated}, and then tells its partner. Those two carry a random number in a reconciliation's place.
+ * Vacated}, and then tells its partner. Those two carry a random number in a reconciliation's
+ * place.
  */
 sealed interface ReplicationMessage {
   record Knock() implements ReplicationMessage {}
 
-  /** Who is speaking, by which directory, and which other machines it believes may be serving the peer. */
+  /**
+   * Who is speaking, by which directory, and which other machines it believes may be serving the
+   * peer.
+   */
   record Introduction(long serial, Machine self, List<Machine> others) {}
 
   record Hello(LogSummary summary, Introduction introduction) implements ReplicationMessage {}
@@ -39,7 +43,8 @@ sealed interface ReplicationMessage {
   /**
    * @param holdsYours whether the replica {@link Epochs#covers} the primary's log
    */
-  record Welcome(LogSummary summary, boolean holdsYours, Introduction introduction) implements ReplicationMessage {}
+  record Welcome(LogSummary summary, boolean holdsYours, Introduction introduction)
+      implements ReplicationMessage {}
 
   record Fetch(Position end) implements ReplicationMessage {}
 

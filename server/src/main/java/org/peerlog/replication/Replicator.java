@@ -161,7 +161,8 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** The machine with this key, which the directory no longer lists, has said that it stopped. */
   public final void departed(String key) {
-    holders.formersThatMayDepart(key)
+    holders
+        .formersThatMayDepart(key)
         .forEach(former -> guard(() -> vacated(new Vacated(former, List.of()))));
   }
 
@@ -210,7 +211,8 @@ public abstract sealed class Replicator permits Primary, Replica {
   public final long knownVersion() {
     long last = store.lastVersion();
     // What a replica was sent is on the primary's disk too. What a primary wrote may not be.
-    boolean wasSent = role == CopyRole.REPLICA && store.lastMac() != host.mac(last, store.epochAt(last));
+    boolean wasSent =
+        role == CopyRole.REPLICA && store.lastMac() != host.mac(last, store.epochAt(last));
     return Math.max(epochs.known().version(), wasSent ? last : 0);
   }
 
@@ -321,18 +323,21 @@ public abstract sealed class Replicator permits Primary, Replica {
           "a damaged disk had reached version %d or later, so both copies may lack acknowledged writes"
               .formatted(Math.max(mine.reached(), theirs.reached()));
     } else if (mine.isEmptiedTogetherWith(theirs)) {
-      return "both copies are empty, but this peer is not new. Put a disk back, or restore a backup."
-          + " To give up its facts for good, run `peerlog rules install --afresh`; see the runbook";
+      return "both copies are empty, but this peer is not new. Put a disk back, or restore a"
+                 + " backup. To give up its facts for good, run `peerlog rules install --afresh`;"
+                 + " see the runbook";
     } else if (mine.isLeftOverTogetherWith(theirs)) {
       problem =
           "one copy is left over from before the peer was moved, and the other has none of the"
               + " later writes";
     } else {
       problem =
-          "the copies hold two histories, and each may have acknowledged writes that the other lacks";
+          "the copies hold two histories, and each may have acknowledged writes that the other"
+              + " lacks";
     }
-    return ("%s. This one goes up to version %d and the other up to %d. Neither has been changed. An"
-            + " operator must keep both folders, and choose what to go on from; see the runbook")
+    return ("%s. This one goes up to version %d and the other up to %d. Neither has been changed."
+                + " An operator must keep both folders, and choose what to go on from; see the"
+                + " runbook")
         .formatted(problem, mine.end().version(), theirs.end().version());
   }
 
@@ -357,7 +362,8 @@ public abstract sealed class Replicator permits Primary, Replica {
    * how far it has to go, lest it serve the half that it has once that partner's disk is lost too.
    */
   final void expect(LogSummary theirs) {
-    boolean isEmptied = !serving && store.lastVersion() == 0 && holders.standing() != Standing.UNWRITTEN;
+    boolean isEmptied =
+        !serving && store.lastVersion() == 0 && holders.standing() != Standing.UNWRITTEN;
     if (isEmptied || summary().isDamaged() || !theirs.known().isIn(store)) {
       withdraw();
       epochs.expect(theirs);
@@ -474,7 +480,8 @@ public abstract sealed class Replicator permits Primary, Replica {
         reconciliation == null || reconciliation.phase == Phase.CALLING || conflict != null
             ? absentPartner
             : reconciliation.partner();
-    return new Status(role, state(), readable, safe, store.lastVersion(), paired, partner, reason());
+    return new Status(
+        role, state(), readable, safe, store.lastVersion(), paired, partner, reason());
   }
 
   private CopyState state() {

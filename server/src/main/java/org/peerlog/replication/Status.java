@@ -25,7 +25,14 @@ public record Status(
     String reason) {
 
   /** For a copy that knows of no version beyond the one that it offers. */
-  public Status(CopyRole role, CopyState state, long version, long storedVersion, boolean paired, @Nullable Partner partner, String reason) {
+  public Status(
+      CopyRole role,
+      CopyState state,
+      long version,
+      long storedVersion,
+      boolean paired,
+      @Nullable Partner partner,
+      String reason) {
     this(role, state, version, version, storedVersion, paired, partner, reason);
   }
 

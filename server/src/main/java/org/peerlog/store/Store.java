@@ -78,7 +78,9 @@ public interface Store extends AutoCloseable {
    */
   void saveMetadata(byte[] metadata);
 
-  /** The same, for a store that may not have been rebuilt yet: it keeps its {@link #lostVersion}. */
+  /**
+   * The same, for a store that may not have been rebuilt yet: it keeps its {@link #lostVersion}.
+   */
   void saveInterimMetadata(byte[] metadata);
 
   /**

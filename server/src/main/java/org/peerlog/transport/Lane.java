@@ -4,8 +4,9 @@ package org.peerlog.transport;
 public enum Lane {
   /** A batch leaves at 1 MiB, but the step that fills it can't be paused and may add more. */
   QUERY(8 << 20),
-  /** One write is one frame. Only nodes that share a peer may use this lane, or the next. */
+  /** One write is one frame. Only nodes that share a peer, or hand one over, may use this lane. */
   REPLICATION(32 << 20),
+  /** Only for nodes that share a peer. */
   ACCESS(8 << 20);
 
   private final int mostFrameBytes;

@@ -163,7 +163,8 @@ class CopiesTest {
     }
     Copy primary = rack.copy(moved.primary(), moved);
     assertThat(rack.copy(former, ACME).status().serving()).isTrue();
-    assertThatThrownBy(() -> primary.write(add(0, 1)).join()).hasMessageContaining("--former-is-off");
+    assertThatThrownBy(() -> primary.write(add(0, 1)).join())
+        .hasMessageContaining("--former-is-off");
 
     rack.reconnect(former);
     await(() -> primary.status().paired() && primary.status().reason().isEmpty());

@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.peerlog.directory.FormerCopy;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import javax.crypto.spec.SecretKeySpec;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Peer;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Page;
@@ -43,7 +43,8 @@ final class Rack implements AutoCloseable {
   private static final StoreSettings SETTINGS =
       new StoreSettings(64 << 20, true, Duration.ofDays(1), 1);
 
-  private static final Map<Integer, String> KEYS = Map.of(0, "key0", 1, "key1", 2, "key2", 3, "key3");
+  private static final Map<Integer, String> KEYS =
+      Map.of(0, "key0", 1, "key1", 2, "key2", 3, "key3");
 
   /** Nodes that hear no frame and no directory. */
   final Set<Integer> cutOff = ConcurrentHashMap.newKeySet();

@@ -133,7 +133,8 @@ class DamagedDisksTest {
   void anUnreadableStoreOfAPeerThatHadNoWriteNeedsNoOperator(boolean atPrimary) {
     var unwritten = new Pair();
     Image sound = unwritten.primary.disk();
-    unwritten.restartBoth(atPrimary ? sound.setAside(0) : sound, atPrimary ? sound : sound.setAside(0));
+    unwritten.restartBoth(
+        atPrimary ? sound.setAside(0) : sound, atPrimary ? sound : sound.setAside(0));
     unwritten.settle();
     unwritten.save("a");
   }

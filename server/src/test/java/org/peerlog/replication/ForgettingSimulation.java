@@ -51,7 +51,8 @@ final class ForgettingSimulation {
         }
       }
       down.forEach(node -> pair.restart(node, node.disk()));
-      long longest = Math.max(pair.primary.store().lastVersion(), pair.replica.store().lastVersion());
+      long longest =
+          Math.max(pair.primary.store().lastVersion(), pair.replica.store().lastVersion());
       deliver(random.nextBoolean() ? random.nextInt(10) : Integer.MAX_VALUE);
       if (pair.isQuiet()) {
         settle(longest);
@@ -61,8 +62,8 @@ final class ForgettingSimulation {
   }
 
   private boolean isPaired() {
- return pair.isQuiet() && nodes.stream().allMatch(node -> node.status().paired());
-}
+    return pair.isQuiet() && nodes.stream().allMatch(node -> node.status().paired());
+  }
 
   private void harm(int i) {
     SimulatedNode node = nodes.get(i);

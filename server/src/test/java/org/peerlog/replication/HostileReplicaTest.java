@@ -16,7 +16,7 @@ import org.peerlog.store.Entry;
 /** The replica's host edits its disk or its messages, to get a write into the primary. */
 class HostileReplicaTest {
   private static final ReplicationMessage.Introduction REPLICA =
- new ReplicationMessage.Introduction(1, new Machine(1, "key1", "key1"), List.of());
+      new ReplicationMessage.Introduction(1, new Machine(1, "key1", "key1"), List.of());
 
   private final Pair pair = new Pair();
 
@@ -44,9 +44,12 @@ class HostileReplicaTest {
     pair.save("real");
     pair.restart(pair.primary, pair.primary.disk());
     long id = ReplicationFrame.decode(pair.primary.inFlight.remove()).reconciliation();
-    var claimed = new LogSummary(true, new Position(9, 99), 0, 9, List.of(), Position.START, false, Standing.WRITTEN);
+    var claimed =
+        new LogSummary(
+            true, new Position(9, 99), 0, 9, List.of(), Position.START, false, Standing.WRITTEN);
     pair.replica.inFlight.add(
-        new ReplicationFrame(SimulatedNode.PEER, id, new ReplicationMessage.Welcome(claimed, true, REPLICA))
+        new ReplicationFrame(
+                SimulatedNode.PEER, id, new ReplicationMessage.Welcome(claimed, true, REPLICA))
             .encode());
     pair.deliver(pair.replica);
     assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();
@@ -67,9 +70,12 @@ class HostileReplicaTest {
     pair.primary.flush();
     long id = ReplicationFrame.decode(pair.primary.inFlight.remove()).reconciliation();
     var end = new Position(genuine.version(), genuine.epoch());
-    var claimed = new LogSummary(true, end, genuine.mac(), 2, List.of(), Position.START, false, Standing.WRITTEN);
+    var claimed =
+        new LogSummary(
+            true, end, genuine.mac(), 2, List.of(), Position.START, false, Standing.WRITTEN);
     pair.replica.inFlight.add(
-        new ReplicationFrame(SimulatedNode.PEER, id, new ReplicationMessage.Welcome(claimed, true, REPLICA))
+        new ReplicationFrame(
+                SimulatedNode.PEER, id, new ReplicationMessage.Welcome(claimed, true, REPLICA))
             .encode());
     pair.deliver(pair.replica);
     assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();

@@ -81,7 +81,8 @@ final class LostDisksSimulation {
     return pair.isQuiet();
   }
 
-  private void judgeMeeting(List<String> primarys, List<String> replicas, boolean isKnownToBeShort) {
+  private void judgeMeeting(
+      List<String> primarys, List<String> replicas, boolean isKnownToBeShort) {
     List<String> states =
         Stream.of(pair.primary, pair.replica).map(node -> node.status().state().label()).toList();
     boolean inConflict = states.equals(List.of("conflict", "conflict"));
@@ -104,7 +105,10 @@ final class LostDisksSimulation {
     boolean isAlone = !pair.primary.status().serving() && !pair.replica.status().serving();
     return Stream.of(pair.primary, pair.replica)
         .map(noter -> new Epochs(noter.store(), Standing.WRITTEN).summary(false, Standing.WRITTEN))
-        .anyMatch(noted -> !noted.known().isIn(node.store()) || (isAlone && noted.adopted() > node.store().lastVersion()));
+        .anyMatch(
+            noted ->
+                !noted.known().isIn(node.store())
+                    || (isAlone && noted.adopted() > node.store().lastVersion()));
   }
 
   /** Whether a log lacks an acknowledged write that another has. */

@@ -29,7 +29,13 @@ final class MovesSimulation {
   private static final int SIGN_OFF = 3;
 
   /** Each node's key, by number. */
-  private record Edition(int serial, int primary, int replica, List<String> keys, Set<String> formers, Set<String> off) {
+  private record Edition(
+      int serial,
+      int primary,
+      int replica,
+      List<String> keys,
+      Set<String> formers,
+      Set<String> off) {
     boolean holds(Host host) {
       return (host.node == primary || host.node == replica) && lists(host);
     }
@@ -114,7 +120,11 @@ final class MovesSimulation {
         work(host);
       } else if (!letters.isEmpty()) {
         Letter any = letters.get(random.nextInt(letters.size()));
-        deliver(letters.stream().filter(l -> l.from == any.from && l.to == any.to).findFirst().orElseThrow());
+        deliver(
+            letters.stream()
+                .filter(l -> l.from == any.from && l.to == any.to)
+                .findFirst()
+                .orElseThrow());
       }
       observe();
     }
@@ -152,12 +162,20 @@ final class MovesSimulation {
     formers.addAll(List.of(last.keys.get(last.primary), last.keys.get(last.replica)));
     formers.removeAll(List.of(nextKeys.get(changing), nextKeys.get(staying)));
     off.retainAll(formers);
-    var next = new Edition(last.serial + 1, atPrimary ? changing : staying, atPrimary ? staying : changing, nextKeys, formers, off);
+    var next =
+        new Edition(
+            last.serial + 1,
+            atPrimary ? changing : staying,
+            atPrimary ? staying : changing,
+            nextKeys,
+            formers,
+            off);
     editions.add(next);
     for (Host host : holders(next)) {
       CopyRecord record = host.copy.record;
       boolean isUnaware = record != null && record.standing() != Standing.LEFT;
-      mayLoseReads |= !isPatient && isUnaware && host.node != last.primary && host.node != last.replica;
+      mayLoseReads |=
+          !isPatient && isUnaware && host.node != last.primary && host.node != last.replica;
     }
     if (way == REPLACE) {
       hosts.add(new Host(changing, nextKeys.get(changing), next));
@@ -228,7 +246,14 @@ final class MovesSimulation {
     }
     CopyRole role = host.node == edition.primary ? CopyRole.PRIMARY : CopyRole.REPLICA;
     int partner = role == CopyRole.PRIMARY ? edition.replica : edition.primary;
-    var next = new Assignment(edition.serial, host.node, partner, edition.keys.get(partner), edition.formers, edition.off);
+    var next =
+        new Assignment(
+            edition.serial,
+            host.node,
+            partner,
+            edition.keys.get(partner),
+            edition.formers,
+            edition.off);
     if (!copy.isUp()) {
       copy.role = role;
       copy.assignment = next;
@@ -253,7 +278,11 @@ final class MovesSimulation {
     }
     if (!host.edition.lists(host) && !host.isCutOff) {
       hosts.stream()
-          .filter(other -> !other.isCutOff && !other.edition.lists(host) && other.edition.serial >= host.edition.serial)
+          .filter(
+              other ->
+                  !other.isCutOff
+                      && !other.edition.lists(host)
+                      && other.edition.serial >= host.edition.serial)
           .filter(_ -> random.nextBoolean())
           .forEach(other -> other.copy.event(copy -> copy.departed(host.copy.key)));
     }
@@ -317,7 +346,8 @@ final class MovesSimulation {
       to.copy.flush();
       collect(to);
     } else {
-      byte @Nullable [] answer = Handover.answer(letter.frame, to.edition.serial, to.node, to.copy.key, to.copy.record);
+      byte @Nullable [] answer =
+          Handover.answer(letter.frame, to.edition.serial, to.node, to.copy.key, to.copy.record);
       if (answer != null) {
         post(to, from.node, answer);
       }
@@ -333,7 +363,10 @@ final class MovesSimulation {
         change(SIGN_OFF);
       }
       Edition last = editions.getLast();
-      check(round < CALM_ROUNDS, "no recovery: %s", holders(last).stream().map(host -> host.copy.status() + " " + host.copy.record).toList());
+      check(
+          round < CALM_ROUNDS,
+          "no recovery: %s",
+          holders(last).stream().map(host -> host.copy.status() + " " + host.copy.record).toList());
       holders(last).forEach(this::settleByTheRunbook);
       for (Host host : hosts) {
         host.isCutOff = false;
@@ -380,8 +413,11 @@ final class MovesSimulation {
 
   private void checkHoldsAcknowledged(List<String> history) {
     check(
-        history.size() >= acknowledged.size() && history.subList(0, acknowledged.size()).equals(acknowledged),
-        "%s is served after %s was acknowledged", history, acknowledged);
+        history.size() >= acknowledged.size()
+            && history.subList(0, acknowledged.size()).equals(acknowledged),
+        "%s is served after %s was acknowledged",
+        history,
+        acknowledged);
   }
 
   private void maybeCrash() {

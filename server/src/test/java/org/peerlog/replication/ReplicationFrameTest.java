@@ -14,9 +14,18 @@ import org.peerlog.value.MalformedException;
 class ReplicationFrameTest {
   private static final Position END = new Position(300, 5L << 24);
   private static final LogSummary SUMMARY =
-      new LogSummary(true, END, -77, 299, List.of(new Epochs.End(6L << 24, END)), END, false, Standing.WRITTEN);
+      new LogSummary(
+          true,
+          END,
+          -77,
+          299,
+          List.of(new Epochs.End(6L << 24, END)),
+          END,
+          false,
+          Standing.WRITTEN);
   private static final Machine MACHINE = new Machine(1, "key1", "key1");
-  private static final ReplicationMessage.Introduction FROM = new ReplicationMessage.Introduction(1, MACHINE, List.of(MACHINE));
+  private static final ReplicationMessage.Introduction FROM =
+      new ReplicationMessage.Introduction(1, MACHINE, List.of(MACHINE));
   private static final List<ReplicationMessage> EVERY_KIND =
       List.of(
           new ReplicationMessage.Knock(),

@@ -61,7 +61,8 @@ final class SimulatedNode implements ReplicatorHost {
     this(role, role.ordinal(), limits, logEntries, random);
   }
 
-  SimulatedNode(CopyRole role, int id, ReplicationLimits limits, int logEntries, RandomGenerator random) {
+  SimulatedNode(
+      CopyRole role, int id, ReplicationLimits limits, int logEntries, RandomGenerator random) {
     this.assignment = new Assignment(1, id, 1 - id, "key" + (1 - id), Set.of(), Set.of());
     this.key = "key" + id;
     this.role = role;

@@ -209,7 +209,8 @@ final class Simulation {
       } else if (primaryInDirectory.status().reason().startsWith("the replica claims versions")) {
         check(rolesWereSwapped, "the only primary there has been disowns the replica's entries");
         SimulatedNode replica = nodes.get(1 - nodes.indexOf(primaryInDirectory));
-        LogSummary claimed = new Epochs(replica.store(), Standing.WRITTEN).summary(false, Standing.WRITTEN);
+        LogSummary claimed =
+            new Epochs(replica.store(), Standing.WRITTEN).summary(false, Standing.WRITTEN);
         check(
             claimed.mac() == replica.mac(claimed.end().version(), claimed.end().epoch()),
             "the primary disowns an entry that the other node did not write");
@@ -246,7 +247,11 @@ final class Simulation {
           "two empty copies are in conflict, though no store was set aside");
       check(
           nodes.stream()
-              .noneMatch(node -> node.disk().lostVersion() == 1 && node.record != null && node.record.standing() == Standing.UNWRITTEN),
+              .noneMatch(
+                  node ->
+                      node.disk().lostVersion() == 1
+                          && node.record != null
+                          && node.record.standing() == Standing.UNWRITTEN),
           "a copy that knew its peer to have no writes needs an operator");
       requireNonNull(tampered, "two sound disks are in conflict").replaceDisk(Image.EMPTY);
       return;

@@ -6,8 +6,13 @@ import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code -Dseed=N} replays one seed. {@code -Dfirst=N -Dseeds=M} chooses those of the long run and of the other searches. */
+/**
+ * {@code -Dseed=N} replays one seed. {@code -Dfirst=N -Dseeds=M} chooses those of the long run and
+ * of the other searches.
+ */
 class SimulationTest {
   @Test
   void nothingAcknowledgedOrReadIsEverLostOrChanged() {
@@ -24,7 +29,9 @@ class SimulationTest {
   @Tag("long")
   void norOverManyMoreSeeds() {
     long seeds = Long.getLong("seeds", 50_000);
-    assertThat(runAll(Long.getLong("first", 2000), seeds)).as("writes acknowledged").isGreaterThan(5 * seeds);
+    assertThat(runAll(Long.getLong("first", 2000), seeds))
+        .as("writes acknowledged")
+        .isGreaterThan(5 * seeds);
   }
 
   @Test
@@ -51,6 +58,13 @@ class SimulationTest {
     assertThat(runEach(1000, seed -> new MovesSimulation(seed).run()))
         .as("writes acknowledged after a move")
         .isGreaterThan(1000);
+  }
+
+  /** Each of these once had a copy answer from the past. */
+  @ParameterizedTest
+  @ValueSource(longs = {12717, 1036076, 1048442, 1050280})
+  void norOnTheSeedsThatOnceFailed(long seed) {
+    var _ = new MovesSimulation(seed).run();
   }
 
   @Test

@@ -67,7 +67,8 @@ final class Witness {
     saw(content(latest));
     offered = Math.max(offered, version);
     Reading repeat = node.open(new Pin.AsOf(offered));
-    check(repeat instanceof Reading.Ready, "an answer at %d can't be repeated: %s", offered, repeat);
+    check(
+        repeat instanceof Reading.Ready, "an answer at %d can't be repeated: %s", offered, repeat);
 
     Reading failover = node.open(new Pin.Served(seen.size()));
     check(failover instanceof Reading.Ready, "a served version got %s at the other copy", failover);

@@ -85,7 +85,8 @@ public final class RulesCommand {
     if (!afresh && peer.status().state().equals("conflict")) {
       throw new Failure(
           Exit.FAILED,
-          peer.peer() + " is in conflict, and may have lost writes; see the runbook. If both its"
+          peer.peer()
+              + " is in conflict, and may have lost writes; see the runbook. If both its"
               + " copies are empty, --afresh gives up its facts for good");
     }
     long version = program.send(peer::installRules);

@@ -3,6 +3,7 @@ package org.peerlog.transport.mesh.handshake;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.transport.Lane;
 import org.peerlog.trust.SignedDirectory;
@@ -15,7 +16,8 @@ import org.peerlog.trust.TrustException;
  */
 public record NodeIdentity(int node, Lane lane, X509Certificate certificate, long serial) {
   /**
-   * Queries come from any member. Every other lane is only for nodes that share a peer with us.
+   * Queries come from any member. Every other lane is only for nodes that share a peer with us,
+   * except that a former holder needs the replication lane to confirm that it has stopped.
    *
    * @param certificate whose issuer and holder TLS has checked
    * @throws TrustException if the current directory does not allow the connection
@@ -26,7 +28,12 @@ public record NodeIdentity(int node, Lane lane, X509Certificate certificate, lon
     if (other.id() == folder.id()) {
       throw new TrustException("both ends are node " + other.name() + "; is it running twice?");
     }
+    boolean isHandover =
+        lane == Lane.REPLICATION
+            && (succeeds(signed.directory(), folder.id(), other.id())
+                || succeeds(signed.directory(), other.id(), folder.id()));
     if (lane != Lane.QUERY
+        && !isHandover
         && signed.directory().peers().stream()
             .noneMatch(peer -> peer.livesOn(other.id()) && peer.livesOn(folder.id()))) {
       throw new TrustException(
@@ -34,5 +41,13 @@ public record NodeIdentity(int node, Lane lane, X509Certificate certificate, lon
               .formatted(other.name(), folder.address().name(), lane));
     }
     return new NodeIdentity(other.id(), lane, certificate, signed.serial());
+  }
+
+  /** Whether one node holds a peer that another has left, and has not been signed off from. */
+  private static boolean succeeds(Directory directory, int holder, int former) {
+    return directory.peers().stream()
+        .filter(peer -> peer.livesOn(holder))
+        .flatMap(peer -> directory.formerCopies(peer).stream())
+        .anyMatch(copy -> !copy.isOff() && copy.key().equals(directory.keyOf(former)));
   }
 }
