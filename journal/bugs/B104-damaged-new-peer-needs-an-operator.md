@@ -1,19 +1,23 @@
 # B104: a peer with no writes and one damaged file needs an operator
 
-Status: open
+Status: mended
 
 ## How it showed
 
-Both copies stopped in `conflict` over "version 1", which never was. Nothing was lost. This breaks P39 of [the promises](../../docs/promise-list.md).
+Both copies stopped in `conflict` over "version 1", which never was.
 
 ## Cause
 
-A damaged store is assumed to have had a write, and a partner with none is taken for a new disk.
+An unreadable store can't show that it was empty.
 
 ## Fix
 
-None has been made. The next thing to try: take a partner that has `metadata` from an earlier meeting for no new disk.
+The node's own record, from [B8](B8-emptied-peer-passes-for-new.md), says so. A store that is set aside while that says that there has been no write counts as empty. A store that is damaged before its first meeting has no such record, and still needs an operator.
 
 ## Test
 
-`acceptance/cases/run.py B104` runs `storage/damaged_new_peer_needs_operator.py`, which CI expects to fail.
+`DamagedDisksTest.anUnreadableStoreOfAPeerThatHadNoWriteNeedsNoOperator` fails without it. The original case exits with 0.
+
+## Cost
+
+None.

@@ -1,19 +1,23 @@
 # B48: a catch-up overflows its link and starts over for ever
 
-Status: open
+Status: mended
 
 ## How it showed
 
-With six writes of 10 MB, a link of 100 Mbit/s and an emptied replica, the primary dropped the link over 200 times in 90 s, and nothing arrived. The peer stays on one disk and takes no writes. This breaks P38 of [the promises](../../docs/promise-list.md).
+With large writes on a slow link, or many copies and a slow disk, the link was dropped again and again, and the peer stayed on one disk.
 
 ## Cause
 
-`CatchUpSender` has a window of eight frames for each copy, and counts no bytes. A frame may be 24 MiB, and a link that holds too much drops everything.
+Each copy had a window of eight frames, of any size. A link that holds too much drops everything.
 
 ## Fix
 
-None has been made. The next thing to try: count unconfirmed bytes, in one budget for each partner node.
+All catch-ups to one node share 16 MiB of unconfirmed bytes, or one frame if it is larger, and take turns in order (`CatchUpBudget`). A copy that waits holds no frame.
 
 ## Test
 
-`acceptance/cases/run.py B48` runs `storage/catch_up_overflows_the_link.py`, which CI expects to fail. The receiver can overflow too: twelve copies of 20 MB onto a slow disk made it drop the link 45 to 65 times, since the copies do not share a window. The case does not cover that.
+`ReconciliationTest.aCatchUpOfLargeWritesSendsNoMoreBytesAheadThanTheLinkCanHold`, which fails if the window is ignored, and `CatchUpBudgetTest`. The three original cases exit with 0.
+
+## Cost
+
+Many catch-ups over a long link may be slower, and a large entry is read twice. Neither was measured.

@@ -1,19 +1,23 @@
 # B52: a replica's host kills the primary's node with one frame
 
-Status: open
+Status: mended
 
 ## How it showed
 
-A replica said that it was empty, and confirmed 2^60 frames. The primary read its whole checkpoint into the heap, and ended with OutOfMemoryError. This breaks P90 of [the promises](../../docs/promise-list.md).
+A replica that confirmed 2^60 frames had the primary read its whole checkpoint into the heap.
 
 ## Cause
 
-`CatchUpSender` does not check that it has sent what is confirmed, so its window never closes.
+Any confirmation opened the window, even of frames that were never sent.
 
 ## Fix
 
-None has been made. The next thing to try: treat such a confirmation as malformed.
+Such a confirmation ends the reconciliation. And frames are read once for each flush, not for each event, since a burst of confirmations that each guessed the next window did the same harm.
 
 ## Test
 
-`GreedyPartnerTest` sends such a confirmation, and counts the frames that follow.
+Both tests of `GreedyPartnerTest` failed before the fix, and pass with it.
+
+## Cost
+
+None.

@@ -78,8 +78,11 @@ def run(cluster):
     command("authority", "place", authority, owner / "placement.txt")
     command("member", "install", n0, authority / "directory.txt")
     cluster.peers["x"]["replica"] = "n2"
-    for _ in range(120):
+    for attempt in range(120):
         time.sleep(0.5)
+        if attempt == 40:  # x may refuse writes while n1 could be serving, but must take them once n1 has heard
+            print("x took no write while n1 was cut off")
+            flowing.set()
         with contextlib.suppress(Refused):
             if cluster.call("x", "GET", "/status", copy="replica")["state"] == "serving":
                 acknowledged = cluster.write("x", remove={"certified": [["P"]]})

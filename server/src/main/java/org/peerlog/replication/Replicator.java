@@ -324,8 +324,8 @@ public abstract sealed class Replicator permits Primary, Replica {
               .formatted(Math.max(mine.reached(), theirs.reached()));
     } else if (mine.isEmptiedTogetherWith(theirs)) {
       return "both copies are empty, but this peer is not new. Put a disk back, or restore a"
-                 + " backup. To give up its facts for good, run `peerlog rules install --afresh`;"
-                 + " see the runbook";
+          + " backup. To give up its facts for good, run `peerlog rules install --afresh`;"
+          + " see the runbook";
     } else if (mine.isLeftOverTogetherWith(theirs)) {
       problem =
           "one copy is left over from before the peer was moved, and the other has none of the"
@@ -336,8 +336,8 @@ public abstract sealed class Replicator permits Primary, Replica {
               + " lacks";
     }
     return ("%s. This one goes up to version %d and the other up to %d. Neither has been changed."
-                + " An operator must keep both folders, and choose what to go on from; see the"
-                + " runbook")
+            + " An operator must keep both folders, and choose what to go on from; see the"
+            + " runbook")
         .formatted(problem, mine.end().version(), theirs.end().version());
   }
 

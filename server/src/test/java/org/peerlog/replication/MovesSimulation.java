@@ -367,7 +367,7 @@ final class MovesSimulation {
           round < CALM_ROUNDS,
           "no recovery: %s",
           holders(last).stream().map(host -> host.copy.status() + " " + host.copy.record).toList());
-      holders(last).forEach(this::settleByTheRunbook);
+      settleByTheRunbook(holders(last));
       for (Host host : hosts) {
         host.isCutOff = false;
         adopt(host, last);
@@ -383,14 +383,26 @@ final class MovesSimulation {
    * A folder that a move left behind, or a swap of roles in mid-write, can bring back a write that
    * was never acknowledged. That needs an operator, just as in {@link Simulation}.
    */
-  private void settleByTheRunbook(Host host) {
-    SimulatedNode copy = host.copy;
-    String reason = copy.status().reason();
-    boolean isLeftOver = copy.record != null && copy.record.standing() == Standing.LEFT;
-    if (reason.startsWith("the replica claims")
-        || (isLeftOver && reason.startsWith("the copies hold two histories"))) {
-      copy.replaceDisk(Image.EMPTY);
+  private void settleByTheRunbook(List<Host> holders) {
+    SimulatedNode primary = holders.getFirst().copy;
+    SimulatedNode replica = holders.getLast().copy;
+    String reason = primary.status().reason();
+    boolean disowns =
+        reason.startsWith(
+            "the replica claims versions up to " + replica.store().lastVersion() + ",");
+    boolean isFork = reason.startsWith("the copies hold two histories");
+    if ((disowns || isFork) && isLeftOver(replica)) {
+      replica.replaceDisk(Image.EMPTY);
+    } else if (disowns || (isFork && isLeftOver(primary))) {
+      primary.replaceDisk(Image.EMPTY);
     }
+    if (disowns || isFork) {
+      primary.crash(); // It would not look again for a long while.
+    }
+  }
+
+  private static boolean isLeftOver(SimulatedNode copy) {
+    return copy.record != null && copy.record.standing() == Standing.LEFT;
   }
 
   /** After a replacement among other changes, only the owner can say that all are off. */

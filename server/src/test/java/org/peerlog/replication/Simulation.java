@@ -206,7 +206,7 @@ final class Simulation {
       check(round < CALM_ROUNDS, "no recovery: %s", nodes.stream().map(n -> n.status()).toList());
       if (nodes.stream().allMatch(node -> node.status().state() == CopyState.CONFLICT)) {
         settleConflict();
-      } else if (primaryInDirectory.status().reason().startsWith("the replica claims versions")) {
+      } else if (disownsTheReplicasPresentLog()) {
         check(rolesWereSwapped, "the only primary there has been disowns the replica's entries");
         SimulatedNode replica = nodes.get(1 - nodes.indexOf(primaryInDirectory));
         LogSummary claimed =
@@ -233,6 +233,15 @@ final class Simulation {
       query(node);
       check(node.store().openFiles() == 0 || !node.status().paired(), "a checkpoint was left open");
     }
+  }
+
+  /** A refusal of a disk that has since been swapped is judged when, and if, it is made again. */
+  private boolean disownsTheReplicasPresentLog() {
+    long claimed = other(primaryInDirectory).store().lastVersion();
+    return primaryInDirectory
+        .status()
+        .reason()
+        .startsWith("the replica claims versions up to " + claimed + ",");
   }
 
   /** The operator moves away the disk that was tampered with. */
