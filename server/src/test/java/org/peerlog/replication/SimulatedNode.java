@@ -58,7 +58,7 @@ final class SimulatedNode implements ReplicatorHost {
   private Status status;
 
   SimulatedNode(CopyRole role, ReplicationLimits limits, int logEntries, RandomGenerator random) {
-    this(role, role.ordinal(), limits, logEntries, random);
+    this(role, role == CopyRole.PRIMARY ? 0 : 1, limits, logEntries, random);
   }
 
   SimulatedNode(
