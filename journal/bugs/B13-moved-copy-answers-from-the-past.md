@@ -20,7 +20,7 @@ A copy that is alone is right only while no write is taken without it. The survi
 
 The last two hand on no list, so they count only if the directory shows no other move that the copy has missed. A machine is known by its first key as well as its present one, so a new key needs no signature. A folder that a move left behind serves only beside a copy that has kept up.
 
-`MovesSimulation` refuted three earlier forms of this, each with an old key that was signed off while its machine went on under a new one, or with a replaced machine that alone knew of another. One limit is left, which the authority's check of the survivor guards against. If the peer returns to a node that never heard that it had left, and the other copy is taken away before they meet, a write that was read but never acknowledged can be lost.
+`MovesSimulation` refuted three earlier forms of this, each with an old key that was signed off while its machine went on under a new one, or with a replaced machine that alone knew of another. One limit is left, which the authority's check of the survivor guards against. If the peer returns to a node that never heard that it had left, and the other copy is taken away before they meet, the peer is left with an old folder that can't know it. The authority refuses that step unless the node serves, and so does the simulation's operator since seed 2046534 showed it. If the node never stopped serving, it has every acknowledged write, but may lack one that was only read.
 
 ## Test
 

@@ -139,6 +139,10 @@ final class MovesSimulation {
     if (isPatient && !holders(last).stream().allMatch(host -> hasFilled(host, last))) {
       return;
     }
+    // A folder that has missed writes unawares can't show it. The authority refuses such a step.
+    if (mayLoseReads && !holders(last).stream().allMatch(host -> host.copy.status().serving())) {
+      return;
+    }
     change(random.nextInt(8));
   }
 
