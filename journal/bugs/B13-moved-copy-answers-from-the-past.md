@@ -1,6 +1,6 @@
 # B13: a moved copy gives complete answers that lack acknowledged writes
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -20,7 +20,10 @@ A copy that is alone is right only while no write is taken without it. The survi
 
 The last two hand on no list, so they count only if the directory shows no other move that the copy has missed. A machine is known by its first key as well as its present one, so a new key needs no signature. A folder that a move left behind serves only beside a copy that has kept up.
 
-`MovesSimulation` refuted three earlier forms of this, each with an old key that was signed off while its machine went on under a new one, or with a replaced machine that alone knew of another. One limit is left, which the authority's check of the survivor guards against. If the peer returns to a node that never heard that it had left, and the other copy is taken away before they meet, the peer is left with an old folder that can't know it. The authority refuses that step unless the node serves, and so does the simulation's operator since seed 2046534 showed it. If the node never stopped serving, it has every acknowledged write, but may lack one that was only read.
+`MovesSimulation` refuted three earlier forms of this, each with an old key that was signed off while its machine went on under a new one, or with a replaced machine that alone knew of another. Two things are left. The first is a limit, which the authority's check of the survivor guards against. If the peer returns to a node that never heard that it had left, and the other copy is taken away before they meet, the peer is left with an old folder that can't know it. The authority refuses that step unless the node serves, and so does the simulation's operator since seed 2046534 showed it. If the node never stopped serving, it has every acknowledged write, but may lack one that was only read.
+The simulation's operator can still take that step by two changes in a row, as on seeds 3016845, 3018653 and 3040858, which the authority should refuse too.
+
+The second keeps this bug open, and seed 3020081 shows it. A serving copy misses both the directory that moves it away and the one that brings it back. Meanwhile its partner pairs with a node that had also held the peer long before, and is then replaced. The survivor has that node's key down as settled from its first leaving, so it takes the replaced machine's word, and writes while that node, which has not heard either, still serves. The next thing to try: have the placement say *when* each former copy left, and settle that time along with the key.
 
 ## Test
 

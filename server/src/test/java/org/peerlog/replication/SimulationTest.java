@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
@@ -65,6 +66,13 @@ class SimulationTest {
   @ValueSource(longs = {12717, 1036076, 1048442, 1050280})
   void norOnTheSeedsThatOnceFailed(long seed) {
     var _ = new MovesSimulation(seed).run();
+  }
+
+  /** Expected to fail: this is what remains of B13. Move the seed to the list above once mended. */
+  @Test
+  void aSurvivorThatMissedItsOwnMoveAndReturnCanStillOverlookAFormerCopy() {
+    assertThatThrownBy(() -> new MovesSimulation(3020081).run())
+        .hasMessageContaining("is served after");
   }
 
   @Test
