@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.function.LongToIntFunction;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 
 /**
  * {@code -Dseed=N} replays one seed. {@code -Dfirst=N -Dseeds=M} chooses those of the long run and
@@ -68,11 +70,10 @@ class SimulationTest {
     var _ = new MovesSimulation(seed).run();
   }
 
-  /** Expected to fail: this is what remains of B13. Move the seed to the list above once mended. */
   @Test
-  void aSurvivorThatMissedItsOwnMoveAndReturnCanStillOverlookAFormerCopy() {
-    assertThatThrownBy(() -> new MovesSimulation(3020081).run())
-        .hasMessageContaining("is served after");
+  @KnownBug(id = "B13", cause = "The survivor takes a former copy for settled from its first move.")
+  void aSurvivorThatMissedItsOwnMoveAndReturnOverlooksNoFormerCopy() {
+    assertThatCode(() -> new MovesSimulation(3020081).run()).doesNotThrowAnyException();
   }
 
   @Test
