@@ -177,10 +177,12 @@ def replace_machine(rig, node, running):
     machines.homes[node] = fresh
     rig.revive([node])
     with watching(rig, peers[:4]) if running else contextlib.nullcontext():
+        wait_until(lambda: rig.status(*held[0]), GIVE_UP)  # until the new node listens
         if running and not wait_until(lambda: all(is_paired(rig, peer) for peer, _ in held), 15) and off:
             machines.signal(former, signal.SIGKILL)
             machines.await_exit(former)
-            rig.must("authority", "place", authority, *placements(*off))
+            for placement in placements(*off):
+                rig.must("authority", "place", authority, placement)
             rig.must("member", "install", fresh, issued(rig, node)[0])
             rig.faults[node]["revived"] = rig.now()
         for fault in faults:
