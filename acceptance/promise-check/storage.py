@@ -1,4 +1,4 @@
-"""Scenarios for the store and its catch-up: sweeps, zeroed pages, two bad disks, and large writes over a slow link."""
+"""Scenarios for the store and its catch-up: sweeps, zeroed pages, two bad disks, a lost confirmation, and large writes over a slow link."""
 
 import base64
 import random
@@ -6,7 +6,7 @@ import shutil
 import time
 
 import world
-from rig import COPIES, DEADLINE, PATIENCE
+from rig import COPIES, DEADLINE, PATIENCE, verdict_of
 from scenarios import CHECKING, down, lose_disk, settle
 
 RETENTION = 3  # seconds
@@ -269,6 +269,31 @@ def two_disks(rig, seconds):
     for depot in depots:
         rig.change(depot)
     read_copies(rig, depots, "stock", "final")
+
+
+# A write whose confirmation is lost
+
+def unconfirmed(rig, seconds):
+    """As `orphan`, but a write is sure to be under way, and its confirmation is sure to be lost. So it also tests a replica that does not show it."""
+    depots = rig.reserve(world.DEPOTS[:2])
+    rig.populate()
+    rig.start_load()
+    for depot in depots:
+        time.sleep(3)
+        primary, replica = (rig.peers[depot][copy] for copy in COPIES)
+        with rig.cut("partner", [(replica, primary)]):
+            writing = rig.spawn(rig.change, depot)
+            time.sleep(0.3)
+            answers = [rig.ask({"kind": "ledger", "peer": peer}, copy="replica") for peer, copy in rig.copies(primary)[::-1] if copy == "primary"]
+            rig.log("evidence", of="unconfirmed_writes", count=int(writing.is_alive()))
+            rig.hit([replica], "kill")
+            time.sleep(DEADLINE)  # or the dead node's kernel would deliver the confirmation once the cut is mended
+        time.sleep(DEADLINE)  # after which the cut excuses no refusal
+        for answer in answers:
+            if verdict_of(answer).get("status") == "complete":
+                rig.ask(answer["spec"], copy="primary", repeats=answer)
+        rig.restore([replica])
+        writing.join(PATIENCE)
 
 
 # A slow link
