@@ -1,0 +1,25 @@
+# B121: nodes that start together on busy cores take over 20 s to serve
+
+Status: open
+
+## How it showed
+
+The promise check killed all ten nodes of 534a749 at once, under its light load, on five cores of a machine that was busy with other work. Four nodes served again only after 20.3 to 21.6 s
+(`crash`, seed 6101). Beside a second run on the same cores, it took up to 29 s (`power`, seed 6107). This breaks P48 of [the promises](../../docs/promise-list.md).
+The check's [first runs](../../docs/results/promise-check/at-534a749.md) did not show it, so it may be only capacity.
+
+## Cause
+
+In the one start that was traced, 12 s passed before the node opened its links, and 4.5 s more before it listened for clients. The check runs nodes without the class data of `peerlog train`. Nothing more is known.
+
+## Fix
+
+None has been tried. The next thing to try: repeat it on an idle machine, and with trained class data.
+
+## Test
+
+`acceptance/cases/run.py B121` runs `promises/recovery_is_slow_on_busy_cores.py`, which CI expects to fail. It depends on the machine, so it does not always show the bug.
+
+## Cost
+
+None, since nothing has changed.
