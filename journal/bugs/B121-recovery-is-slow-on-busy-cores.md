@@ -18,7 +18,7 @@ None has been tried. The next thing to try: repeat it on an idle machine, and wi
 
 ## Test
 
-`acceptance/cases/run.py B121` runs `promises/recovery_is_slow_on_busy_cores.py`, which CI expects to fail. It depends on the machine, so it does not always show the bug.
+`acceptance/cases/run.py B121` runs `promises/recovery_is_slow_on_busy_cores.py`, which CI expects to fail. It depends on the machine, so it does not always show the bug. Its one run at 534a749 did not, and nor did `crash` with seed 6117.
 
 ## Cost
 
