@@ -1,6 +1,5 @@
 package org.peerlog.replication;
 
-
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

@@ -2,7 +2,6 @@ package org.peerlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
