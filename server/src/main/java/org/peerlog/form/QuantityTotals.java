@@ -29,7 +29,7 @@ import org.peerlog.value.Value;
  * that two branches share counts for both. A part on a loop, or inside one that is, is never
  * finished: it has no total, and its row says so.
  *
- * <p>Every part must be raw, or be bought from a non-member, or have a bill that leads to such a
+ * <p>Every part must be raw, or be bought only from non-members, or have a bill that leads to such a
  * part. Any other could contain anything, and so then no part has a total.
  */
 final class QuantityTotals implements Summary {
@@ -58,7 +58,10 @@ final class QuantityTotals implements Summary {
     @Nullable BigDecimal total = BigDecimal.ZERO;
 
     boolean isRaw;
-    boolean isBought;
+
+    /** One buyer's word that it has the part from a non-member says nothing of another's line. */
+    boolean isFromMember;
+
     boolean isTraced;
     int unfinishedLines;
     @Nullable Item loop;
@@ -76,7 +79,9 @@ final class QuantityTotals implements Summary {
 
   QuantityTotals(Value product, Value maker, MemoryAccount memory) {
     this.memory = memory;
-    item(product, maker).total = BigDecimal.ONE;
+    Item root = item(product, maker);
+    root.total = BigDecimal.ONE;
+    root.isFromMember = true;
   }
 
   /**
@@ -123,7 +128,7 @@ final class QuantityTotals implements Summary {
     assembly.components.add(new Line(part, line[4]));
     part.assemblies.add(assembly);
     part.unfinishedLines++;
-    part.isBought |= line.length > 5 && !line[5].equals(line[3]);
+    part.isFromMember |= line.length == 5 || line[5].equals(line[3]);
   }
 
   /** The sum of some of the lines would be a wrong number, so an incomplete answer gives none. */
@@ -152,7 +157,7 @@ final class QuantityTotals implements Summary {
   /** A part that leads to nothing raw or bought, if there is one: for choice, one with no bill. */
   private @Nullable Item withUnknownContents() {
     var traced = new ArrayDeque<Item>();
-    items.values().stream().filter(item -> item.isRaw || item.isBought).forEach(traced::add);
+    items.values().stream().filter(item -> item.isRaw || !item.isFromMember).forEach(traced::add);
     while (traced.poll() instanceof Item part) {
       if (!part.isTraced) {
         part.isTraced = true;

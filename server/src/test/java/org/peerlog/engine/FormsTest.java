@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.client.StandardRules;
 
 /** No form gives a pass or a total that its evidence has not earned. Today is 2027-01-04. */
@@ -143,6 +145,37 @@ class FormsTest {
     assertThat(upstream(hanging).of("pump").getFirst()).startsWith("no evidence from its maker (");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "source(A, P, M) :- costly(A, P, M).",
+        "status(P, odd) :- accepted@a(S), S != P, costly(P, _, _).",
+        "status(P, odd) :- not buys_from@a(P), costly(P, _, _).",
+        "status(P, odd) :- digit(A), digit(B), digit(C), digit(D), digit(E),"
+            + " A + B + C + D + E = 45, costly(P, _, _)."
+      })
+  void aSuppliersCostlyRuleRemovesNoRowThatIsReachedThroughHonestMembers(String rule) {
+    String wide = "wide(" + String.join(", ", Collections.nCopies(40, "P")) + ")";
+    String costly =
+        "%s :- part(P). costly(P, P, P) :- %s, accepted@a(_)."
+            .formatted(wide, String.join(", ", Collections.nCopies(250, wide)));
+    String digits = "digit(9). digit(N) :- digit(M), M > 0, N = M - 1.";
+    var chain = new StringBuilder[] {new StringBuilder(RULES), new StringBuilder(RULES)};
+    for (int i = 0; i < 100; i++) {
+      chain[i % 2].append("bom(p%d, p%d, %s, 1).".formatted(i, i + 1, i % 2 == 0 ? "d" : "c"));
+    }
+    Forms.Result audit =
+        upstream(
+            new Forms(
+                BUYER + "bom(wing, p0, c, 1).",
+                RULES + raw("gearbox") + costly + digits + rule,
+                chain[0].toString(),
+                chain[1].toString()));
+    assertThat(audit.missing()).containsExactly("b limit");
+    assertThat(audit.rows()).hasSize(103);
+    assertThat(audit.of("p100")).startsWith("not listed by its maker");
+  }
+
   @Test
   void noPartHasATotalWhileTheContentsOfOneAreUnknown() {
     String buyer = BUYER + "bom(wing, rivet, b, 20).";
@@ -155,6 +188,14 @@ class FormsTest {
                 .of("rivet"))
         .containsExactly("no total: at least 20, but gearbox from b leads to nothing raw");
     assertThat(quantities(new Forms(RULES)).of("wing").getFirst()).startsWith("no total");
+  }
+
+  @Test
+  void aSupplierCannotVouchForAnotherMakersPartByCallingItBought() {
+    String buyer = BUYER + "bom(wing, pump, c, 1). bom(wing, rivet, c, 20).";
+    String liar = RULES + raw("gearbox") + "component(gearbox, pump, c, 0, outsider).";
+    assertThat(quantities(new Forms(buyer, liar, RULES + raw("rivet"))).of("rivet"))
+        .containsExactly("no total: at least 20, but pump from c has no bill and is not raw");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
@@ -62,9 +63,14 @@ final class Subqueries {
     if (!(peers.open(callee, header.level()) instanceof PeerTables at)) {
       return null;
     }
+    return unlessTooCostly(at, header, () -> create(key, at, header, caller));
+  }
+
+  private @Nullable Subquery unlessTooCostly(
+      PeerTables at, CallHeader header, Supplier<@Nullable Subquery> planning) {
     if (!at.peer().isOutOfFuel()) {
       try {
-        return create(key, at, header, caller);
+        return planning.get();
       } catch (MemoryLimitException e) {
         at.peer().giveUp(e);
       }
@@ -96,6 +102,14 @@ final class Subqueries {
       return subquery;
     }
     PeerTables at = requireNonNull(peers.open(peer.id(), header.level()));
+    return who == Caller.OWN_RULES
+        ? unlessTooCostly(at, header, () -> createOwn(key, at, header, caller, callee))
+        : createOwn(key, at, header, caller, callee);
+  }
+
+  private @Nullable Subquery createOwn(
+      long key, PeerTables at, CallHeader header, Evaluator caller, Callee callee) {
+    PeerContext peer = caller.peer();
     if (!(Exports.planOwnCall(peer, caller.plan(), callee) instanceof Plan plan)) {
       return refuse(at, header, Exports.refusalOfOwnCall(peer, caller.plan(), callee.goal()));
     }

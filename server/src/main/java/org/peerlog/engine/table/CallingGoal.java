@@ -1,8 +1,12 @@
 package org.peerlog.engine.table;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.evaluation.Evaluator;
+import org.peerlog.engine.evaluation.Expansion;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Plan;
 
 /**
@@ -17,6 +21,22 @@ record CallingGoal(TableContext context, Evaluator evaluator, LongList negated) 
 
   int level() {
     return negated.size();
+  }
+
+  /** Runs some of the goal's rules. Null if its peer's are too costly, which is then reported. */
+  @Nullable Expansion unlessTooCostly(Supplier<Expansion> work) {
+    if (evaluator.isQueryText()) {
+      return work.get();
+    }
+    if (!evaluator.peer().isOutOfFuel()) {
+      try {
+        return work.get();
+      } catch (MemoryLimitException e) {
+        evaluator.peer().giveUp(e);
+      }
+    }
+    context.router.fail(level(), evaluator.peer().outOfFuel());
+    return null;
   }
 
   void fail(Missing.Reason reason, String detail) {

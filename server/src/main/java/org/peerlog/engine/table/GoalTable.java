@@ -9,7 +9,6 @@ import org.peerlog.engine.evaluation.Arguments;
 import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.Expansion;
 import org.peerlog.engine.evaluation.Paused;
-import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
@@ -67,7 +66,7 @@ public class GoalTable implements Subgoal.Owner {
   /** By caller. */
   private final Int2ObjectMap<Taken> taken = new Int2ObjectOpenHashMap<>(4);
 
-  private final LongList negated;
+  private final CallingGoal goal;
   private @Nullable CallTable @Nullable [] callTables;
   private int parkedSubgoals;
 
@@ -78,7 +77,7 @@ public class GoalTable implements Subgoal.Owner {
     context.memory.reserve(TABLE_BYTES);
     this.context = context;
     this.evaluator = evaluator;
-    this.negated = negated;
+    this.goal = new CallingGoal(context, evaluator, negated);
     this.level = negated.size();
     this.number = ++context.goalTables;
   }
@@ -132,18 +131,7 @@ public class GoalTable implements Subgoal.Owner {
 
   /** Null if the peer's rules are too costly, which is then reported. */
   final @Nullable Expansion expand(Row binding, long hash) {
-    if (evaluator.isQueryText()) {
-      return evaluator.expand(binding, hash);
-    }
-    if (!evaluator.peer().isOutOfFuel()) {
-      try {
-        return evaluator.expand(binding, hash);
-      } catch (MemoryLimitException e) {
-        evaluator.peer().giveUp(e);
-      }
-    }
-    context.router.fail(level, evaluator.peer().outOfFuel());
-    return null;
+    return goal.unlessTooCostly(() -> evaluator.expand(binding, hash));
   }
 
   @Override
@@ -162,9 +150,11 @@ public class GoalTable implements Subgoal.Owner {
         context.agenda.addFirst(
             level,
             () -> {
-              Expansion resumed = evaluator.resume(rest);
+              Expansion resumed = goal.unlessTooCostly(() -> evaluator.resume(rest));
               context.memory.release(bytes);
-              apply(resumed, subgoal);
+              if (resumed != null) {
+                apply(resumed, subgoal);
+              }
             });
       }
     }
@@ -179,11 +169,10 @@ public class GoalTable implements Subgoal.Owner {
     CallTable table = callTables[callSite];
     if (table == null) {
       Branch branch = plan().callSite(callSite);
-      var caller = new CallingGoal(context, evaluator, negated);
       table =
           branch.step() instanceof Step.Await await
-              ? new AwaitTable(caller, branch, await)
-              : new JoinTable(caller, branch, (Step.Call) branch.step());
+              ? new AwaitTable(goal, branch, await)
+              : new JoinTable(goal, branch, (Step.Call) branch.step());
       callTables[callSite] = table;
     }
     if (subgoal.number == 0) {

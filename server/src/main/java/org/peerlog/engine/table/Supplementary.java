@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.peerlog.engine.collection.Chains;
 import org.peerlog.engine.collection.RowSet;
+import org.peerlog.engine.evaluation.Expansion;
 import org.peerlog.engine.evaluation.ResumePoint;
 import org.peerlog.value.Row;
 
@@ -50,7 +51,10 @@ final class Supplementary {
   void resume(int frame, ResumePoint point, Row answer) {
     Subgoal subgoal = subgoals.get(frame);
     caller.context().agenda.spend(1);
-    subgoal.owner.apply(caller.evaluator().resume(point, frames.row(frame), answer), subgoal);
+    if (caller.unlessTooCostly(() -> caller.evaluator().resume(point, frames.row(frame), answer))
+        instanceof Expansion rest) {
+      subgoal.owner.apply(rest, subgoal);
+    }
   }
 
   /**
