@@ -131,7 +131,7 @@ public final class Facts {
 
   private void raw(long part) {
     graph.components(part, components);
-    if (components.isEmpty()) {
+    if (components.isEmpty() || SupplyGraph.isScrap(part)) {
       part(part).end();
     }
   }

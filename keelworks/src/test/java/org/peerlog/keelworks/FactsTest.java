@@ -12,6 +12,7 @@ import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.keelworks.demo.Demo;
+import org.peerlog.keelworks.graph.Parts;
+import org.peerlog.keelworks.graph.SupplyGraph;
 import org.peerlog.keelworks.graph.Scale;
 
 /** What peers generate separately fits together. */
@@ -114,7 +117,11 @@ class FactsTest {
     var all = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32());
     for (int peer = 0; peer < peers; peer++) {
       for (Relation relation : Facts.relations(world, peer)) {
-        Facts.write(world, peer, relation, all);
+        if (relation == Relation.RAW) {
+          all.write(rawApartFromScrap(world, peer));
+        } else {
+          Facts.write(world, peer, relation, all);
+        }
       }
       for (int k = 0; k < 600; k++) {
         all.write(writes.write(peer, k).toString().getBytes(US_ASCII));
@@ -122,6 +129,17 @@ class FactsTest {
       all.write(audits.next().text(world).getBytes(US_ASCII));
     }
     assertThat(all.getChecksum().getValue()).isEqualTo(checksum);
+  }
+
+  /** Scrap was listed later. It has a bill too, so an old commit's audit takes no notice of that. */
+  private static byte[] rawApartFromScrap(Keelworks world, int peer) throws IOException {
+    var out = new ByteArrayOutputStream();
+    Facts.write(world, peer, Relation.RAW, out);
+    return out.toString(US_ASCII)
+        .lines()
+        .filter(line -> line.equals("part") || !SupplyGraph.isScrap(Parts.named(line)))
+        .collect(Collectors.joining("\n", "", "\n"))
+        .getBytes(US_ASCII);
   }
 
   @Test

@@ -3,9 +3,7 @@ package org.peerlog.bench.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.longs.Long2BooleanOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
@@ -126,45 +124,14 @@ public final class Checker {
       Reach reach = upstream(LongSet.of(subject));
       var parts = new LongOpenHashSet(reach.parts());
       parts.add(subject);
-      LongSet passable = leadingToRaw(parts);
-      passable.add(subject);
       parts.forEach(
           part -> {
-            String status =
-                consortium.certified(part) && !passable.contains(part)
-                    ? "its bill leads only round a loop, and to nothing raw"
-                    : consortium.status(part);
-            partAndMaker(part).text(status.getBytes(UTF_8));
+            auditRow(part, consortium);
             consortium.evidence(part).forEach(digest::text);
             digest.endRow();
             witnesses.set(Parts.maker(part));
           });
       return reach;
-    }
-
-    /** The rest are on or above those recycling loops that take in nothing else. */
-    private LongSet leadingToRaw(LongSet parts) {
-      var users = new Long2ObjectOpenHashMap<LongList>();
-      var waiting = new LongArrayList();
-      var components = new LongArrayList();
-      Consortium.Step bills = consortium.upstream();
-      parts.forEach(
-          part -> {
-            bills.from(part, components);
-            if (components.isEmpty()) {
-              waiting.add(part);
-            }
-            components.forEach(
-                each -> users.computeIfAbsent(each, (long _) -> new LongArrayList()).add(part));
-          });
-      var found = new LongOpenHashSet();
-      while (!waiting.isEmpty()) {
-        long part = waiting.popLong();
-        if (found.add(part)) {
-          waiting.addAll(users.getOrDefault(part, LongList.of()));
-        }
-      }
-      return found;
     }
 
     Digest.Builder auditRow(long part, Consortium state) {

@@ -43,6 +43,10 @@ final class Loops implements Wiring {
     return chains[loop].length;
   }
 
+  static boolean isFirst(long part) {
+    return Parts.index(part) % SLOTS == 0;
+  }
+
   /** The part of the same loop that a loop's part is made from. */
   long next(long part) {
     return link(Parts.programme(part), Parts.index(part) / SLOTS, Parts.index(part) % SLOTS + 1);

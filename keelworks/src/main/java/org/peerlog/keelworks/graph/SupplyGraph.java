@@ -159,6 +159,19 @@ public final class SupplyGraph {
     return Parts.kind(part) == Parts.LOOP;
   }
 
+  /**
+   * Whether a part is where material enters its loop. An audit passes no loop that leads to nothing
+   * raw, so under the standard rules this part is listed as raw as well as having a bill.
+   */
+  public static boolean isScrap(long part) {
+    return switch (Parts.kind(part)) {
+      case Parts.LOOP -> Loops.isFirst(part);
+      case Parts.RING -> Parts.index(part) == 0;
+      case Parts.BRAID -> true;
+      default -> false;
+    };
+  }
+
   /** The component whose removal from this part's bill may break a loop, or {@link Parts#NONE}. */
   public long breakableLink(long part) {
     return branches != null && onLoop(part) && branches.isBreakable(part)
