@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.keelworks.demo.Demo;
 import org.peerlog.keelworks.graph.Parts;
-import org.peerlog.keelworks.graph.SupplyGraph;
 import org.peerlog.keelworks.graph.Scale;
+import org.peerlog.keelworks.graph.SupplyGraph;
 
 /** What peers generate separately fits together. */
 class FactsTest {
@@ -131,7 +131,9 @@ class FactsTest {
     assertThat(all.getChecksum().getValue()).isEqualTo(checksum);
   }
 
-  /** Scrap was listed later. It has a bill too, so an old commit's audit takes no notice of that. */
+  /**
+   * Scrap was listed later. It has a bill too, so an old commit's audit takes no notice of that.
+   */
   private static byte[] rawApartFromScrap(Keelworks world, int peer) throws IOException {
     var out = new ByteArrayOutputStream();
     Facts.write(world, peer, Relation.RAW, out);

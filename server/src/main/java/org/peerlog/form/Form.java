@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +26,8 @@ public final class Form {
   private static final Pattern STRING_COMMENT_OR_PARAMETER =
       Pattern.compile("\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|\\$(\\w+)");
 
-  private static final Pattern STRING_COMMENT_OR_VARIABLE =
-      Pattern.compile("(?d)\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|\\b([A-Z]\\w*)");
+  private static final Pattern STRING_COMMENT_BRACE_OR_VARIABLE =
+      Pattern.compile("(?d)\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|[{}]|\\b([A-Z]\\w*)");
 
   private final String name;
   private final JsonNode saved;
@@ -101,19 +101,26 @@ public final class Form {
 
   private String totalsQuery(String filled) {
     List<String> halves = halves(filled);
-    List<String> columns =
-        STRING_COMMENT_OR_VARIABLE
-            .matcher(halves.get(1))
-            .results()
-            .map(found -> found.group(1))
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
+    List<String> columns = columnsOf(halves.get(1));
     if (columns.size() < 5) {
       throw invalid("must have a query whose rows are lines of bills");
     }
     Value root = value(saved.at("/totals/root").asText());
     return halves.get(0) + QuantityTotals.query(halves.get(1), columns, root);
+  }
+
+  /** A body's variables in order of first appearance, without those that belong to an aggregate. */
+  private static List<String> columnsOf(String body) {
+    Map<String, Boolean> isColumn = new LinkedHashMap<>();
+    boolean inBraces = false;
+    for (Matcher found = STRING_COMMENT_BRACE_OR_VARIABLE.matcher(body); found.find(); ) {
+      if (found.group(1) != null) {
+        isColumn.merge(found.group(1), !inBraces, Boolean::logicalOr);
+      }
+      inBraces = found.group().equals("{") || (inBraces && !found.group().equals("}"));
+    }
+    isColumn.values().removeIf(each -> !each);
+    return List.copyOf(isColumn.keySet());
   }
 
   private EvidenceQuery evidenceQuery(String filled) {

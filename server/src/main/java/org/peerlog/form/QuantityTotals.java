@@ -1,5 +1,7 @@
 package org.peerlog.form;
 
+import static java.util.stream.Collectors.joining;
+
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -12,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Missing;
@@ -22,15 +25,15 @@ import org.peerlog.value.Value;
 
 /**
  * Adds up how many of each part one product needs, from the lines of all the bills that it reaches.
- * A line begins with an assembly, its maker, a part, its maker and the quantity.
+ * A line begins with an assembly, its maker, a part, its maker, the quantity and the supplier.
  *
  * <p>A part's total is the sum, over the lines that list it, of the line's quantity times the total
  * of the line's assembly. So a part is finished only after all its assemblies, and a sub-assembly
  * that two branches share counts for both. A part on a loop, or inside one that is, is never
  * finished: it has no total, and its row says so.
  *
- * <p>Every part must be raw, or be bought only from non-members, or have a bill that leads to such a
- * part. Any other could contain anything, and so then no part has a total.
+ * <p>Every part must be raw, or be bought only from non-members, or have a bill that leads to such
+ * a part. Any other could contain anything, and so then no part has a total.
  */
 final class QuantityTotals implements Summary {
   // Estimates of the heap, apart from the names.
@@ -44,6 +47,7 @@ final class QuantityTotals implements Summary {
   private static final int MOST_DIGITS = 20;
 
   private static final Value LINE = Value.of(0);
+  private static final String SUPPLIER = "Supplier";
 
   private static final Comparator<Item> BY_NAME =
       Comparator.comparing((Item item) -> item.part).thenComparing(item -> item.maker);
@@ -88,21 +92,32 @@ final class QuantityTotals implements Summary {
    * Extends a query whose rows are lines, so that it also asks each part's maker whether the part
    * is raw. The first column says which a row is.
    *
-   * @param columns the variables of the body. A sixth is the supplier, if that is not the maker.
+   * @param columns the variables of the body. One called {@code Supplier} says who sold the part.
+   *     It is known by its name, or any other column might excuse a part from having a bill.
    */
   static String query(String body, List<String> columns, Value product) {
-    String line = String.join(", ", columns);
-    String fromMember = columns.size() > 5 ? ", " + columns.get(5) + " = " + columns.get(3) : "";
-    String blanks = String.join(", ", Collections.nCopies(columns.size() - 3, "0"));
+    String maker = columns.get(3);
+    String supplier = columns.indexOf(SUPPLIER) >= 5 ? SUPPLIER : maker;
+    List<String> rest = columns.stream().skip(5).filter(name -> !name.equals(SUPPLIER)).toList();
+    List<String> line = new ArrayList<>(columns.subList(0, 5));
+    line.add(supplier);
+    line.addAll(rest);
     return """
     form_part(%1$s, self).
-    form_part(%2$s, %3$s) :- %4$s%5$s.
+    form_part(%2$s, %3$s) :- %4$s, %5$s = %3$s.
     form_row(0, %6$s) :- %4$s.
     form_row(1, P, M, B, %7$s) :- form_part(P, M), evidence@M(P, _, B, _, _, _, _).
-    ?- form_row(FormKind, %6$s).\
+    ?- form_row(%8$s).\
     """
         .formatted(
-            Form.constant(product), columns.get(2), columns.get(3), body, fromMember, line, blanks);
+            Form.constant(product),
+            columns.get(2),
+            maker,
+            body,
+            supplier,
+            String.join(", ", line),
+            String.join(", ", Collections.nCopies(line.size() - 3, "0")),
+            IntStream.rangeClosed(0, line.size()).mapToObj(i -> "C" + i).collect(joining(", ")));
   }
 
   @Override
@@ -128,7 +143,7 @@ final class QuantityTotals implements Summary {
     assembly.components.add(new Line(part, line[4]));
     part.assemblies.add(assembly);
     part.unfinishedLines++;
-    part.isFromMember |= line.length == 5 || line[5].equals(line[3]);
+    part.isFromMember |= line[5].equals(line[3]);
   }
 
   /** The sum of some of the lines would be a wrong number, so an incomplete answer gives none. */

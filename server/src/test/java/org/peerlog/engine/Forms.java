@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -55,11 +56,23 @@ final class Forms {
    * @param parameters each name, and then its value
    */
   Result ask(String name, String... parameters) {
+    return ask(SAVED, name, parameters);
+  }
+
+  /** Asks `quantities` as an operator might have rewritten it, with this last line. */
+  Result askTotals(String lastLine, String part) {
+    JsonNode saved = SAVED.deepCopy();
+    var form = (ObjectNode) saved.findParent("totals");
+    form.put("query", form.get("query").asText().replaceFirst("\\?-.*", lastLine));
+    return ask(saved, "quantities", "part", part);
+  }
+
+  private Result ask(JsonNode saved, String name, String... parameters) {
     Map<String, Value> values = new HashMap<>();
     for (int i = 0; i < parameters.length; i += 2) {
       values.put(parameters[i], Value.of(parameters[i + 1]));
     }
-    var form = new Form(SAVED, name, values, members);
+    var form = new Form(saved, name, values, members);
     Peers.Answer answer = peers.asAuditor(form.query());
     var memory = new MemoryBudget(1 << 24).open(new Asker(0, "auditor"));
     Summary summary = requireNonNull(form.summary(Value.of("a"), Dates.TODAY, memory));

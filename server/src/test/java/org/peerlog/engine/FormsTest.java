@@ -199,6 +199,18 @@ class FormsTest {
   }
 
   @Test
+  void anOperatorsOwnTotalsMayHaveAnAggregateOrAnotherSixthColumn() {
+    String buyer = BUYER + "bom(wing, rivet, b, 20). bom(wing, rivet, b, 2).";
+    String summed = "?- line(A, B, P, M, _, _), Q = sum { Each : line(A, B, P, M, Each, _) }.";
+    var known = new Forms(buyer, RULES + raw("rivet") + raw("gearbox"));
+    assertThat(known.askTotals(summed, "wing").of("rivet")).containsExactly("22");
+
+    String withUnit = "?- line(A, B, P, M, Q, _), Unit = pieces.";
+    assertThat(new Forms(buyer, RULES + raw("rivet")).askTotals(withUnit, "wing").of("rivet"))
+        .containsExactly("no total: at least 22, but gearbox from b has no bill and is not raw");
+  }
+
+  @Test
   void aTotalIsRoundedOnlyOnce() {
     String bills =
         """

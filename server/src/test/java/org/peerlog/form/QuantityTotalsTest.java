@@ -64,7 +64,7 @@ class QuantityTotalsTest {
       String[] cell = line.split(" ", 3);
       Value quantity = requireNonNull(Numeric.parse(cell[2]));
       Value part = Value.of(cell[1]);
-      totals.add(Row.of(Value.of(0), Value.of(cell[0]), maker, part, maker, quantity));
+      totals.add(Row.of(Value.of(0), Value.of(cell[0]), maker, part, maker, quantity, maker));
       if (Stream.of(lines).noneMatch(other -> other.startsWith(part + " "))) {
         totals.add(Row.of(Value.of(1), part, maker, Value.of("raw"), Value.of(0), Value.of(0)));
       }
