@@ -33,4 +33,14 @@ This is the cost of B26, B27, B30, B32 and B41 together, for a product of 899 pa
 
 So the form no longer keeps within twice the facts needed. Its CPU was not measured, but it was at its bound of 1.5 times the main job's before. It also takes two more round trips from the origin after the last part is reached. The plain audit query is not affected.
 
+The origin's site holds about 1,700 bytes for each part, where it held 120, since the parts now wait there for their makers' answers. With 512 MiB of heap, the largest `upstream` that completed fell from 450,000 parts to 80,000
+([figures](../../docs/performance.md#the-forms-since-they-check-each-makers-bill)). Joining the lines to the evidence with no table between them was tried, and took more. To win it back, the engine would have to count a maker's answers without keeping them at the origin.
+
 A maker of assemblies that does not export `component` now makes the audit incomplete, and its assemblies are findings.
+
+## Attempts to break it
+
+A reviewer who did not write the fix played the middle supplier of a chain of four members, on real nodes. Its rules dropped the recursion of `source`, dropped its own line, filtered out one part, named itself as another's maker,
+gave two bases, gave `bill and raw` and passed nothing on, gave only a line to itself, and put numbers, dates and query text in its lines. The first two were repeated with every member on the rules of 534a749. Each gave a finding, and none a green audit.
+
+An honest maker that exports `component` only to its buyer now makes the audit incomplete, with `denied`. One that exports it to the origin passes. SECURITY.md now says so. The reviewer also measured the memory, as under Cost.

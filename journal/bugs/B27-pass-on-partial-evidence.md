@@ -24,3 +24,9 @@ Any failure used to hold back every aggregate over another peer, which would hav
 ## Cost
 
 Each part's evidence is sent twice; see [B26](B26-supplier-hides-a-part.md#cost). In an incomplete audit, the parts of a maker whose status asks other peers may be findings even if the peer that failed is another one.
+
+## Attempts to break it
+
+A reviewer who did not write the fix attacked the direct count. The simulation's first 300 seeds plan only 45 such counts. So its generator was changed, for this run only, to write them in most rules, with constants, repeated and anonymous variables,
+the peer itself as the callee, and long chains of tail calls. In 4,828 new seeds, with proofs, modes, paths, a liar and busy nodes, 18,561 were planned, and no seed failed.
+On real nodes, with a maker that denied `component` or everything, no part passed on evidence that had not come.

@@ -23,3 +23,8 @@ Two tests in `WhyTest`. Without the fix the form got 404, and the query with `li
 ## Cost
 
 While a maker is out of reach, no row of the form has a proof, and `why` takes until its deadline to say so.
+
+## Attempts to break it
+
+A reviewer who did not write the fix asked `why` on real nodes for every row of `upstream`, `expiring` and `where-used` in the attacks on [B26](B26-supplier-hides-a-part.md), and for each finding of `upstream` rewritten as a pass.
+Every row of a complete answer had a proof, also with query text in a part's name. No false row had one. With a maker that denied the call, the rows that it could change got 403, and none got 404.

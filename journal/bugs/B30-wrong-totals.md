@@ -23,3 +23,14 @@ Three acceptance tests expected totals over parts that had no bill and were not 
 ## Cost
 
 One more call for each part; see [B26](B26-supplier-hides-a-part.md#cost). The demo's airframe has two parts with no bill, so it shows least values and no totals.
+
+## Attempts to break it
+
+A reviewer who did not write the fix found three holes, and mended them.
+
+- A supplier's rules gave a line with another member as the maker and a non-member as the supplier. That marked the member's part as bought for every buyer, so its missing bill went unnoticed, and the total was 20 again.
+  Now a part needs no bill only if no line has it from a member. `FormsTest.aSupplierCannotVouchForAnotherMakersPartByCallingItBought` saw 20 without this.
+- In an operator's own saved query, any sixth column, such as a unit, was taken for a supplier, and so excused every part. Now only a column called `Supplier` is.
+- An operator's own query with an aggregate, which 534a749 took, was refused. `FormsTest.anOperatorsOwnTotalsMayHaveAnAggregateOrAnotherSixthColumn` failed for each of these two.
+
+Negative quantities, and texts as quantities, gave no total. `FormsModelTest` passed on 400 seeds after these changes.

@@ -21,3 +21,8 @@ The form fetches each maker's `accepted`, and takes the earlier of the two last 
 ## Cost
 
 Two calls for each maker. A maker that does not export `accepted` makes `expiring` incomplete.
+
+## Attempts to break it
+
+A reviewer who did not write the fix had a supplier's rules hide an expiring part, on real nodes, and got a finding. An honest maker's added rules that recall a part, or cease to accept a standard, from a future day
+were not foreseen, as the Fix says: that would take one query for each coming day. The form promises what runs out, so docs/standard-rules.md now says this too, and the console's words for an empty answer speak of certificates.

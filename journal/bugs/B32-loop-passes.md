@@ -18,8 +18,14 @@ The product itself is exempt, since the loop below it is reported, and it must b
 ## Test
 
 `FormsTest.aBillThatLeadsOnlyRoundALoopIsAFindingAlsoWhileTheLoopCannotBeSeen` saw `certified` without the fix, and `aRealLoopPassesIfItTakesInSomethingRawOrHasARawPart` holds the other side. The case `bill_that_is_only_a_loop_passes.py` passes unchanged.
-The generated consortium's recycling loops take in nothing else, so they are findings now. Its facts are as they were, and the benchmark's checker expects the finding.
+The generated consortium's recycling loops take in nothing else, so under the standard rules one part of each is now listed in `raw`. `KeelworksIT` expects them to pass, with the checker of 534a749.
 
 ## Cost
 
 One linear pass at the verdict; see [B26](B26-supplier-hides-a-part.md#cost). In an incomplete audit, an assembly whose every way down ends at an unread maker is a finding too.
+
+## Attempts to break it
+
+A reviewer who did not write the fix found that the benchmark's checker had been changed to expect findings for the generated recycling loops. The rule is right: a ring that takes in nothing can't be told from resellers that name each other.
+The data was wrong, since it never said where the material comes from. One part of each loop is now listed in `raw`, and the checker is again that of 534a749. `FactsTest` holds all other generated facts to their old checksum.
+A supplier whose bill was only a line to itself, or that said `bill and raw` and passed nothing on, got a finding.

@@ -23,3 +23,9 @@ A site that runs out of memory still ends the attempt, so parts that `source` ha
 ## Cost
 
 Each part makes a round trip by way of the origin; see [B26](B26-supplier-hides-a-part.md#cost).
+
+## Attempts to break it
+
+A reviewer who did not write the fix broke it. A costly rule was contained only when a call first ran it. If it was reached by a tail call, after another peer's answer or a negation, or after a pause, it still ended the attempt.
+An honest chain of 100 parts beside it then had at most 6 rows. Now all of these fail only that peer's calls. `FormsTest.aSuppliersCostlyRuleRemovesNoRowThatIsReachedThroughHonestMembers` failed in each of the four ways without this.
+Rules that use up a node's memory still end the attempt, as the Fix says; that was not tried.

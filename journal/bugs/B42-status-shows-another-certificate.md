@@ -22,3 +22,7 @@ The origin shows the certificate that has the day or the standard that the statu
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix checked the changed expectation of `StandardRulesIT`, which is as strict, reran the case, and ran `FormsModelTest` on 400 seeds. Nothing broke.
