@@ -27,5 +27,5 @@ One linear pass at the verdict; see [B26](B26-supplier-hides-a-part.md#cost). In
 ## Attempts to break it
 
 A reviewer who did not write the fix found that the benchmark's checker had been changed to expect findings for the generated recycling loops. The rule is right: a ring that takes in nothing can't be told from resellers that name each other.
-The data was wrong, since it never said where the material comes from. One part of each loop is now listed in `raw`, and the checker is again that of 534a749. `FactsTest` holds all other generated facts to their old checksum.
+The data was wrong, since it never said where the material comes from. One part of each loop is now listed in `raw`, and the checker is again that of 534a749. Without those facts, `KeelworksIT` saw wrong answers. `FactsTest` holds all other generated facts to their old checksum.
 A supplier whose bill was only a line to itself, or that said `bill and raw` and passed nothing on, got a finding.
