@@ -16,4 +16,5 @@ None has been made. The next thing to try: reserve the bytes in `StoreState.appe
 
 ## Test
 
-`acceptance/cases/run.py B49` runs `storage/rebuild_runs_out_of_memory.py`, which CI expects to fail. A second cause is that `Preparer` judges a write by the primary's heap alone. One write then kills a replica's node that has a smaller heap, at every start, and a member can do that on purpose. The case does not cover it.
+`acceptance/cases/run.py B49` runs `storage/crash_loop_of_smaller_replica.py`, which CI expects to fail. It shows the second cause: `Preparer` judges a write by the primary's heap alone, so one write kills a replica's node that has a smaller heap, at every start.
+The case of the twelve peers passed in its one run since B48 was mended, which bounds the bytes that one partner sends at once. Nothing is reserved yet, so several partners may still do it.

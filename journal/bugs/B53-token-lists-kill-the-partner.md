@@ -17,3 +17,4 @@ None has been made. The next thing to try: apply that limit to each list, and to
 ## Test
 
 `acceptance/cases/run.py B53` runs `security/token_lists_kill_replicas_host.py`, which CI expects to fail.
+The case now signs its lists, since a replica has refused unsigned ones since B15 was mended. Unsigned, it passed and showed nothing.
