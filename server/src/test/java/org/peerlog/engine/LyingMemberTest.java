@@ -276,6 +276,30 @@ class LyingMemberTest {
   }
 
   @Test
+  void itCannotHaveANewcomerReadAtAnOldVersion() {
+    peers = new Peers("", NOTHING, ".export p. p(X) :- p@d(X).", ONE);
+    peers.forgetNewcomerAtOrigin();
+    peers.write();
+    ask(BOTH);
+    reportOldVersion(LIAR + 1, /* peer= */ 3);
+    end();
+
+    if (answer.verdict().isComplete()) {
+      assertThat(answer.verdict().versions()).containsEntry("#3", 2L);
+    }
+  }
+
+  @Test
+  void theHostOfTheOriginsReplicaCannotHaveThePrimaryReadAtAnOldVersion() {
+    peers.write();
+    ask(BOTH);
+    reportOldVersion(ORIGIN + 1, /* peer= */ 0);
+
+    assertIncompleteOr("1");
+    assertThat(answer.verdict().versions()).containsEntry("a", 2L);
+  }
+
+  @Test
   void itCannotKeepWhatItTakesOutOfTheLogByNamingTheCalleeInTheReturnAddress() {
     ask(BOTH);
     Forgeries.Call call = callFor(HONEST);
@@ -305,6 +329,13 @@ class LyingMemberTest {
     assertThat(peers.node(HONEST).footprint().sites()).isEqualTo(Sites.MOST_FAILED_SITES);
     assertIncompleteOr("1");
     assertThat(answer.missing()).isEmpty();
+  }
+
+  /** That node says that the query has read version 1 of that peer. */
+  private void reportOldVersion(int node, int peer) {
+    var report = new Forgeries.Report();
+    report.peers.add(new Message.PeerWork(peer, 1, 1, 0, 0));
+    peers.origin().receive(node, new Codec().encode(report.build(workFor(LIAR), 7, 0)));
   }
 
   private void askWithContinuation() {

@@ -113,7 +113,7 @@ final class Attempt {
     // A sealed batch goes on before its report is applied, as it would have if sent directly.
     batchRelay.receive(node, report.sealedBatches(), report.criticalPath(), context.nowMillis());
     while (ledger.applyNext() instanceof Ledger.Applied(int sender, Message.Report applied)) {
-      if (!results.add(applied)) {
+      if (!results.add(sender, applied, context.directory())) {
         return false;
       }
       stallMillis = STALL_MILLIS;
@@ -155,7 +155,7 @@ final class Attempt {
 
   void relayBatches(long now) {
     if (paths.hasNews() && batchRelay.roundEndsAt() <= now) {
-      paths.takeStarts(results::adopt).forEach((caller, links) -> start(caller, links, now));
+      paths.takeStarts(checked -> results.adopt(nodeOf(checked.link()), checked)).forEach((caller, links) -> start(caller, links, now));
     }
     for (BatchRelay.Outgoing each : batchRelay.takeDue(now, context.links()::isCongested)) {
       (each.sealedBatches.isEmpty() ? checkedNodes : nodes).add(each.node);

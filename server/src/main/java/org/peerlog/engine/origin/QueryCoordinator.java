@@ -119,9 +119,9 @@ public final class QueryCoordinator {
 
     long now = context.nowMillis();
     Route route = routePlanner.route(now);
-    var pinning =
-        Pinning.of(
-            question.asOf(), results.versions(), !sawInconsistency, route, context.directory());
+    Directory directory = context.directory();
+    List<Message.Version> seen = results.versionsToPin(directory);
+    var pinning = Pinning.of(question.asOf(), seen, !sawInconsistency, route, directory);
     long allowedMillis = question.waited().plus(question.timeLeft()).toMillis();
     var terms =
         new Terms(

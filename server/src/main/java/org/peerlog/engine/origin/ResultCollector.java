@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Verdict;
@@ -33,12 +35,20 @@ final class ResultCollector {
   private static final class Share {
     final long version;
     final long epoch;
+
+    /** The node that first gave the version. */
+    final int witness;
+
+    /** Whether a node that is known to have a copy of the peer has given the version. */
+    boolean isConfirmed;
+
     long factsRead;
     long tuplesShipped;
 
-    Share(long version, long epoch) {
+    Share(long version, long epoch, int witness) {
       this.version = version;
       this.epoch = epoch;
+      this.witness = witness;
     }
   }
 
@@ -51,9 +61,9 @@ final class ResultCollector {
    * Returns false if the report rests on another version or history of a peer than earlier ones
    * did.
    */
-  boolean add(Message.Report report) {
+  boolean add(int node, Message.Report report, Directory directory) {
     for (Message.PeerWork work : report.peers()) {
-      Share share = shareOf(work.peer(), work.version(), work.epoch());
+      Share share = shareOf(work.peer(), work.version(), work.epoch(), node);
       if (share.version != work.version()) {
         return false;
       }
@@ -61,6 +71,7 @@ final class ResultCollector {
         restoredPeer = OptionalInt.of(work.peer());
         return false;
       }
+      share.isConfirmed = share.isConfirmed || hosts(node, work.peer(), directory);
       share.factsRead += work.factsRead();
       share.tuplesShipped += work.tuplesShipped();
     }
@@ -71,16 +82,22 @@ final class ResultCollector {
   }
 
   /** Makes the version of a check one of the query's. Returns false if it has another already. */
-  boolean adopt(Message.Checked checked) {
-    Share share = shareOf(checked.link().peer(), checked.version(), checked.epoch());
-    return share.version == checked.version() && share.epoch == checked.epoch();
+  boolean adopt(int node, Message.Checked checked) {
+    Share share = shareOf(checked.link().peer(), checked.version(), checked.epoch(), node);
+    boolean agrees = share.version == checked.version() && share.epoch == checked.epoch();
+    share.isConfirmed |= agrees; // A check's reply is taken only from the copy that was checked.
+    return agrees;
   }
 
-  private Share shareOf(int peer, long version, long epoch) {
+  private static boolean hosts(int node, int peer, Directory directory) {
+    return directory.peer(peer) instanceof Peer known && known.livesOn(node);
+  }
+
+  private Share shareOf(int peer, long version, long epoch, int witness) {
     Share share = shares.get(peer);
     if (share == null) {
       memory.reserve(PEER_BYTES);
-      share = new Share(version, epoch);
+      share = new Share(version, epoch, witness);
       shares.put(peer, share);
     }
     return share;
@@ -108,14 +125,20 @@ final class ResultCollector {
     }
   }
 
-  /** A later attempt must see the versions that the rows already sent rest on. */
-  List<Message.Version> versions() {
+  /**
+   * A later attempt must see the versions that the rows already sent rest on. But any member can
+   * report a version for a peer that the origin has yet to hear of, and must not so have that peer
+   * read its past. Such a version is left out until the directory shows whose word it was, and
+   * {@link #add} refuses any other meanwhile.
+   */
+  List<Message.Version> versionsToPin(Directory directory) {
     List<Message.Version> versions = new ArrayList<>(shares.size());
-    shares
-        .int2ObjectEntrySet()
-        .forEach(
-            entry ->
-                versions.add(new Message.Version(entry.getIntKey(), entry.getValue().version)));
+    for (Int2ObjectMap.Entry<Share> entry : shares.int2ObjectEntrySet()) {
+      Share share = entry.getValue();
+      if (share.isConfirmed || hosts(share.witness, entry.getIntKey(), directory)) {
+        versions.add(new Message.Version(entry.getIntKey(), share.version));
+      }
+    }
     return versions;
   }
 
