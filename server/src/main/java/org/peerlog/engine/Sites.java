@@ -140,6 +140,9 @@ final class Sites {
       return;
     }
     for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {
+      if (site.hasReceived(sealedBatch.node(), sealedBatch.id())) {
+        continue; // A batch opens only once, and its duplicate is no sign of a stale key.
+      }
       long context = Message.SealedBatch.context(bundle.attempt(), sealedBatch.id());
       byte[] batch = sink.seals().open(sealedBatch.node(), context, sealedBatch.sealed());
       if (batch == null) {

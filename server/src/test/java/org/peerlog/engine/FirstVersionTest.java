@@ -101,6 +101,26 @@ class FirstVersionTest {
     assertThat(peers.finish(answer).verdict().versions()).containsEntry("b", 2L);
   }
 
+  /** The origin takes no version of a stranger on trust, so it must learn who gave it. */
+  @Test
+  void aNewcomersOtherCopyTakesOverAtItsVersionOnceTheOriginKnowsIt() {
+    var chain = new Peers("", ".export p. p(X) :- p@d(X).", ONE, ONE);
+    chain.forgetNewcomerAtOrigin();
+    chain.hold((_, to) -> to == 4);
+    Peers.Answer answer = chain.start(BOTH, true, false);
+    chain.pass(10);
+    chain.write();
+    chain.origin().lost(6);
+    chain.pass(300);
+    assertThat(answer.isOver()).isFalse();
+
+    chain.tellOriginOfNewcomer();
+    chain.release();
+
+    assertThat(chain.finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsEntry("d", 1L);
+  }
+
   /** A copy that has died, or is cut off, can't tell the other what it read. */
   @Test
   @KnownBug(

@@ -101,6 +101,23 @@ class HostileMemberTest {
     assertThat(all(Message.Fault.class)).isNotEmpty();
   }
 
+  @Test
+  void aBundleThatArrivesTwiceCostsNoAttempt() {
+    String caller = ".export p. p(X) :- p@c(X). p(X) :- p@d(X). p(X) :- p@e(X).";
+    var peers = new Peers("", caller, ONE, ONE, ONE).withSeals();
+    peers.tamper(this::note);
+    peers.hold((_, to) -> to == 8);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(90);
+
+    inject(peers, 0, 4, all(Message.Bundle.class).getFirst());
+    peers.release();
+
+    assertThat(peers.finish(answer).verdict().stats().attempts()).isOne();
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.rows()).containsExactly("1");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1000, Codec.MAX_NODE + 1})
   void troubleWithAMadeUpNodeLeavesNoMarkOnLaterQueries(int node) {

@@ -304,6 +304,10 @@ final class Peers {
     originLacksNewcomer = true;
   }
 
+  void tellOriginOfNewcomer() {
+    originLacksNewcomer = false;
+  }
+
   /** From now on, these nodes use that directory. */
   void useDirectoryAt(IntPredicate nodes, UnaryOperator<Directory> change) {
     Directory changed = change.apply(directory);
@@ -446,8 +450,23 @@ final class Peers {
     }
   }
 
+  /** Like the real ones, these open each batch only once. */
+  private record OnceOnlySeals(Seals seals, Set<Long> opened) implements Seals {
+    @Override
+    public byte @Nullable [] seal(int node, long context, byte[] contents) {
+      return seals.seal(node, context, contents);
+    }
+
+    @Override
+    public byte @Nullable [] open(int node, long context, byte[] sealed) {
+      byte[] contents = seals.open(node, context, sealed);
+      return contents != null && opened.add(context) ? contents : null;
+    }
+  }
+
   private final class Machine extends FakeHost {
     private final int node;
+    private final Set<Long> opened = new HashSet<>();
 
     Machine(int node) {
       super(() -> nowMillis, random);
@@ -490,7 +509,7 @@ final class Peers {
 
     @Override
     public Seals seals() {
-      return hasSeals ? new ClearSeals(node) : Seals.NONE;
+      return hasSeals ? new OnceOnlySeals(new ClearSeals(node), opened) : Seals.NONE;
     }
   }
 }

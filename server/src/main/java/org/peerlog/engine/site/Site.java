@@ -142,6 +142,10 @@ public final class Site {
     }
   }
 
+  public boolean hasReceived(int sender, long messageId) {
+    return seen.contains(Message.nameOf(sender, messageId));
+  }
+
   /** Queues the origin's checks of these links. */
   public void check(List<SubgoalId> links) {
     memory.reserve((long) MESSAGE_BYTES * links.size());
