@@ -17,4 +17,4 @@ None has been made. The removal stays, since the mechanism let a replica's host 
 
 ## Test
 
-The six runs of `LoadTest` that are marked `B122`. They keep their bounds and seeds, and are expected to fail.
+The six runs of `LoadTest` that are marked `B122`. They keep their bounds and seeds, and are expected to fail. The other seed of each still passes, and runs unmarked.

@@ -30,7 +30,7 @@ class LoadTest {
   @Test
   @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
   void nothingIsRefusedFromColdOnALossyNetwork() {
-    INTERNET.check(LoadScenarios::fromCold, LoadTest::assertAllOnTime);
+    INTERNET.on(111).check(LoadScenarios::fromCold, LoadTest::assertAllOnTime);
   }
 
   @Test
@@ -41,7 +41,7 @@ class LoadTest {
   @Test
   @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
   void nothingIsRefusedSoonAfterEveryNodeHasRestarted() {
-    INTERNET.check(LoadScenarios::afterRestart, LoadTest::assertRestartIsHandled);
+    INTERNET.on(111).check(LoadScenarios::afterRestart, LoadTest::assertRestartIsHandled);
   }
 
   @Test
@@ -76,7 +76,7 @@ class LoadTest {
   @Test
   @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
   void nothingIsRefusedBesideALargeAuditAtAnOriginWithOneCore() {
-    INTERNET.check(LoadScenarios::besideLargeAudits, LoadTest::assertAllOnTime);
+    INTERNET.on(112).check(LoadScenarios::besideLargeAudits, LoadTest::assertAllOnTime);
   }
 
   @Test
@@ -102,19 +102,42 @@ class LoadTest {
   @ParameterizedTest
   @CsvSource({"400, 300, 10", "12, 500, 5"})
   void aBurstThatFitsIsServed(int nodes, int capacity, int withinSeconds) {
-    new Setting(nodes, capacity, Conditions.NEAR, 115, 116)
-        .check(
-            scenarios -> scenarios.burst(2000, 0.2),
-            burst -> {
-              assertAllOnTime(burst);
-              assertThat(burst.seconds(1)).isLessThanOrEqualTo(withinSeconds);
-            });
+    checkBurstIsServed(new Setting(nodes, capacity, Conditions.NEAR, 115, 116), withinSeconds);
+  }
+
+  private static void checkBurstIsServed(Setting setting, int withinSeconds) {
+    setting.check(
+        scenarios -> scenarios.burst(2000, 0.2),
+        burst -> {
+          assertAllOnTime(burst);
+          assertThat(burst.seconds(1)).isLessThanOrEqualTo(withinSeconds);
+        });
   }
 
   @Test
   @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
   void andSoIsOneThatJustFitsTwelveNodes() {
-    aBurstThatFitsIsServed(12, 300, 10);
+    checkBurstIsServed(new Setting(12, 300, Conditions.NEAR, 115), 10);
+  }
+
+  /** A test that is expected to fail holds none of its seeds to anything, so these run apart. */
+  @Test
+  void theSeedsThatB122DoesNotAffectStillMeetTheirBounds() {
+    Stream.<Runnable>of(
+            () -> INTERNET.on(112).check(LoadScenarios::fromCold, LoadTest::assertAllOnTime),
+            () ->
+                INTERNET
+                    .on(112)
+                    .check(LoadScenarios::afterRestart, LoadTest::assertRestartIsHandled),
+            () ->
+                INTERNET.on(111).check(LoadScenarios::besideLargeAudits, LoadTest::assertAllOnTime),
+            () ->
+                INTERNET
+                    .on(112)
+                    .check(each -> each.elsewhereBesideFlood(1), LoadTest::assertAllOnTime),
+            () -> checkBurstIsServed(new Setting(12, 300, Conditions.NEAR, 116), 10))
+        .parallel()
+        .forEach(Runnable::run);
   }
 
   /** With 400 origins, each asks once in two seconds, so it learns of the load very slowly. */
@@ -216,7 +239,7 @@ class LoadTest {
   @Test
   @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
   void andNothingIsRefusedAtOtherOrigins() {
-    INTERNET.check(each -> each.elsewhereBesideFlood(1), LoadTest::assertAllOnTime);
+    INTERNET.on(111).check(each -> each.elsewhereBesideFlood(1), LoadTest::assertAllOnTime);
   }
 
   @Test
@@ -289,9 +312,19 @@ class LoadTest {
   /** The cluster itself fails if a verdict, but not if a refusal, comes over a second late. */
   @Test
   @Tag("long")
-  @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
   void aBurstThatCannotFitGetsEveryReplyWithinASecondOfTheDeadline() {
-    new Setting(400, 50, Conditions.NEAR, 115, 117)
+    checkBurstIsAnsweredInTime(115);
+  }
+
+  @Test
+  @Tag("long")
+  @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
+  void andSoDoesThatOfSeed117() {
+    checkBurstIsAnsweredInTime(117);
+  }
+
+  private static void checkBurstIsAnsweredInTime(long seed) {
+    new Setting(400, 50, Conditions.NEAR, seed)
         .check(
             scenarios -> scenarios.burst(2000, 0.2),
             burst -> assertThat(burst.count(Fate.LATE)).isZero());
@@ -355,6 +388,10 @@ class LoadTest {
   }
 
   private record Setting(int nodes, int capacity, Conditions network, long... usualSeeds) {
+    Setting on(long seed) {
+      return new Setting(nodes, capacity, network, seed);
+    }
+
     /** Runs the seeds side by side, prints each outcome, and fails with all that fall short. */
     void check(Function<LoadScenarios, Outcome> scenario, Consumer<Outcome> bounds) {
       check(List.of(scenario), outcomes -> bounds.accept(outcomes.getFirst()));
