@@ -22,3 +22,7 @@ Both tests of `AsOfTest` got a complete answer on the old engine. `versions/as_o
 ## Cost
 
 A query whose `as_of` names a member that has since been removed still ends with `unknown_peer`, but no longer gives the other members' rows first. To get those, leave that name out.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case on the merged code, and it passed. Among other uses of a peer that the origin lacks, one was unsound: [B123](B123-member-pins-a-newcomers-past.md).

@@ -39,3 +39,8 @@ A full node may also take the memory of versions that are kept between attempts,
 
 **Wire:** the end of an attempt that may be followed by another is a frame of its own. A query that started over sends one more frame to each node that only its earlier attempts used.
 Such a node holds one small memory account until then.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case on the merged code, and it passed. New seeds of the simulation, with a liar and with paths, found nothing.
+The first copy of a newcomer was lost after a write, and the other took over at the first's version, which `FirstVersionTest` now holds. A version that a member plants at the origin, and not at a site, is [B123](B123-member-pins-a-newcomers-past.md).

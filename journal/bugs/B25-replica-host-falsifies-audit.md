@@ -46,8 +46,16 @@ The host had a second way into such an audit, which is the fourth in [B24](B24-s
 | `nothingIsRefusedBesideALargeAuditAtAnOriginWithOneCore` | 112 | 2 of 54 are refused |
 | `andNothingIsRefusedAtOtherOrigins` | 111 | 3 of 986 are refused |
 | `aBurstThatFitsIsServed`, on 12 nodes at 300 a second | 115 | 286 of 2,000 are refused |
-| `aBurstThatCannotFitGetsEveryReplyWithinASecondOfTheDeadline` | 115 or 117 | an audit has no reply a second after its deadline |
+| `aBurstThatCannotFitGetsEveryReplyWithinASecondOfTheDeadline` | 117 | an audit has no reply a second after its deadline |
 
 One that used to fail now passes: in `evenOnASeedThatWasNotUsedInTuning`, a flood no longer gets a second origin. We did not measure real processes again; [the earlier figures](../sharing-an-origin.md#on-real-processes) have both sides.
 
 **Wire:** two frames are gone.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case, which passed. The replica's host then reported an old version of the origin's own peer, to have a retry pin it. The primary's own version always comes first, and was kept;
+`LyingMemberTest.theHostOfTheOriginsReplicaCannotHaveThePrimaryReadAtAnOldVersion` holds that. By reading, that host can still make a query incomplete, as any member that it reaches can.
+
+The reviewer also checked the changed tests. `tools/faults delegation` has lost only its demand that partners complete queries. `BusyCopyIT` has the load, the 1.5 s pause and the kill of `DelegationIT`; it pauses once, where that paused until a query was taken back.
+The deleted tests and planted bugs were all of the removed mechanism. The six runs of `LoadTest` had their bounds and seeds, but the mark also excused each one's other seed, which still passes. Those seeds now run unmarked.

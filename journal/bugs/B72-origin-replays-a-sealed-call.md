@@ -25,3 +25,10 @@ An origin can still delay a call that was really made, and have it answered once
 
 **Wire:** the seal's context has changed. Each sealed batch costs one SHA-256 at each end, and each key up to 4 KiB.
 A batch that is overtaken by 16,384 others on its link costs its query an attempt.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the project's case, which passed, and found that the fix had brought a new fault. A bundle that arrived twice no longer opened, so it was taken for a stale key: the query started over, and an honest node was shunned.
+The simulation had not noticed, since its seals open any number of times. A site now drops a batch that it has had before it tries to open it. `HostileMemberTest.aBundleThatArrivesTwiceCostsNoAttempt` saw two attempts without that.
+
+The call that an origin holds back was judged by reading. Nothing bounds the delay but the key's life and the window of nonces, and the callee then reads its latest version. It is one answer for each call that the caller really made.

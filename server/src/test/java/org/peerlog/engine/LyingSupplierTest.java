@@ -72,7 +72,8 @@ class LyingSupplierTest {
     private final Forgeries forge = new Forgeries();
     private final SplittableRandom random;
     private final List<Forgeries.Call> calls = new ArrayList<>();
-    private Message.Work work = new Message.Work(0, 0, 0, new byte[0], CriticalPath.START, 0, new byte[0]);
+    private Message.Work work =
+        new Message.Work(0, 0, 0, new byte[0], CriticalPath.START, 0, new byte[0]);
     private long nextId = 1000;
     private int liesLeft = 12;
 

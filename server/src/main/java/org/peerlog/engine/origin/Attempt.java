@@ -155,7 +155,9 @@ final class Attempt {
 
   void relayBatches(long now) {
     if (paths.hasNews() && batchRelay.roundEndsAt() <= now) {
-      paths.takeStarts(checked -> results.adopt(nodeOf(checked.link()), checked)).forEach((caller, links) -> start(caller, links, now));
+      paths
+          .takeStarts(checked -> results.adopt(nodeOf(checked.link()), checked))
+          .forEach((caller, links) -> start(caller, links, now));
     }
     for (BatchRelay.Outgoing each : batchRelay.takeDue(now, context.links()::isCongested)) {
       (each.sealedBatches.isEmpty() ? checkedNodes : nodes).add(each.node);
