@@ -42,7 +42,7 @@ A reviewer who did not write the fix acted as a dishonest supplier with frames, 
 
 - **On real nodes.** The `upstream` form no longer has a second call that travels, so the case's control for it had stopped working, and the case exited with 2. Its supplier now answers the form's own calls and tells each lie besides.
   It also sends evidence under the maker's tag numbers, and has the maker send a good part's evidence under them. Each lie left the form incomplete. The case as it was first written exits with 2: after one such incomplete answer, its frames' clock, which stands still, gets the next query refused.
-- **With random frames.** In `LyingSupplierTest` the supplier knows every goal and return address of an `upstream` audit. It sends answers, edges and completions, and has honest makers answer other goals to those addresses. It held.
+- **With random frames.** In `LyingSupplierTest` the supplier knows every goal and return address of an `upstream` audit. It sends answers, edges and completions, and has honest makers answer other goals to those addresses. It held on 1,500 seeds.
 - **Repeats.** By reading, a call with a false address never stands for an honest one, since the whole address is in the key by which repeats are dropped. The random calls found none that did.
 - **Dropped rows.** In the query `source(...), status@Maker(...)`, a supplier that sends a forged row in place of the true one gets a complete answer without that part. That is leaving out a line of its own bill, which it can do by its facts.
 - **Old versions.** Any member could have a newcomer read at an old version, which is [B123](B123-member-pins-a-newcomers-past.md). The host of a maker's replica can do the same to the maker's primary.

@@ -21,3 +21,7 @@ Every bundle for a node that has been checked carries the terms. If the node has
 ## Cost
 
 The terms, usually some tens of bytes, in each such bundle.
+
+## Attempts to break it
+
+A reviewer who did not write the fix restarted the checked node at 58 moments of a query, in the engine's harness: once, twice, and with a write. The later call was relayed, direct, or under a negation. All 522 runs were complete and right.

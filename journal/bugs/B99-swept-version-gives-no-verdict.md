@@ -21,3 +21,8 @@ If the origin's copy still serves, the query starts over. The next attempt asks 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix swept both peers' versions at each of a query's first ten steps, in the engine's harness, for four shapes of query: plain, with `as_of`, and with a lost link.
+All 120 runs had a verdict within two seconds, which was the right answer or `version_gone`.

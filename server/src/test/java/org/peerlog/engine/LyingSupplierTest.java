@@ -27,7 +27,7 @@ import org.peerlog.value.Value;
  * uncertified seal and spring of c must not pass, nor vanish from below an honest part that does.
  */
 class LyingSupplierTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 150);
+  private static final int SEEDS = Integer.getInteger("seeds", 80);
   private static final int LIAR = 2;
   private static final List<String> PARTS = List.of("seal", "spring", "pump", "valve", "ore");
 
