@@ -1,5 +1,6 @@
 package org.peerlog.store.rocks;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
@@ -221,6 +222,33 @@ class HashIndexTest {
       assertThat(requireNonNull(fileOf(store)).version()).isEqualTo(LOADED);
       assertThat(Fixtures.read(Fixtures.latest(store), "r", "new")).hasSize(1);
       IntStream.range(0, KEYS).forEach(key -> check(Fixtures.at(store, LOADED + 1), key));
+    }
+  }
+
+  /** A date that does not exist stands for rules that an earlier release accepted. */
+  @ParameterizedTest(name = "they came after the file: {0}")
+  @ValueSource(booleans = {false, true})
+  void rulesThatAreNowRefusedAndWereReplacedCostAtMostTheFile(
+      boolean cameLater, @TempDir Path folder) throws IOException {
+    try (RocksStores stores = stores(32 << 20)) {
+      var store = (RocksStore) loaded(stores.open(folder));
+      if (cameLater) {
+        awaitListedFile(store, folder);
+      }
+      byte[] key = MetadataKeys.SCHEMA.at(Fixtures.install(store, RULES + " due(2027-12-31)."));
+      awaitListedFile(store, folder);
+      Fixtures.write(store, Fixtures.add("r", row("new", 1)));
+      Fixtures.install(store, RULES);
+      String stored = new String(requireNonNull(store.database().get(key)), ISO_8859_1);
+      byte[] refused = stored.replace("2027-12-31", "2027-12-32").getBytes(ISO_8859_1);
+      store.database().write(batch -> batch.put(key, refused));
+      store.close();
+
+      Store reopened = stores.open(folder);
+
+      assertThat(Fixtures.read(Fixtures.latest(reopened), "r")).hasSize(KEYS + 1);
+      assertThat(Fixtures.read(Fixtures.latest(reopened), "r", "new")).hasSize(1);
+      assertThat(awaitFile(reopened).version()).isEqualTo(reopened.lastVersion());
     }
   }
 
