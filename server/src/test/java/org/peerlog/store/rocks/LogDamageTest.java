@@ -24,8 +24,11 @@ import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Installation;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreDamagedException;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.MalformedException;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /**
  * Damage to what was synced in a write-ahead log or a manifest is refused, with the files kept.
@@ -96,6 +99,7 @@ class LogDamageTest {
     byte[] before = Files.readAllBytes(log);
     assertThatThrownBy(() -> stores.open(folder)).isInstanceOf(StoreDamagedException.class);
     assertThat(log).hasBinaryContent(before);
+    assertThat(file).hasBinaryContent(damaged);
   }
 
   private void assertOpensAt(long version) {
@@ -203,8 +207,91 @@ class LogDamageTest {
     byte[] manifest = Files.readAllBytes(newest("MANIFEST"));
     assertRefusedAndKept(newest("MANIFEST"), flipped(manifest, start + TYPE, 4));
     assertRefusedAndKept(newest("MANIFEST"), Arrays.copyOf(manifest, start));
+    assertRefusedAndKept(newest("MANIFEST"), Arrays.copyOf(manifest, start + 20));
     Files.write(newest("MANIFEST"), manifest);
     assertOpensAt(4);
+  }
+
+  /** Earlier releases logged one for each slice of a sweep that found nothing to drop. */
+  @Test
+  void anEmptyWriteBeforeAFlushIsNoSignOfALostOne() throws IOException {
+    grow(3);
+    try (var empty = new WriteBatch();
+        var options = new WriteOptions()) {
+      store.database().call(db -> { db.write(options, empty); return db; });
+    }
+    flush();
+    store.close();
+    assertOpensAt(4);
+  }
+
+  /** A flush adds a record for each column family, and syncs them together. */
+  @Test
+  void aHoleInTheManifestsUnsyncedRecordsOpens() throws IOException {
+    grow(3);
+    Path log = newest(".log");
+    byte[] notYetDeleted = Files.readAllBytes(log);
+    int start = flush();
+    store.close();
+    Files.write(log, notYetDeleted);
+    byte[] manifest = Files.readAllBytes(newest("MANIFEST"));
+    Arrays.fill(manifest, start, start + 10, (byte) 0);
+    Files.write(newest("MANIFEST"), manifest);
+    assertOpensAt(4);
+  }
+
+  @Test
+  void aStoreThatHasLostCurrentIsRefusedAtEveryStartAndKeepsItsTables() throws IOException {
+    grow(3);
+    store.close();
+    assertOpensAt(4);
+    Files.delete(folder.resolve("db/CURRENT"));
+    List<Path> files = CheckpointFiles.list(folder.resolve("db"));
+    for (int start = 0; start < 2; start++) {
+      assertThatThrownBy(() -> stores.open(folder)).isInstanceOf(StoreDamagedException.class);
+    }
+    assertThat(CheckpointFiles.list(folder.resolve("db"))).isEqualTo(files);
+  }
+
+  /** As 534a749 wrote, with no word on what had been synced. Returns where the record starts. */
+  private int writeAsBefore(boolean savesProgress) throws IOException {
+    int start = logBytes();
+    byte[] key = savesProgress ? MetadataKeys.PROGRESS.prefix() : scratchKey(2);
+    byte[] value = Progress.read(store.database()).encode();
+    try (var batch = new WriteBatch();
+        var options = new WriteOptions()) {
+      store
+          .database()
+          .call(
+              db -> {
+                batch.put(scratchKey(3), new byte[100]);
+                batch.put(key, value);
+                db.write(options, batch);
+                return db;
+              });
+    }
+    return start;
+  }
+
+  @Test
+  void aFlawInAnEarlierReleasesLogIsDamageIfASyncedWriteFollows() throws IOException {
+    int start = writeAsBefore(true);
+    writeAsBefore(true);
+    store.close();
+    byte[] log = Files.readAllBytes(newest(".log"));
+    assertRefusedAndKept(newest(".log"), flipped(log, start + 30, 1));
+  }
+
+  @Test
+  void otherwiseItIsATornEndWhoseBytesAreKept() throws IOException {
+    int start = writeAsBefore(true);
+    writeAsBefore(false);
+    store.close();
+    Path file = newest(".log");
+    byte[] log = flipped(Files.readAllBytes(file), start + 30, 1);
+    Files.write(file, log);
+    assertOpensAt(1);
+    assertThat(file.resolveSibling(file.getFileName() + ".torn")).hasBinaryContent(log);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.peerlog.store.rocks.database;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
@@ -33,6 +35,11 @@ public final class AtomicWrite {
 
   /** Follows the kind and the length of the first record. */
   private static final int FOLLOWS_SYNC = FIRST_RECORD + 2;
+
+  private static final String PUT_OF_PROGRESS =
+      new String(
+          new ByteWriter(8).putByte(PUT).putBytes(MetadataKeys.PROGRESS.prefix()).toArray(),
+          ISO_8859_1);
 
   /** Starts with a sequence number, which RocksDB fills in, the count, and one byte of log data. */
   private final ByteWriter out =
@@ -97,11 +104,15 @@ public final class AtomicWrite {
     return head.getInt(Long.BYTES);
   }
 
-  /** See {@link #toNative}. It is false for the writes of releases that did not say. */
-  static boolean followsSync(ByteBuffer head) {
-    return head.limit() > FOLLOWS_SYNC
-        && head.get(FIRST_RECORD) == LOG_DATA
-        && head.get(FOLLOWS_SYNC) == 1;
+  /**
+   * See {@link #toNative}. Earlier releases did not say, but each of their writes that ends with the
+   * store's progress was synced with all before it. That is taken as proof, which is wrong only if
+   * the power went during that very sync.
+   */
+  static boolean followsSync(ByteBuffer head, byte[] tail) {
+    return head.limit() > FOLLOWS_SYNC && head.get(FIRST_RECORD) == LOG_DATA
+        ? head.get(FOLLOWS_SYNC) == 1
+        : new String(tail, ISO_8859_1).contains(PUT_OF_PROGRESS);
   }
 
   /**

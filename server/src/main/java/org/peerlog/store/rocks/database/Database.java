@@ -370,6 +370,9 @@ public final class Database implements AutoCloseable {
             db -> {
               var batch = new AtomicWrite(longFamily().getID(), this::noteLongKey);
               changes.writeTo(batch);
+              if (batch.count() == 0 && !options.sync()) {
+                return 0L; // Its sequence number would name a record that does not exist.
+              }
               logging.lock();
               try (WriteBatch whole = batch.toNative(isAllSynced)) {
                 isAllSynced = false;

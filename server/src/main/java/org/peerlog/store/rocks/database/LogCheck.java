@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: RocksDB reads only sound records, and is not let change the folder unless it will
  * recover every write that is known to have been synced. A write is known to have been if a later
  * one {@linkplain AtomicWrite#followsSync says so}. Any other flaw may be a power cut's, which can
- * lose unsynced pages in any order, and the file is cut off there.
+ * lose unsynced pages in any order, and the file is cut off there, once the whole folder has passed.
  */
 final class LogCheck {
   private static final Logger LOG = LoggerFactory.getLogger(LogCheck.class);
@@ -35,9 +37,15 @@ final class LogCheck {
   /** The earlier log's number, its length, and a sequence number near its end. */
   private static final int PREDECESSOR_BYTES = 3 * Long.BYTES;
 
+  /** A flush adds a record for each column family, and one for the logs, and syncs them together. */
+  private static final int MANIFEST_RECORDS_IN_A_SYNC = 4;
+
   private final Path folder;
   private final StoreHealth health;
   private final Map<Path, Long> soundBytesOfTornFiles = new LinkedHashMap<>();
+
+  /** The torn files that have sound records after the tear. */
+  private final Set<Path> filesWithHoles = new HashSet<>();
 
   /** Every write up to this sequence number was durable. */
   private long syncedSequence;
@@ -51,8 +59,10 @@ final class LogCheck {
   static void run(Path folder, Tuning tuning, StoreHealth health)
       throws IOException, RocksDBException {
     LogCheck check = read(folder, health);
+    if (check.syncedSequence > 0 || !check.soundBytesOfTornFiles.isEmpty()) {
+      check.rehearseRecovery(tuning, RocksDB::getLatestSequenceNumber);
+    }
     check.cutTornTails();
-    check.rehearseRecovery(tuning);
   }
 
   /** For a new checkpoint, which no crash can have torn. It changes nothing. */
@@ -69,8 +79,7 @@ final class LogCheck {
     try {
       check.readManifest();
       return check.soundBytesOfTornFiles.isEmpty()
-          && Files.exists(folder.resolve("CURRENT"))
-          && !ManifestSeal.isBroken(folder);
+&& Files.exists(folder.resolve("CURRENT")) && !ManifestSeal.isBroken(folder);
     } catch (IOException | StoreFailedException _) {
       return false;
     }
@@ -84,8 +93,9 @@ final class LogCheck {
         throw health.stopAsDamaged("the manifest has changed", null);
       }
       check.readManifest();
+      boolean isManifestTorn = !check.soundBytesOfTornFiles.isEmpty();
       for (Path log : logs) {
-        check.readLog(log, log.equals(logs.getLast()));
+        check.readLog(log, log.equals(logs.getLast()), isManifestTorn);
       }
     } catch (IOException e) {
       if (StoreHealth.isBadSector(e)) {
@@ -100,7 +110,13 @@ final class LogCheck {
   private void readManifest() throws IOException {
     Path current = folder.resolve("CURRENT");
     if (!Files.exists(current)) {
-      return; // It is new, or else RocksDB refuses it.
+      try (Stream<Path> files = Files.list(folder)) {
+        // RocksDB would make a new manifest before it refused, and the next start would trust that.
+        if (files.anyMatch(file -> file.toString().matches(".*[.](log|sst)"))) {
+          throw health.stopAsDamaged("CURRENT is missing", null);
+        }
+      }
+      return;
     }
     String name = Files.readString(current, ISO_8859_1);
     if (!name.matches("MANIFEST-\\d{1,20}\n") || !Files.exists(folder.resolve(name.strip()))) {
@@ -109,7 +125,7 @@ final class LogCheck {
     Path manifest = folder.resolve(name.strip());
     try (var reader = new LogReader(manifest)) {
       while (reader.next()) {
-        if (reader.isPastFlaw() || reader.isPredecessor()) {
+        if (reader.recordsPastFlaw() >= MANIFEST_RECORDS_IN_A_SYNC || reader.isPredecessor()) {
           throw damaged(manifest, reader);
         }
       }
@@ -130,7 +146,7 @@ final class LogCheck {
     return Long.parseLong(log.getFileName().toString().replace(".log", ""));
   }
 
-  private void readLog(Path log, boolean isNewest) throws IOException {
+  private void readLog(Path log, boolean isNewest, boolean isManifestTorn) throws IOException {
     try (var reader = new LogReader(log)) {
       for (long expected = 0; reader.next(); ) {
         ByteBuffer head = reader.head();
@@ -141,12 +157,14 @@ final class LogCheck {
         if (reader.isPredecessor()) {
           // RocksDB deletes a log only once its writes are in tables.
           if (isNewest && !Files.exists(folder.resolve("%06d.log".formatted(head.getLong(0))))) {
-            syncedSequence = Math.max(syncedSequence, head.getLong(2 * Long.BYTES));
+            // Earlier releases logged empty writes, whose number is one that no record has taken.
+            long lastWrite = head.getLong(2 * Long.BYTES);
+            syncedSequence = Math.max(syncedSequence, isManifestTorn ? lastWrite : lastWrite - 1);
           }
           continue;
         }
         long sequence = AtomicWrite.sequenceOf(head);
-        if (AtomicWrite.followsSync(head)) {
+        if (AtomicWrite.followsSync(head, reader.tail())) {
           syncedSequence = Math.max(syncedSequence, sequence - 1);
           // The description of the predecessor is synced only with the log's first write.
           if (reader.isPastFlaw()
@@ -179,10 +197,19 @@ final class LogCheck {
     if (reader.hasUnsoundTail()) {
       soundBytesOfTornFiles.put(file, reader.soundBytes());
     }
+    if (reader.recordsPastFlaw() > 0) {
+      filesWithHoles.add(file);
+    }
   }
 
   private void cutTornTails() throws IOException {
     for (Map.Entry<Path, Long> torn : soundBytesOfTornFiles.entrySet()) {
+      if (filesWithHoles.contains(torn.getKey())) {
+        // It may have been damage after all. RocksDB ignores a file of this name.
+        Path kept = Path.of(torn.getKey() + ".torn");
+        StoreFolder.sync(Files.copy(torn.getKey(), kept, StandardCopyOption.REPLACE_EXISTING));
+        StoreFolder.sync(folder);
+      }
       try (FileChannel file = FileChannel.open(torn.getKey(), StandardOpenOption.WRITE)) {
         LOG.warn(
             "the last {} bytes of {} are dropped, as a write that a crash cut short",
@@ -195,21 +222,45 @@ final class LogCheck {
   }
 
   /** This finds a log that is missing or short, and a manifest that has forgotten a flush. */
-  private void rehearseRecovery(Tuning tuning) throws RocksDBException {
-    if (syncedSequence == 0) {
-      return;
+  private void rehearseRecovery(Tuning tuning, Database.Call<RocksDB, Long> lastSequence)
+      throws IOException, RocksDBException {
+    Path trial = folder.resolve("trial");
+    try {
+      // Without the log's family, which a crash may have caught in the midst of being replaced.
+      long recovered =
+          Database.readClosed(
+              soundBytesOfTornFiles.isEmpty() ? folder : withoutTornTails(trial),
+              tuning.database(),
+              tuning.families().subList(0, 2),
+              lastSequence);
+      if (recovered < syncedSequence) {
+        throw health.stopAsDamaged(
+            "its files reach record %d, and it had synced %d".formatted(recovered, syncedSequence),
+            null);
+      }
+    } finally {
+      StoreFolder.deleteScratch(trial);
     }
-    // Without the log's family, which a crash may have caught in the midst of being replaced.
-    long recovered =
-        Database.readClosed(
-            folder,
-            tuning.database(),
-            tuning.families().subList(0, 2),
-            RocksDB::getLatestSequenceNumber);
-    if (recovered < syncedSequence) {
-      throw health.stopAsDamaged(
-          "its files reach record %d, and it had synced %d".formatted(recovered, syncedSequence),
-          null);
+  }
+
+  /** Makes the folder as it would be once cut, mostly of links. */
+  private Path withoutTornTails(Path trial) throws IOException {
+    StoreFolder.delete(trial);
+    List<Path> files;
+    try (Stream<Path> found = Files.list(folder)) {
+      files = found.toList();
     }
+    Files.createDirectory(trial);
+    for (Path file : files) {
+      Path twin = trial.resolve(file.getFileName());
+      if (soundBytesOfTornFiles.get(file) instanceof Long soundBytes) {
+        try (var copy = FileChannel.open(Files.copy(file, twin), StandardOpenOption.WRITE)) {
+          copy.truncate(soundBytes);
+        }
+      } else {
+        Files.createSymbolicLink(twin, file.toAbsolutePath());
+      }
+    }
+    return trial;
   }
 }

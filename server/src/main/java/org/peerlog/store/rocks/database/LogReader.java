@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,6 +21,7 @@ final class LogReader implements AutoCloseable {
 
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int HEAD_BYTES = 24;
+  private static final int TAIL_BYTES = 128;
   private static final int CHECKSUM_MASK = 0xA282EAD8;
 
   private static final int WHOLE = 1;
@@ -34,6 +36,7 @@ final class LogReader implements AutoCloseable {
   private final long fileBytes;
   private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
   private final ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  private final byte[] tail = new byte[TAIL_BYTES];
   private final CRC32C checksum = new CRC32C();
   private long blockStart;
   private long recordStart;
@@ -41,6 +44,7 @@ final class LogReader implements AutoCloseable {
   private boolean isInRecord;
   private boolean hasFlaw;
   private long soundBytes;
+  private int recordsPastFlaw;
 
   LogReader(Path file) throws IOException {
     fileBytes = Files.size(file);
@@ -62,6 +66,7 @@ final class LogReader implements AutoCloseable {
         isInRecord = false;
         block.get();
       } else if (takeFragment()) {
+        recordsPastFlaw += hasFlaw ? 1 : 0;
         return true;
       }
     }
@@ -91,10 +96,14 @@ final class LogReader implements AutoCloseable {
       recordStart = blockStart + start;
       isPredecessor = type == PREDECESSOR;
       head.clear();
+      Arrays.fill(tail, (byte) 0);
     } else if (!isInRecord) {
       return false;
     }
     head.put(block.array(), start + HEADER_BYTES, Math.min(length, head.remaining()));
+    int taken = Math.min(length, TAIL_BYTES);
+    System.arraycopy(tail, taken, tail, 0, TAIL_BYTES - taken);
+    block.get(block.position() - taken, tail, TAIL_BYTES - taken, taken);
     isInRecord = type == FIRST || type == MIDDLE;
     if (!isInRecord && !hasFlaw) {
       soundBytes = blockStart + block.position();
@@ -113,6 +122,15 @@ final class LogReader implements AutoCloseable {
   /** The record's first 24 bytes, or all of a shorter one. Little-endian. */
   ByteBuffer head() {
     return head.slice(0, head.position()).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** The record's last 128 bytes, with zeros before a shorter one. */
+  byte[] tail() {
+    return tail.clone();
+  }
+
+  int recordsPastFlaw() {
+    return recordsPastFlaw;
   }
 
   long recordStart() {
