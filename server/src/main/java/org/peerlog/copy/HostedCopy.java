@@ -130,7 +130,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
    */
   private void open(Path folder, boolean mayRebuild) {
     try {
-      Store opened = node.stores().open(folder);
+      Store opened = mayRebuild ? node.stores().openAgain(folder) : node.stores().open(folder);
       store = opened;
       replicator = Replicator.start(peer.name(), role(), opened, new Shell(opened), node.limits());
       opened.onFailure(failure -> post(copy -> failed(copy, folder, failure)));

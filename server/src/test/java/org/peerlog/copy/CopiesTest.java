@@ -296,6 +296,29 @@ class CopiesTest {
     }
   }
 
+  /** The damage that goes away stands for a read error that passes. */
+  @Test
+  void storesThatWereSetAsideComeBackAtARestartOnceTheyCanBeRead() throws IOException {
+    save(add(0, 10));
+    for (boolean isBroken : List.of(true, false)) {
+      for (int node = 0; node < 2; node++) {
+        rack.stop(node);
+        Path current = folderOf(node).resolve(isBroken ? "db/CURRENT" : "damaged/CURRENT");
+        byte[] bytes = Files.readAllBytes(current);
+        bytes[0] ^= 1;
+        Files.write(current, bytes);
+      }
+      rack.start(0, folder.resolve("n0"));
+      rack.start(1, folder.resolve("n1"));
+      Copy primary = rack.copy(0, ACME);
+      await(() -> primary.status().serving() || primary.status().state() == CopyState.CONFLICT);
+      assertThat(primary.status().serving()).isEqualTo(!isBroken);
+    }
+    rack.awaitPaired();
+    save(add(10, 11));
+    assertThat(facts(rack.copy(1, ACME), LATEST)).isEqualTo(range(0, 11));
+  }
+
   /** False if the copy does not answer. If it does, it must have just these facts. */
   private boolean holds(int node, List<Long> expected) {
     try {

@@ -27,12 +27,16 @@ import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.TableCheck;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.store.rocks.read.ReadResources;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One copy's folder and the {@link StoreState} in it; and the turns that its writers take. */
 final class RocksStore implements Store {
   private interface Turn {
     void take() throws IOException;
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
 
   private final StoreSettings settings;
   private final Tuning tuning;
@@ -224,6 +228,17 @@ final class RocksStore implements Store {
     } catch (IOException e) {
       throw health.stop(e);
     }
+  }
+
+  /** See {@link org.peerlog.store.Stores#openAgain}. */
+  void takeBackIfSound() {
+    inTurn(
+        () -> {
+          if (lastVersion() == 0 && folder.soundSetAside(tuning).orElse(null) instanceof Path sound) {
+            LOG.warn("{} can be read again, and is put back; check the disk", sound);
+            replaceState(sound);
+          }
+        });
   }
 
   private void replaceState(Path replacement) throws IOException {

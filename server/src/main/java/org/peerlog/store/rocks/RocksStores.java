@@ -77,7 +77,22 @@ public final class RocksStores implements Stores {
 
   @Override
   public Store open(Path folder) {
+    return watch(new RocksStore(folder, settings, tuning, reads, open::remove));
+  }
+
+  @Override
+  public Store openAgain(Path folder) {
     var store = new RocksStore(folder, settings, tuning, reads, open::remove);
+    try {
+      store.takeBackIfSound();
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+    return watch(store);
+  }
+
+  private Store watch(RocksStore store) {
     open.add(store);
     checker.execute(store::checkTables);
     return store;

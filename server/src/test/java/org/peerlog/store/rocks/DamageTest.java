@@ -115,6 +115,28 @@ class DamageTest {
     assertThat(read(latest(stores.open(root.resolve("b"))), "e")).hasSize(FACTS);
   }
 
+  @Test
+  void whatIsSetAsideStaysSoWhileATableIsDamaged() throws IOException {
+    Path folder = root.resolve("a");
+    damageLargestTable();
+    source.close();
+    stores.setAside(folder, 2);
+    List<Path> kept = CheckpointFiles.list(folder.resolve("damaged"));
+    assertThat(stores.openAgain(folder).lastVersion()).isZero();
+    assertThat(CheckpointFiles.list(folder.resolve("damaged"))).isEqualTo(kept);
+  }
+
+  @Test
+  void whatIsSetAsideNeverReplacesWhatThePartnerHasSentSince() {
+    Path folder = root.resolve("a");
+    source.close();
+    stores.setAside(folder, 2);
+    try (Store store = stores.open(folder)) {
+      install(store, ".decl e(x: text).");
+    }
+    assertThat(stores.openAgain(folder).lastVersion()).isEqualTo(1);
+  }
+
   private void damageLargestTable() throws IOException {
     source.checkpoint().close();
     Path table =

@@ -65,6 +65,22 @@ final class LogCheck {
     check.cutTornTails();
   }
 
+  /** Whether a start and a check of the tables of facts would pass. It changes nothing. */
+  static boolean isSound(Path folder, Tuning tuning) {
+    try {
+      read(folder, new StoreHealth(folder))
+          .rehearseRecovery(
+              tuning,
+              db -> {
+                db.verifyChecksum();
+                return db.getLatestSequenceNumber();
+              });
+      return true;
+    } catch (IOException | RocksDBException | StoreFailedException _) {
+      return false;
+    }
+  }
+
   /** For a new checkpoint, which no crash can have torn. It changes nothing. */
   static void runOnWhole(Path folder, StoreHealth health) throws IOException {
     Set<Path> torn = read(folder, health).soundBytesOfTornFiles.keySet();

@@ -12,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -117,6 +118,14 @@ public final class StoreFolder {
     }
     delete(database);
     sync(root);
+  }
+
+  /** What was set aside, if the copy has not been rebuilt since and it now passes every check. */
+  public Optional<Path> soundSetAside(Tuning tuning) throws IOException {
+    Path damaged = root.resolve("damaged");
+    return readLostVersion() > 0 && LogCheck.isSound(damaged, tuning)
+        ? Optional.of(damaged)
+        : Optional.empty();
   }
 
   /** See {@link org.peerlog.store.Store#lostVersion}. */
