@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Scanner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -120,11 +119,18 @@ public final class Backup implements AutoCloseable {
     }
   }
 
+  /** Finds the epoch of a backup's version by restoring it somewhere. */
+  public interface Unpacker {
+    long epochAt(Path backup, long version) throws IOException;
+  }
+
   /**
    * Why something would be lost if a file were replaced by a new backup. Empty if the file is a
    * backup whose writes are all in the new one, or holds nothing.
+   *
+   * @param unpacker asked only about a backup of a release that listed no epochs
    */
-  public static Optional<String> lossByReplacing(Path file, Path newBackup) throws IOException {
+  public static Optional<String> lossByReplacing(Path file, Path newBackup, Unpacker unpacker) throws IOException {
     if (!Files.exists(file) || Files.size(file) == 0) {
       return Optional.empty();
     }
@@ -140,9 +146,7 @@ public final class Backup implements AutoCloseable {
                 .formatted(old.version(), next.version()));
       }
       // An epoch has one primary, so the same epoch at a version means the same writes up to it.
-      OptionalLong oldEpoch = epochAt(file, old.version());
-      OptionalLong newEpoch = epochAt(newBackup, old.version());
-      return oldEpoch.isEmpty() || newEpoch.isEmpty() || oldEpoch.equals(newEpoch)
+      return old.version() == 0 || epochAt(file, old.version(), unpacker) == epochAt(newBackup, old.version(), unpacker)
           ? Optional.empty()
           : Optional.of(
               "its version %d is of another history than the peer's".formatted(old.version()));
@@ -151,16 +155,16 @@ public final class Backup implements AutoCloseable {
     }
   }
 
-  /** Empty for version 0, and for a backup of a release that listed no epochs. */
-  private static OptionalLong epochAt(Path file, long version) throws IOException {
-    OptionalLong epoch = OptionalLong.empty();
+  private static long epochAt(Path file, long version, Unpacker unpacker) throws IOException {
+    long epoch = 0;
     try (var zip = new ZipFile(file.toFile())) {
       ZipEntry entry = zip.getEntry(EPOCHS);
-      if (entry != null) {
-        var numbers = new Scanner(zip.getInputStream(entry), UTF_8).useLocale(Locale.ROOT);
-        while (numbers.hasNext() && numbers.nextLong() <= version) {
-          epoch = OptionalLong.of(numbers.nextLong());
-        }
+      if (entry == null) {
+        return unpacker.epochAt(file, version);
+      }
+      var numbers = new Scanner(zip.getInputStream(entry), UTF_8).useLocale(Locale.ROOT);
+      while (numbers.hasNext() && numbers.nextLong() <= version) {
+        epoch = numbers.nextLong();
       }
     } catch (ZipException | NoSuchElementException e) {
       throw new MalformedException("it is damaged (" + e.getMessage() + ")");

@@ -8,10 +8,14 @@ import static org.peerlog.copy.Rack.facts;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,11 +110,11 @@ class BackupTest {
   @Test
   void aBackupMayReplaceOnlyAFileWhoseWritesItHas() throws IOException {
     Path later = backUp("later.zip");
-    assertThat(Backup.lossByReplacing(file, later)).isEmpty();
-    assertThat(Backup.lossByReplacing(later, later)).isEmpty();
-    assertThat(Backup.lossByReplacing(later, file)).get().asString().contains("has version 3");
+    assertThat(lossByReplacing(file, later)).isEmpty();
+    assertThat(lossByReplacing(later, later)).isEmpty();
+    assertThat(lossByReplacing(later, file)).get().asString().contains("has version 3");
     Path letter = Files.writeString(folder.resolve("letter.txt"), "Dear auditor");
-    assertThat(Backup.lossByReplacing(letter, later)).isPresent();
+    assertThat(lossByReplacing(letter, later)).isPresent();
 
     rack.stop(0);
     rack.stop(1);
@@ -121,11 +125,32 @@ class BackupTest {
     rack.copy(0, ACME).write(add(7, 8)).join();
     rack.copy(0, ACME).write(add(8, 9)).join();
     Path overtaking = backUp("overtaking.zip");
-    assertThat(Backup.lossByReplacing(file, overtaking)).isEmpty();
-    assertThat(Backup.lossByReplacing(later, overtaking))
+    assertThat(lossByReplacing(file, overtaking)).isEmpty();
+    assertThat(lossByReplacing(later, overtaking))
         .get()
         .asString()
         .contains("another history");
+
+    // As an earlier release made them.
+    for (Path old : List.of(file, later)) {
+      try (FileSystem zip = FileSystems.newFileSystem(old)) {
+        Files.delete(zip.getPath("peerlog-epochs.txt"));
+      }
+    }
+    assertThat(lossByReplacing(file, overtaking)).isEmpty();
+    assertThat(lossByReplacing(later, overtaking)).get().asString().contains("another history");
+  }
+
+  private Optional<String> lossByReplacing(Path old, Path next) throws IOException {
+    return Backup.lossByReplacing(
+        old,
+        next,
+        (backup, version) -> {
+          try (Store store = rack.stores.open(Files.createTempDirectory(folder, "unpacked"))) {
+            Backup.restore(backup, store);
+            return store.epochAt(version);
+          }
+        });
   }
 
   private Path backUp(String name) throws IOException {

@@ -8,15 +8,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.peerlog.cli.input.Target;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.PeerClient;
 import org.peerlog.copy.Backup;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Stores;
+import org.peerlog.store.rocks.RocksStores;
 import org.peerlog.value.MalformedException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,7 +66,7 @@ public final class BackupCommand implements Callable<Integer> {
     draft.toFile().deleteOnExit();
     download(peer, draft);
     Backup.Label label = inspect(draft);
-    Optional<String> loss = force ? Optional.empty() : Backup.lossByReplacing(file, draft);
+    Optional<String> loss = force ? Optional.empty() : Backup.lossByReplacing(file, draft, BackupCommand::epochOfUnpacked);
     if (loss.isPresent()) {
       throw new Failure(
           Exit.FAILED,
@@ -87,6 +94,24 @@ public final class BackupCommand implements Callable<Integer> {
       } catch (IOException e) {
         throw new Failure(
             Exit.FAILED, "the backup broke off, and nothing was saved: " + e.getMessage());
+      }
+    }
+  }
+
+  /** Beside the backup, since the system's temporary folder may be small. */
+  private static long epochOfUnpacked(Path backup, long version) throws IOException {
+    Path scratch = Files.createTempDirectory(backup.toAbsolutePath().getParent(), ".unpacked");
+    try (Stores stores = new RocksStores(StoreSettings.defaults());
+        Store store = stores.open(scratch)) {
+      Backup.restore(backup, store);
+      return store.lastVersion() < version ? 0 : store.epochAt(version);
+    } catch (StoreFailedException e) {
+      throw new Failure(Exit.FAILED, "nothing was saved: " + e.getMessage());
+    } finally {
+      try (Stream<Path> paths = Files.walk(scratch)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
       }
     }
   }
