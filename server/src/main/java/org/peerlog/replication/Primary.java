@@ -145,6 +145,7 @@ final class Primary extends Replicator {
       throw new MalformedException("the replica shows version " + version + ", unasked");
     }
     current.shown = version;
+    servedByBoth(version);
     pipeline.settle(version);
   }
 

@@ -86,6 +86,7 @@ final class Replica extends Replicator {
     }
     serve(version);
     current.shown = version;
+    servedByBoth(version);
     send(new ReplicationMessage.Shown(version));
   }
 

@@ -353,7 +353,13 @@ public abstract sealed class Replicator permits Primary, Replica {
     serving = true;
     conflict = null;
     readable = version;
-    // Or a partner that has only missed the last few writes would stop serving, for a checkpoint.
+  }
+
+  /**
+   * Neither copy serves an earlier version any more, so those may begin to expire. The log keeps the
+   * later ones, or a partner that has missed a few writes would stop serving, for a checkpoint.
+   */
+  final void servedByBoth(long version) {
     store.keepLogAfter(version);
   }
 

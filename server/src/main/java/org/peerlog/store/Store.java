@@ -64,7 +64,7 @@ public interface Store extends AutoCloseable {
   List<Entry> readLog(long fromVersion, int maxBytes);
 
   /**
-   * Says which version is being served. Until the state is reopened or replaced, appends trim no
+   * Says which version both copies serve. Until the state is reopened or replaced, appends trim no
    * entry after it, even beyond the budget. Only the versions before it count as replaced, so no
    * version expires until this has been called.
    */

@@ -63,6 +63,21 @@ class WriteTest {
     assertThat(pair.primary.store().logKeptAfter()).isEqualTo(2);
   }
 
+  /** Either may be cut off at any step, and run alone for the whole retention time. */
+  @Test
+  void neitherCopyLetsAVersionExpireWhileTheOtherStillServesIt() {
+    pair.save("a");
+    var _ = pair.send("b");
+    pair.runUntil(
+        () -> {
+          assertThat(pair.primary.store().logKeptAfter())
+              .isLessThanOrEqualTo(latest(pair.replica).size());
+          assertThat(pair.replica.store().logKeptAfter())
+              .isLessThanOrEqualTo(latest(pair.primary).size());
+          return false;
+        });
+  }
+
   @Test
   void anUnconfirmedVersionIsReadOnlyByAQueryThatTheReplicaServedItTo() {
     var _ = pair.strand("a");
