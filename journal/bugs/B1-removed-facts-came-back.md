@@ -26,3 +26,9 @@ Its first draft passed 24 seeds without the fix, because its keys shared buckets
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran real nodes with a retention of one second, large additions and removals, and ten kills of both. After each start the facts were just those of a plain set. With the fix taken out, `RetentionTest` fails.
+
+The sweep's empty writes made [another fix](B2-zeroed-page-left-a-hole.md#attempts-to-break-it) call a sound store corrupt.

@@ -20,10 +20,14 @@ A new refusal still belongs in `Preparer`, and never in `Program.parse`: a partn
 
 ## Test
 
-All three tests of `RefusedRulesTest` failed without the fix. The case `versions/unreadable_rules_empty_both_copies.py` passes. The dropping of hash index files has no test of its own.
+All three tests of `RefusedRulesTest` failed without the fix. The case `versions/unreadable_rules_empty_both_copies.py` passes.
 
 By hand, a folder and a backup from 534a749 opened with all their facts, and 534a749 opened the folder again afterwards.
 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix added `HashIndexTest.rulesThatAreNowRefusedAndWereReplacedCostAtMostTheFile`, with a file from under the refused rules and one from before them. Both held, and both fail when that part of the fix is taken out.

@@ -21,3 +21,7 @@ A new database is made in `scratch/`, and comes in through `next` by one rename,
 ## Cost
 
 One more opening for each new store.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran the original case again on the merged code, and it passes. A sibling, in a store that has lost `CURRENT`, is [B124](B124-second-start-without-current-deletes-the-tables.md).

@@ -21,3 +21,7 @@ The option is gone. Since [B2](B2-zeroed-page-left-a-hole.md), a database's writ
 ## Cost
 
 Not measured.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran `ConcurrentWritersTest` again on the merged code, and it passes. Nothing else was tried.

@@ -21,3 +21,7 @@ Each store has a clock of its own, which is saved with its marks and travels in 
 ## Cost
 
 Old versions stay longer, by the time for which a node was down and up to two hours for each restart. While versions wait to expire, each pass makes one small write. There is one new record on disk, which 534a749 ignores.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran the original case again on the merged code, and it passes. No other clock fault was tried.

@@ -14,7 +14,7 @@ The replica died during a write, and stayed away for the retention time. The pri
 
 The store takes the served version from replication, through `keepLogAfter`, and marks only that. A copy that has not served since its start forgets nothing. A copy that nobody asks now goes on sweeping.
 
-Each copy goes by what it serves itself. A replica that is cut off after syncing a write, and runs alone for the whole retention time, gives up the version before it, which the primary still serves and keeps.
+A copy goes by the version that both are known to serve, so neither gives up one that its partner still offers as the latest.
 
 ## Test
 
@@ -25,3 +25,10 @@ The sweeps in `RocksStoreTest` and `ModelTest` now say which version is served, 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix found that each copy went by what it served itself. Since [B23](B23-answer-cannot-be-repeated.md) the primary is the one that is ahead. Cut off just then, it would in time sweep the version that the replica still served.
+The primary now tells its store of a version only once the replica shows it. `WriteTest.neitherCopyLetsAVersionExpireWhileTheOtherStillServesIt` failed before that.
+
+The changed sweeps of `RocksStoreTest` and `ModelTest` keep their seeds, times and assertions, and are as strict.

@@ -18,11 +18,11 @@ The hard part is to tell damage from a power cut, which may lose unsynced pages 
 So writes now take turns, and each starts with a byte that says whether all before it had been synced.
 
 - A flaw is damage if a later record says that. The store is set aside with its files, and is rebuilt from its partner.
-- Any other flaw may be a power cut's. The file is cut off there, so that RocksDB can't replay what follows a hole, and a warning is logged.
-- The database is then opened read-only, and must reach the last write that any log proves to have been synced. That finds a missing or short log, and a manifest that has forgotten a flush.
+- Any other flaw may be a power cut's. Once the folder has passed, the file is cut off there, so that RocksDB can't replay what follows a hole, and a warning is logged. If sound records follow the flaw, the whole file is first kept as `NAME.torn`.
+- Before that, the database is opened read-only as it would be once cut, and must reach the last write that any log proves to have been synced. That finds a missing or short log, and a manifest that has forgotten a flush.
 
 Damage to the very last write, or a log that is cut short, can't be told from a power cut by the store alone. The copy is then an old disk, which its partner fills.
-Logs that 534a749 wrote lack the byte, so at the one start that reads them, any flaw counts as a torn end. They too are cut off, and leave no hole.
+Logs that 534a749 wrote lack the byte. In them, a later write that was to be synced counts as the proof. That is wrong only if the power went during that write's sync, and the copy is then rebuilt.
 
 ## Test
 
@@ -31,3 +31,17 @@ Logs that 534a749 wrote lack the byte, so at the one start that reads them, any 
 ## Cost
 
 Three bytes for each write in the log, which 534a749 ignores. A start reads the logs three times and replays them twice, in place of once. The time was not measured.
+
+## Attempts to break it
+
+A reviewer who did not write the fix broke it in four ways, and mended each. Each has a test in `LogDamageTest` that failed first.
+
+- **A sound store was called corrupt, with no fault but a restart.** A slice of a sweep that drops nothing was logged as an empty write, whose sequence number no record takes. If a flush came next, the check wanted that number: "its files reach record 13, and it had synced 14". Both copies sweep alike, so both could be set aside. Empty writes are no longer logged, and the check allows for those of 534a749 (`anEmptyWriteBeforeAFlushIsNoSignOfALostOne`).
+- **A legal power cut was called damage.** A flush adds several records to the manifest with one sync, so a later one may outlive an earlier. Up to three sound records after a flaw now count as a torn end, if the read-only opening still reaches every synced write (`aHoleInTheManifestsUnsyncedRecordsOpens`).
+- **Files were cut before the folder was judged,** so a store that was then set aside had lost bytes (`aManifestThatHasLostAFlushIsDamage`).
+- **B2 and B3 remained for a log of 534a749** (`aFlawInAnEarlierReleasesLogIsDamageIfASyncedWriteFollows`, `otherwiseItIsATornEndWhoseBytesAreKept`). On real nodes that 534a749 had filled, a zeroed page now ends in a rebuild with all 200 facts, and a sound folder opens after a kill.
+
+The new `PowerCutTest` zeroes any unsynced pages of the logs, amid flushes, checkpoints and dropped logs. It met the first hole in one of 25 seeds. With the repairs, 150 seeds of eight lives each pass.
+Ten kills of both real nodes, amid backups and with a retention of one second, lost nothing and set nothing aside.
+
+Read, and not tried: a fact whose text imitates a log record could make a torn write look like damage. The store would be kept, and rebuilt.

@@ -23,3 +23,11 @@ As for [B2](B2-zeroed-page-left-a-hole.md). The store is set aside with its log 
 ## Cost
 
 A copy with such damage is rebuilt whole, where it used to fetch only the later writes.
+
+## Attempts to break it
+
+A reviewer who did not write the fix found that it remained for a log of 534a749, and mended that; see [B2](B2-zeroed-page-left-a-hole.md#attempts-to-break-it). With such a log flipped beside an empty partner, both real nodes now stop in `conflict`.
+
+On real nodes, the last write was flipped, or the log was cut in half or deleted, beside an empty or an old partner. All five runs ended in `conflict`, with no answer. A log cut in half beside a sound partner was filled again.
+
+`CrashTest.aHoleBetweenTwoLogsIsDamage` has the same steps as the test that it replaced, which required that nine synced writes be dropped in silence. It is stricter.

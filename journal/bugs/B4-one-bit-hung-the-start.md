@@ -21,3 +21,7 @@ Without the fix, three tests of `LogDamageTest` never returned: `aRecordOfAnothe
 ## Cost
 
 See B2.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran the original case again, and `PowerCutTest`, which zeroes pages in the middle of records. No start hung. See [B2](B2-zeroed-page-left-a-hole.md#attempts-to-break-it) for what else broke.

@@ -23,3 +23,7 @@ Two tests of `ColumnDefaultsTest` had their rules accepted without the fix: `aDe
 ## Cost
 
 Adding a text column with a default reads the relation once more, and that peer's writes wait meanwhile.
+
+## Attempts to break it
+
+A reviewer who did not write the fix tried a real node with short rows, as JSON and as CSV, that defaults would take over the limit, and with a second widening of a fact that was near it. Each was refused. A default that fitted was accepted, and the fact could still be removed.

@@ -21,3 +21,7 @@ The node checks the checkpoint's manifest, logs and tables before it sends a byt
 ## Cost
 
 The node reads the store once more before the first byte, and the command reads the file once more.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran both original cases again, and they pass. No other damage to a backup was tried.

@@ -16,8 +16,15 @@ EIO on reading a table, or on reading a log or the manifest at a start, is damag
 
 ## Test
 
-`DamageTest.aSectorThatCannotBeReadIsDamageAndAFailedSyncIsNot` fails without the fix. It uses RocksDB's message, and the case `storage/unreadable_sector_is_not_rebuilt.py`, which passes, gives a real EIO. EIO in a log or a manifest was not tried.
+`DamageTest.aSectorThatCannotBeReadIsDamageAndAFailedSyncIsNot` fails without the fix. It uses RocksDB's message, and the case `storage/unreadable_sector_is_not_rebuilt.py`, which passes, gives a real EIO.
 
 ## Cost
 
-A passing EIO now costs a rebuild. If it strikes both disks at once, while both can still be written, both stores are set aside, and an operator must put them back as the runbook says.
+A passing EIO now costs a rebuild, or a restart if the partner has no copy to give.
+
+## Attempts to break it
+
+A reviewer who did not write the fix found two new faults, and mended both.
+
+- **A passing EIO at both disks set both sound stores aside,** and a restart no longer helped. Now a start puts `damaged/` back if the copy is still empty and that folder passes every check. `CopiesTest.storesThatWereSetAsideComeBackAtARestartOnceTheyCanBeRead` failed before. On real nodes, with EIO on the tables and then on the logs, a restart brought back every fact. After EIO on the manifest, so did moving the folders back by hand.
+- **A disk that could read no table was rebuilt for ever,** nine times in 70 s, and between those it confirmed writes that it could not have read back. A copy now stays stopped after ten rebuilds in one run of its node (`CopiesTest.aDiskThatIsDamagedAgainAndAgainIsNotRebuiltForEver`).

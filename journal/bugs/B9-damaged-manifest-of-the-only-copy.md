@@ -29,3 +29,10 @@ The test now also waits for a complete answer from that copy. Its limits and ass
 ## Cost
 
 A checkpoint takes a small flush, a few more syncs and a read of the log's tables, and writes wait for those.
+
+## Attempts to break it
+
+A reviewer who did not write the fix damaged a table of the real primary's log, and brought the replica back on an old folder. The log was dropped, both copies then served all 50,000 facts, and so they did after a kill of both.
+`PowerCutTest` cuts the power after dropped logs and new manifests, and ten kills of real nodes fell amid repeated backups. Both held. No kill was aimed between the dropping of the log and the making of the next.
+
+The change to `BadDiskIT.aCopyWithADamagedTableIsRebuiltWithNoOperator` only adds a condition to what it waits for, so the test is as strict.
