@@ -41,6 +41,9 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Reading UNAVAILABLE = new Reading.Unavailable();
 
+  /** A disk that keeps losing what it has confirmed is no second copy. */
+  private static final int MOST_REBUILDS = 10;
+
   private final CopyResources node;
   private final Mailbox mailbox;
   private final AtomicBoolean wantsTick = new AtomicBoolean();
@@ -52,6 +55,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   /** Null until the store is open, if it would not open, and once closed. */
   private @Nullable Replicator replicator;
+
+  private int rebuilds;
 
   HostedCopy(Peer peer, Assignment assignment, CopyResources node) {
     this.assignment = assignment;
@@ -147,7 +152,11 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     if (failure instanceof StoreDamagedException) {
       copy.close(String.valueOf(failure.getMessage()));
       replicator = null;
-      rebuild(folder, copy.knownVersion());
+      if (rebuilds < MOST_REBUILDS) {
+        rebuild(folder, copy.knownVersion());
+      } else {
+        publish(without(CopyState.STOPPED, failure.getMessage() + ", once too often; replace the disk"));
+      }
     }
   }
 
@@ -157,6 +166,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
         "{}: this copy will be rebuilt from the other. Its damaged files are kept in {}",
         nameOf(peer),
         folder.resolve("damaged"));
+    rebuilds++;
     node.meters().rebuilds.increment();
     try {
       try (Store _ = store) {

@@ -8,6 +8,7 @@ import static org.peerlog.copy.Rack.await;
 import static org.peerlog.copy.Rack.facts;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ import org.peerlog.replication.CopyState;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.transport.Lane;
@@ -294,6 +296,24 @@ class CopiesTest {
       await(() -> rack.copy(node, ACME).status().state() == CopyState.CONFLICT);
       assertThat(folderOf(node).resolve("damaged")).isNotEmptyDirectory();
     }
+  }
+
+  @Test
+  void aDiskThatIsDamagedAgainAndAgainIsNotRebuiltForEver() {
+    save(add(0, 5000));
+    Copy copy = rack.copy(1, ACME);
+    await(
+        () -> {
+          try (Backup backup = copy.backUp()) {
+            damage(folderOf(1), ".*[.]sst", "flipped");
+            backup.writeTo(OutputStream.nullOutputStream());
+          } catch (IOException | StoreFailedException | UnavailableException _) {
+            // The backup or a merge has found the damage, or the rebuild is not over.
+          }
+          return count(1, "rebuilds") > 10 || copy.status().reason().contains("replace the disk");
+        });
+    assertThat(count(1, "rebuilds")).isEqualTo(10);
+    assertThat(holds(0, range(0, 5000))).isTrue();
   }
 
   /** The damage that goes away stands for a read error that passes. */
