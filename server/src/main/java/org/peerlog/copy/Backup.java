@@ -130,7 +130,8 @@ public final class Backup implements AutoCloseable {
    *
    * @param unpacker asked only about a backup of a release that listed no epochs
    */
-  public static Optional<String> lossByReplacing(Path file, Path newBackup, Unpacker unpacker) throws IOException {
+  public static Optional<String> lossByReplacing(Path file, Path newBackup, Unpacker unpacker)
+      throws IOException {
     if (!Files.exists(file) || Files.size(file) == 0) {
       return Optional.empty();
     }
@@ -146,7 +147,9 @@ public final class Backup implements AutoCloseable {
                 .formatted(old.version(), next.version()));
       }
       // An epoch has one primary, so the same epoch at a version means the same writes up to it.
-      return old.version() == 0 || epochAt(file, old.version(), unpacker) == epochAt(newBackup, old.version(), unpacker)
+      return old.version() == 0
+              || epochAt(file, old.version(), unpacker)
+                  == epochAt(newBackup, old.version(), unpacker)
           ? Optional.empty()
           : Optional.of(
               "its version %d is of another history than the peer's".formatted(old.version()));

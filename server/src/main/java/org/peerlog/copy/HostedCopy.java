@@ -155,7 +155,9 @@ final class HostedCopy implements Copy, Mailbox.Owner {
       if (rebuilds < MOST_REBUILDS) {
         rebuild(folder, copy.knownVersion());
       } else {
-        publish(without(CopyState.STOPPED, failure.getMessage() + ", once too often; replace the disk"));
+        publish(
+            without(
+                CopyState.STOPPED, failure.getMessage() + ", once too often; replace the disk"));
       }
     }
   }

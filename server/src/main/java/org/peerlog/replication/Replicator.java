@@ -356,8 +356,8 @@ public abstract sealed class Replicator permits Primary, Replica {
   }
 
   /**
-   * Neither copy serves an earlier version any more, so those may begin to expire. The log keeps the
-   * later ones, or a partner that has missed a few writes would stop serving, for a checkpoint.
+   * Neither copy serves an earlier version any more, so those may begin to expire. The log keeps
+   * the later ones, or a partner that has missed a few writes would stop serving, for a checkpoint.
    */
   final void servedByBoth(long version) {
     store.keepLogAfter(version);

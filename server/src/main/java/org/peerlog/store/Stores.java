@@ -13,8 +13,9 @@ public interface Stores extends AutoCloseable {
   Store open(Path folder);
 
   /**
-   * As {@link #open}, when a node starts. A read error may pass. So if the store is still empty, and
-   * the data that was {@linkplain #setAside set aside} now passes every check, that is put back.
+   * As {@link #open}, when a node starts. A read error may pass. So if the store is still empty,
+   * and the data that was {@linkplain #setAside set aside} now passes every check, that is put
+   * back.
    */
   Store openAgain(Path folder);
 

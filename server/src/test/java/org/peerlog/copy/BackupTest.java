@@ -126,10 +126,7 @@ class BackupTest {
     rack.copy(0, ACME).write(add(8, 9)).join();
     Path overtaking = backUp("overtaking.zip");
     assertThat(lossByReplacing(file, overtaking)).isEmpty();
-    assertThat(lossByReplacing(later, overtaking))
-        .get()
-        .asString()
-        .contains("another history");
+    assertThat(lossByReplacing(later, overtaking)).get().asString().contains("another history");
 
     // As an earlier release made them.
     for (Path old : List.of(file, later)) {

@@ -66,7 +66,10 @@ public final class BackupCommand implements Callable<Integer> {
     draft.toFile().deleteOnExit();
     download(peer, draft);
     Backup.Label label = inspect(draft);
-    Optional<String> loss = force ? Optional.empty() : Backup.lossByReplacing(file, draft, BackupCommand::epochOfUnpacked);
+    Optional<String> loss =
+        force
+            ? Optional.empty()
+            : Backup.lossByReplacing(file, draft, BackupCommand::epochOfUnpacked);
     if (loss.isPresent()) {
       throw new Failure(
           Exit.FAILED,

@@ -234,7 +234,8 @@ final class RocksStore implements Store {
   void takeBackIfSound() {
     inTurn(
         () -> {
-          if (lastVersion() == 0 && folder.soundSetAside(tuning).orElse(null) instanceof Path sound) {
+          if (lastVersion() == 0
+              && folder.soundSetAside(tuning).orElse(null) instanceof Path sound) {
             LOG.warn("{} can be read again, and is put back; check the disk", sound);
             replaceState(sound);
           }

@@ -218,7 +218,13 @@ class LogDamageTest {
     grow(3);
     try (var empty = new WriteBatch();
         var options = new WriteOptions()) {
-      store.database().call(db -> { db.write(options, empty); return db; });
+      store
+          .database()
+          .call(
+              db -> {
+                db.write(options, empty);
+                return db;
+              });
     }
     flush();
     store.close();

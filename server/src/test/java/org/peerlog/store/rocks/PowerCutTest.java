@@ -26,7 +26,8 @@ import org.rocksdb.RocksDBException;
 
 /**
  * No power cut is taken for damage, or loses a synced write. Each cut zeroes any of the logs' pages
- * that were not synced, and the store goes on from what is left. Set {@code powerCutSeeds} for more.
+ * that were not synced, and the store goes on from what is left. Set {@code powerCutSeeds} for
+ * more.
  */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PowerCutTest {

@@ -105,9 +105,9 @@ public final class AtomicWrite {
   }
 
   /**
-   * See {@link #toNative}. Earlier releases did not say, but each of their writes that ends with the
-   * store's progress was synced with all before it. That is taken as proof, which is wrong only if
-   * the power went during that very sync.
+   * See {@link #toNative}. Earlier releases did not say, but each of their writes that ends with
+   * the store's progress was synced with all before it. That is taken as proof, which is wrong only
+   * if the power went during that very sync.
    */
   static boolean followsSync(ByteBuffer head, byte[] tail) {
     return head.limit() > FOLLOWS_SYNC && head.get(FIRST_RECORD) == LOG_DATA

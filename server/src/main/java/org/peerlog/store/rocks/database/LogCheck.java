@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: RocksDB reads only sound records, and is not let change the folder unless it will
  * recover every write that is known to have been synced. A write is known to have been if a later
  * one {@linkplain AtomicWrite#followsSync says so}. Any other flaw may be a power cut's, which can
- * lose unsynced pages in any order, and the file is cut off there, once the whole folder has passed.
+ * lose unsynced pages in any order, and the file is cut off there, once the whole folder has
+ * passed.
  */
 final class LogCheck {
   private static final Logger LOG = LoggerFactory.getLogger(LogCheck.class);
@@ -37,7 +38,9 @@ final class LogCheck {
   /** The earlier log's number, its length, and a sequence number near its end. */
   private static final int PREDECESSOR_BYTES = 3 * Long.BYTES;
 
-  /** A flush adds a record for each column family, and one for the logs, and syncs them together. */
+  /**
+   * A flush adds a record for each column family, and one for the logs, and syncs them together.
+   */
   private static final int MANIFEST_RECORDS_IN_A_SYNC = 4;
 
   private final Path folder;
@@ -95,7 +98,8 @@ final class LogCheck {
     try {
       check.readManifest();
       return check.soundBytesOfTornFiles.isEmpty()
-&& Files.exists(folder.resolve("CURRENT")) && !ManifestSeal.isBroken(folder);
+          && Files.exists(folder.resolve("CURRENT"))
+          && !ManifestSeal.isBroken(folder);
     } catch (IOException | StoreFailedException _) {
       return false;
     }
