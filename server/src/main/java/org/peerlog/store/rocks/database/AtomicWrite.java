@@ -110,9 +110,10 @@ public final class AtomicWrite {
    * if the power went during that very sync.
    */
   static boolean followsSync(ByteBuffer head, byte[] tail) {
-    return head.limit() > FOLLOWS_SYNC && head.get(FIRST_RECORD) == LOG_DATA
-        ? head.get(FOLLOWS_SYNC) == 1
-        : new String(tail, ISO_8859_1).contains(PUT_OF_PROGRESS);
+    if (head.limit() > FOLLOWS_SYNC && head.get(FIRST_RECORD) == LOG_DATA) {
+      return head.get(FOLLOWS_SYNC) == 1;
+    }
+    return new String(tail, ISO_8859_1).contains(PUT_OF_PROGRESS);
   }
 
   /**
