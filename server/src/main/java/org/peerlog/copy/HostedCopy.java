@@ -41,6 +41,9 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Reading UNAVAILABLE = new Reading.Unavailable();
 
+  /** A disk that keeps losing what it has confirmed is no second copy. */
+  private static final int MOST_REBUILDS = 10;
+
   private final CopyResources node;
   private final Mailbox mailbox;
   private final AtomicBoolean wantsTick = new AtomicBoolean();
@@ -52,6 +55,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   /** Null until the store is open, if it would not open, and once closed. */
   private @Nullable Replicator replicator;
+
+  private int rebuilds;
 
   HostedCopy(Peer peer, Assignment assignment, CopyResources node) {
     this.assignment = assignment;
@@ -130,7 +135,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
    */
   private void open(Path folder, boolean mayRebuild) {
     try {
-      Store opened = node.stores().open(folder);
+      Store opened = mayRebuild ? node.stores().openAgain(folder) : node.stores().open(folder);
       store = opened;
       replicator = Replicator.start(peer.name(), role(), opened, new Shell(opened), node.limits());
       opened.onFailure(failure -> post(copy -> failed(copy, folder, failure)));
@@ -147,7 +152,13 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     if (failure instanceof StoreDamagedException) {
       copy.close(String.valueOf(failure.getMessage()));
       replicator = null;
-      rebuild(folder, copy.knownVersion());
+      if (rebuilds < MOST_REBUILDS) {
+        rebuild(folder, copy.knownVersion());
+      } else {
+        publish(
+            without(
+                CopyState.STOPPED, failure.getMessage() + ", once too often; replace the disk"));
+      }
     }
   }
 
@@ -157,6 +168,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
         "{}: this copy will be rebuilt from the other. Its damaged files are kept in {}",
         nameOf(peer),
         folder.resolve("damaged"));
+    rebuilds++;
     node.meters().rebuilds.increment();
     try {
       try (Store _ = store) {

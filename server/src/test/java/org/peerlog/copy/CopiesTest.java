@@ -8,6 +8,7 @@ import static org.peerlog.copy.Rack.await;
 import static org.peerlog.copy.Rack.facts;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ import org.peerlog.replication.CopyState;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.transport.Lane;
@@ -294,6 +296,47 @@ class CopiesTest {
       await(() -> rack.copy(node, ACME).status().state() == CopyState.CONFLICT);
       assertThat(folderOf(node).resolve("damaged")).isNotEmptyDirectory();
     }
+  }
+
+  @Test
+  void aDiskThatIsDamagedAgainAndAgainIsNotRebuiltForEver() {
+    save(add(0, 5000));
+    Copy copy = rack.copy(1, ACME);
+    await(
+        () -> {
+          try (Backup backup = copy.backUp()) {
+            damage(folderOf(1), ".*[.]sst", "flipped");
+            backup.writeTo(OutputStream.nullOutputStream());
+          } catch (IOException | StoreFailedException | UnavailableException _) {
+            // The backup or a merge has found the damage, or the rebuild is not over.
+          }
+          return count(1, "rebuilds") > 10 || copy.status().reason().contains("replace the disk");
+        });
+    assertThat(count(1, "rebuilds")).isEqualTo(10);
+    assertThat(holds(0, range(0, 5000))).isTrue();
+  }
+
+  /** The damage that goes away stands for a read error that passes. */
+  @Test
+  void storesThatWereSetAsideComeBackAtARestartOnceTheyCanBeRead() throws IOException {
+    save(add(0, 10));
+    for (boolean isBroken : List.of(true, false)) {
+      for (int node = 0; node < 2; node++) {
+        rack.stop(node);
+        Path current = folderOf(node).resolve(isBroken ? "db/CURRENT" : "damaged/CURRENT");
+        byte[] bytes = Files.readAllBytes(current);
+        bytes[0] ^= 1;
+        Files.write(current, bytes);
+      }
+      rack.start(0, folder.resolve("n0"));
+      rack.start(1, folder.resolve("n1"));
+      Copy primary = rack.copy(0, ACME);
+      await(() -> primary.status().serving() || primary.status().state() == CopyState.CONFLICT);
+      assertThat(primary.status().serving()).isEqualTo(!isBroken);
+    }
+    rack.awaitPaired();
+    save(add(10, 11));
+    assertThat(facts(rack.copy(1, ACME), LATEST)).isEqualTo(range(0, 11));
   }
 
   /** False if the copy does not answer. If it does, it must have just these facts. */
