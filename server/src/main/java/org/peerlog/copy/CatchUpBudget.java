@@ -9,7 +9,8 @@ import org.peerlog.replication.SendWindow;
  * and the catch-ups would then start over for ever. Any thread may call.
  *
  * <p>Invariant: no more than the limit is outstanding, or else a single frame. Those that wait are
- * served in order, so a large frame is not starved by small ones.
+ * served in order, so a large frame is not starved by small ones. One catch-up holds at most half,
+ * or else a single frame, so one that hangs leaves room for the others.
  */
 final class CatchUpBudget {
   /** A third of the least that a link lets one node hold, which leaves room for writes. */
@@ -38,6 +39,9 @@ final class CatchUpBudget {
     public boolean tryTake(long bytes) {
       Runnable next;
       synchronized (CatchUpBudget.this) {
+        if (held > 0 && held + bytes > BYTES / 2) {
+          return false; // It asks again when a frame of its own is confirmed.
+        }
         wanted = bytes;
         waiting.add(this);
         if (!equals(waiting.getFirst()) || !fits()) {

@@ -56,6 +56,10 @@ final class CatchUpSender implements AutoCloseable {
     }
   }
 
+  boolean awaitsConfirmation() {
+    return !unconfirmed.isEmpty();
+  }
+
   /**
    * Sends as much as there is room for. It is called once for each flush, and not for each event,
    * or a burst of frames from a hostile partner would have a window read into memory for each.

@@ -48,12 +48,13 @@ final class Epochs {
     boolean wasEmpty = standing == Standing.UNWRITTEN && store.lostVersion() == 1;
     long lost = wasEmpty ? 0 : store.lostVersion();
     var saved = new ByteReader(store.metadata());
+    var note = new ByteReader(store.noteAtOpening());
     if (saved.remaining() == 0) {
       // Any entry of a restored backup may have been read.
       adopted = Math.max(store.lastVersion(), lost);
-      return;
+    } else {
+      adopted = Math.max(saved.getLong(), lost);
     }
-    adopted = Math.max(saved.getLong(), lost);
     var read = new ArrayList<End>();
     while (saved.remaining() > 0) {
       var end = new End(saved.getLong(), new Position(saved.getLong(), saved.getLong()));
@@ -65,6 +66,9 @@ final class Epochs {
       }
     }
     ends = List.copyOf(read);
+    if (note.remaining() > 0) {
+      learn(new Position(note.getLong(), note.getLong()));
+    }
   }
 
   LogSummary summary(boolean serving, Standing standing) {
@@ -80,6 +84,15 @@ final class Epochs {
   /** The peer has reached this place. That is saved with the next change, or by {@link #sync}. */
   void learn(Position reached) {
     if (reached.version() > known.version()) {
+      known = reached;
+    }
+  }
+
+  /** The same, and even a process that is killed at once will remember it. */
+  void note(Position reached) {
+    if (reached.version() > known.version()) {
+      store.saveNote(
+          new ByteWriter(16).putLong(reached.version()).putLong(reached.epoch()).toArray());
       known = reached;
     }
   }

@@ -18,8 +18,6 @@ import org.peerlog.value.Text;
  * frame, ends the reconciliation: the next one sorts it out.
  */
 final class Primary extends Replicator {
-  private static final int MOST_DOUBLINGS = 5;
-
   private final Pipeline pipeline;
 
   /** Since the partner was last heard, or the last reconciliation ended. */
@@ -75,6 +73,10 @@ final class Primary extends Replicator {
   private void compareLogs(Reconciliation current, Welcome welcome) {
     LogSummary theirs = welcome.summary();
     meet(current, theirs, welcome.introduction());
+    if (theirs.end().isIn(store) && !theirs.lacksKnown() && !theirs.known().isIn(store)) {
+      // Or the code of a write that this copy still has would pass for proof that it lost one.
+      throw new MalformedException("the replica claims a place that its own log can't have");
+    }
     LogSummary mine = summary();
     boolean isShort = mine.isShortTogetherWith(theirs);
     // A write waits here only if it is the owner's decision to begin afresh.

@@ -16,6 +16,11 @@ import org.peerlog.value.Text;
  * becomes the latest only on the primary's word, so the primary can repeat any such answer alone.
  */
 final class Replica extends Replicator {
+  /** For how long a catch-up that this copy sends has gone unconfirmed. */
+  private int quietTicks;
+
+  private int abandonedCatchUps;
+
   Replica(Text peer, Store store, ReplicatorHost host, ReplicationLimits limits) {
     super(peer, CopyRole.REPLICA, store, host, limits);
   }
@@ -35,6 +40,7 @@ final class Replica extends Replicator {
     if (current == null || current.id != reconciliationId) {
       return;
     }
+    quietTicks = 0;
     switch (message) {
       case ReplicationMessage.Entries(List<Entry> entries) when current.phase == Phase.OPEN -> {
         for (Entry entry : entries) {
@@ -75,6 +81,7 @@ final class Replica extends Replicator {
     current.close();
     epochs.open(current.partnersLog.ends());
     current.phase = Phase.OPEN;
+    abandonedCatchUps = 0;
     current.partnersEnd = open.end();
     secure(open.end().version());
     send(new ReplicationMessage.Opened());
@@ -109,9 +116,15 @@ final class Replica extends Replicator {
     return reconciliation == null || !reconciliation.isPaired();
   }
 
+  /** A primary that hangs must not keep the window that this node's other catch-ups need. */
   @Override
   void waited() {
-    if (isWaiting()) {
+    CatchUpSender feed = reconciliation == null ? null : reconciliation.feed;
+    int patience = limits.patienceTicks() << Math.min(abandonedCatchUps, MOST_DOUBLINGS);
+    if (feed != null && feed.awaitsConfirmation() && ++quietTicks >= patience) {
+      abandonedCatchUps++;
+      leave("the primary's node is up, but the primary does not respond");
+    } else if (isWaiting()) {
       host.probe();
     }
   }

@@ -29,8 +29,11 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   static final String UNREACHABLE = "the other copy is out of reach";
 
-  /** How long the version that this copy has reached may go unsaved, outside its log. */
+  /** How long the version that this copy has reached may go unsynced, outside its log. */
   static final int UNSAVED_TICKS = 10;
+
+  /** How often a pause or a patience may double. */
+  static final int MOST_DOUBLINGS = 5;
 
   final Store store;
   final ReplicatorHost host;
@@ -344,7 +347,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** Everything up to this version is on both disks, in a reconciliation that both have opened. */
   final void secure(long version) {
     holders.settle(version > 0);
-    epochs.learn(Position.at(version, store));
+    epochs.note(Position.at(version, store));
     safe = version;
   }
 

@@ -84,6 +84,15 @@ public interface Store extends AutoCloseable {
   void saveInterimMetadata(byte[] metadata);
 
   /**
+   * Adds a few bytes to the metadata, in place of the last note. They are not synced, so they
+   * outlive the process but perhaps not a power cut. Every note must have the same length.
+   */
+  void saveNote(byte[] note);
+
+  /** The note that was there at opening; empty if it was damaged, or the metadata is gone. */
+  byte[] noteAtOpening();
+
+  /**
    * If the store's data was {@link Stores#setAside set aside}, and no metadata has been saved
    * since: a version that the data is known to have reached, and at least 1. Otherwise 0.
    */

@@ -28,4 +28,18 @@ class CatchUpBudgetTest {
     assertThat(woken).containsExactly("large", "first");
     assertThat(first.tryTake(1)).isTrue();
   }
+
+  @Test
+  void aCatchUpThatHangsLeavesRoomForTheOthers() {
+    long frame = 2 << 20;
+    SendWindow hanging = budget.open(() -> woken.add("hanging"));
+    while (hanging.tryTake(frame)) {
+      // Nothing is ever confirmed.
+    }
+    SendWindow other = budget.open(() -> woken.add("other"));
+    for (int i = 0; i < 20; i++) {
+      assertThat(other.tryTake(frame)).isTrue();
+      other.release(frame);
+    }
+  }
 }

@@ -192,6 +192,39 @@ class CopiesTest {
     assertEndsInConflict(0);
   }
 
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {0, 1})
+  void aCopyKilledJustAfterAWriteKnowsOfItThoughItsLogLosesIt(int node) throws IOException {
+    save(add(0, 1));
+    Path running = Copies.folderOf(folder.resolve("n" + node), "acme");
+    byte[] metadata = Files.readAllBytes(running.resolve("metadata"));
+    Path log;
+    try (Stream<Path> files = Files.list(running.resolve("db"))) {
+      log = files.filter(file -> file.toString().endsWith(".log")).sorted().toList().getLast();
+    }
+    byte[] earlierLog = Files.readAllBytes(log);
+    save(add(1, 2));
+    rack.stop(0);
+    rack.stop(1);
+    Files.write(running.resolve("metadata"), metadata); // A killed process saves nothing more.
+    Files.write(log, earlierLog);
+
+    rack.start(node, folder.resolve("n" + node));
+    rack.start(1 - node, folder.resolve("emptied"));
+    Copy copy = rack.copy(node, ACME);
+    await(() -> copy.status().serving() || copy.status().state() == CopyState.CONFLICT);
+    assertThat(copy.status().reason()).contains("had reached version 3");
+
+    rack.stop(node);
+    Files.delete(running.resolve("metadata")); // The operator accepts the loss.
+    for (int start = 0; start < 2; start++) {
+      rack.start(node, folder.resolve("n" + node));
+      rack.awaitPaired();
+      assertThat(facts(rack.copy(node, ACME), LATEST)).containsExactly(0L);
+      rack.stop(node);
+    }
+  }
+
   private void assertEndsInConflict(int node) {
     Copy copy = rack.copy(node, ACME);
     await(() -> copy.status().serving() || copy.status().state() == CopyState.CONFLICT);

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.Entry;
 
@@ -53,6 +54,39 @@ class HostileReplicaTest {
             .encode());
     pair.deliver(pair.replica);
     assertThat(isSending(pair.primary, ReplicationMessage.Fetch.class)).isFalse();
+  }
+
+  @ParameterizedTest(name = "the primary restarts: {0}")
+  @ValueSource(booleans = {true, false})
+  void norByShowingTheCodeOfAWriteThatThePrimaryStillHas(boolean primaryRestarts) {
+    pair.save("real");
+    Entry genuine = pair.strand("sent, but never confirmed").entries().getLast();
+    if (primaryRestarts) {
+      pair.restart(pair.primary, pair.primary.disk());
+    } else {
+      pair.primary.event(Replicator::lost);
+      pair.primary.event(Replicator::restored);
+      pair.primary.flush();
+    }
+    long id = ReplicationFrame.decode(pair.primary.inFlight.remove()).reconciliation();
+    var end = new Position(genuine.version(), genuine.epoch());
+    var invented = new Position(3, 99);
+    var claimed =
+        new LogSummary(true, end, genuine.mac(), 0, List.of(), invented, false, Standing.WRITTEN);
+    var forged = new Entry(3, 99, "forged".getBytes(UTF_8));
+    for (ReplicationMessage message :
+        List.of(
+            new ReplicationMessage.Welcome(claimed, true, REPLICA),
+            new ReplicationMessage.Entries(List.of(forged)))) {
+      byte[] frame = new ReplicationFrame(SimulatedNode.PEER, id, message).encode();
+      pair.primary.event(copy -> copy.received(frame));
+    }
+    pair.primary.flush();
+    assertThat(pair.primary.disk().content()).doesNotContain("forged");
+
+    pair.restartBoth(pair.primary.disk(), Image.EMPTY);
+    pair.settle();
+    pair.save("with an honest replica");
   }
 
   @Test

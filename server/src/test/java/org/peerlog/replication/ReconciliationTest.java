@@ -59,6 +59,23 @@ class ReconciliationTest {
   }
 
   @Test
+  void aReplicaGivesUpACatchUpThatItsPrimaryNoLongerConfirmsAndWaitsLongerNextTime() {
+    pair.save("a long write", "another one", "and a third");
+    for (int patience : List.of(Pair.LIMITS.patienceTicks(), 2 * Pair.LIMITS.patienceTicks())) {
+      pair.restart(pair.primary, Image.EMPTY);
+      pair.runUntil(() -> isSending(pair.replica, ReplicationMessage.Entries.class));
+      pair.replica.tick(patience - 1);
+      assertThat(isSending(pair.replica, ReplicationMessage.Leave.class)).isFalse();
+      pair.replica.tick(1);
+      assertThat(isSending(pair.replica, ReplicationMessage.Leave.class)).isTrue();
+    }
+    pair.settle();
+    pair.primary.tick(4 * Pair.LIMITS.retryTicks());
+    pair.settle();
+    assertThat(latest(pair.primary)).hasSize(3);
+  }
+
+  @Test
   void anAdoptedWriteIsNotOverruledByALaterOneThatWasNeverConfirmed() {
     Image empty = pair.primary.disk();
     Image withA = pair.strand("a");

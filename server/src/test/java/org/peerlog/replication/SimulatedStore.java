@@ -219,6 +219,15 @@ final class SimulatedStore implements Store {
     sync(new Image(image.entries, image.firstLogged, metadata, image.lostVersion));
   }
 
+  /** Every crash here is a power cut, which loses what was not synced. */
+  @Override
+  public void saveNote(byte[] note) {}
+
+  @Override
+  public byte[] noteAtOpening() {
+    return new byte[0];
+  }
+
   @Override
   public long lostVersion() {
     return image.lostVersion;

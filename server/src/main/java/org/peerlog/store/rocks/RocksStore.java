@@ -47,6 +47,8 @@ final class RocksStore implements Store {
   /** Also its own lock, which is taken after {@link #writing}. */
   private final Preparer preparer = new Preparer();
 
+  private final byte[] noteAtOpening;
+
   private volatile StoreState state;
   private volatile byte[] metadata;
   private volatile long lostVersion;
@@ -67,6 +69,7 @@ final class RocksStore implements Store {
       Path database = folder.recover(this::create);
       this.metadata = folder.readMetadata();
       this.lostVersion = folder.readLostVersion();
+      this.noteAtOpening = folder.recoverNote();
       this.state = open(database);
     } catch (IOException e) {
       throw health.stop(e);
@@ -193,6 +196,20 @@ final class RocksStore implements Store {
           folder.writeInterimMetadata(bytes);
           metadata = bytes.clone();
         });
+  }
+
+  @Override
+  public void saveNote(byte[] note) {
+    try {
+      folder.writeNote(note); // Not in turn, since nothing else writes that file.
+    } catch (IOException e) {
+      throw health.stop(e);
+    }
+  }
+
+  @Override
+  public byte[] noteAtOpening() {
+    return noteAtOpening.clone();
   }
 
   @Override

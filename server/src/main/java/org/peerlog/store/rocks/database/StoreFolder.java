@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * FORMAT     the disk format's number
  * metadata   the copy's own few bytes, with a checksum
+ * note       the latest addition to those, which is not synced
  * db/        the database
  * next/      a whole database that is about to replace it
  * damaged/   the last database that was found damaged, kept in case it is the only one with a write
@@ -146,6 +147,29 @@ public final class StoreFolder {
 
   public byte[] readMetadata() throws IOException {
     return readSealed("metadata");
+  }
+
+  /**
+   * A note goes with its metadata, which an operator deletes to make a copy forget. One that is
+   * damaged is deleted too, since the next is written over it and may be shorter.
+   */
+  public byte[] recoverNote() throws IOException {
+    byte[] note = new byte[0];
+    try {
+      note = Files.exists(root.resolve("metadata")) ? readSealed("note") : note;
+    } catch (IOException e) {
+      LOG.warn("{} can't be read, and is ignored: {}", root.resolve("note"), e.getMessage());
+    }
+    if (note.length == 0 && Files.deleteIfExists(root.resolve("note"))) {
+      sync(root);
+    }
+    return note;
+  }
+
+  /** In place and in one call, so that a killed process leaves the old note or the new. */
+  public void writeNote(byte[] note) throws IOException {
+    Files.write(
+        root.resolve("note"), seal(note), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
   /** Empty if the file is missing or damaged. */
