@@ -21,3 +21,7 @@ The node's own record, from [B8](B8-emptied-peer-passes-for-new.md), says so. A 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case, which passed, and upgraded a peer with no writes from 534a749 three times, twice after a kill. It served and took its first rules each time.

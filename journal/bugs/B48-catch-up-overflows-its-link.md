@@ -21,3 +21,11 @@ All catch-ups to one node share 16 MiB of unconfirmed bytes, or one frame if it 
 ## Cost
 
 Many catch-ups over a long link may be slower, and a large entry is read twice. Neither was measured.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the three original cases, the one with the slow disk twice, and all passed.
+
+One catch-up could hold the whole window, so if it hung, no other copy could be sent to that node. And a replica that was the sender waited for ever. Now one catch-up holds at most half, or a single frame, and a replica gives up
+after 30 s without a word, and waits twice as long the next time, as a primary does. `CatchUpBudgetTest.aCatchUpThatHangsLeavesRoomForTheOthers` and `ReconciliationTest.aReplicaGivesUpACatchUpThatItsPrimaryNoLongerConfirmsAndWaitsLongerNextTime`
+failed before. A lone catch-up from the log now has four frames under way where it had eight. Each node has its own window, so a hostile partner stalls only what is sent to itself.

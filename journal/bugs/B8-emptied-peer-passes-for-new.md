@@ -23,3 +23,13 @@ The conformance suite begins such a peer afresh with a plain `PUT /rules`, so th
 ## Cost
 
 A few syncs in a peer's life. Two conformance checks now wait out their 30 s for `serving` before they send rules.
+
+## Attempts to break it
+
+A reviewer who did not write the fix emptied both disks of real nodes, also just after an upgrade from 534a749. Both copies stopped in `conflict`, four programs that are refused left them there, and `--afresh` began again. The original case passed.
+
+`peerlog rules install` refused only the state `conflict`. So it sent its rules to a copy that was still meeting its partner, and they would begin the peer afresh if the meeting ended before they arrived. It now needs `serving`.
+`RulesCommandTest` failed before that change. On real nodes the one attempt lost the race.
+
+By reading, no other command of ours sends rules to a copy that is not serving, and the console reads the rules first. An owner's own job that calls `PUT /rules` or `PeerClient.installRules` still can.
+No node can tell that request from the one with which the conformance suite begins afresh.

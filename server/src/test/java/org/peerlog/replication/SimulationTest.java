@@ -76,6 +76,13 @@ class SimulationTest {
   }
 
   @Test
+  @KnownBug(id = "B127", cause = "The primary adopts a write before its replica opens the epoch.")
+  void aPrimaryThatReturnsToAnEpochThatNeverOpenedNeedsNoOperator() {
+    assertThatCode(() -> new Simulation(2037544).runEpisodesAtThePrimary())
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .containsExactly(LongStream.range(0, 20).map(SimulationTest::run).toArray());
