@@ -204,10 +204,13 @@ final class Simulation {
     int before = acknowledgements;
     for (int round = 0; acknowledgements == before; round++) {
       check(round < CALM_ROUNDS, "no recovery: %s", nodes.stream().map(n -> n.status()).toList());
+      check(
+          rolesWereSwapped
+              || !primaryInDirectory.status().reason().startsWith("the replica claims versions"),
+          "the only primary there has been disowns the replica's entries");
       if (nodes.stream().allMatch(node -> node.status().state() == CopyState.CONFLICT)) {
         settleConflict();
       } else if (disownsTheReplicasPresentLog()) {
-        check(rolesWereSwapped, "the only primary there has been disowns the replica's entries");
         SimulatedNode replica = nodes.get(1 - nodes.indexOf(primaryInDirectory));
         LogSummary claimed =
             new Epochs(replica.store(), Standing.WRITTEN).summary(false, Standing.WRITTEN);
