@@ -21,3 +21,8 @@ Both tests of `GreedyPartnerTest` failed before the fix, and pass with it.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix sent a copy that was feeding a catch-up bursts of up to 40 false confirmations: guessed, repeated, falling and huge counts, with false positions. That was 20,000 seeds on simulated nodes,
+with either role as the sender, and with logs and checkpoints. No flush sent more than the window's frames, the sender's log never changed, and the pair took a write afterwards each time. It was not tried on real nodes.
