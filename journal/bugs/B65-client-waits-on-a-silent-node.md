@@ -22,3 +22,10 @@ that has begun is also given up after five minutes without a byte.
 ## Cost
 
 A read that takes over half a second brings probes of `/healthz`.
+
+## Attempts to break it
+
+A reviewer who did not write the fix paused each node in turn under `why`, which answered within six seconds. Two faults lay in the later rule that a 404 moves on to the other copy.
+A true 404, such as a row that has no proof, was asked again there, and was lost if that copy was down. And a peer was called unknown if its first address was down and its second
+no longer held it. Now only "this node has no copy of that peer" moves on, and it is final only if every address says so. `PeerClientTest.whatACopyDoesNotFindIsNotSoughtAtTheOther` and
+`aPeerIsNotCalledUnknownWhileOneOfItsAddressesGivesNoAnswer` failed before that. Writes never move on.

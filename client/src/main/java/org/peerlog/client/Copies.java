@@ -115,11 +115,14 @@ final class Copies {
 
   private <T> T fromFirstAble(Attempt<T> attempt) throws IOException {
     var problems = new StringJoiner("; ");
+    int notFound = 0;
     for (URI node : nodes) {
       try {
         return attempt.at(node);
       } catch (RefusedException e) {
-        if ((e.status() != 503 && e.status() != 404) || node.equals(nodes.getLast())) {
+        // The peer may have moved from this node. Only if all say so is there no such peer.
+        boolean mayBeElsewhere = e.isFromNoCopy() && ++notFound < nodes.size();
+        if (!mayBeElsewhere && (e.status() != 503 || node.equals(nodes.getLast()))) {
           throw e;
         }
         problems.add(Http.describe(node, e));

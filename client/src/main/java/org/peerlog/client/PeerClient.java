@@ -30,6 +30,9 @@ public final class PeerClient {
   /** With the value {@code auditor}, it has the node treat any token as an auditor's. */
   public static final String ROLE_HEADER = "Peerlog-Role";
 
+  /** How a node begins its 404 for a peer that it does not hold, or no longer does. */
+  public static final String NO_COPY = "this node has no copy of that peer";
+
   /** How a replica begins its refusal to confirm a revocation. */
   public static final String REVOKED_AT_REPLICA = "the token is revoked at the replica only";
 

@@ -43,7 +43,7 @@ final class QueryCall {
           return new Outcome.Busy(e.retryAfter());
         }
         // The peer may have moved from this node. Only if all say so is there no such peer.
-        boolean mayBeElsewhere = e.status() == 404 && ++notFound < copies.nodes().size();
+        boolean mayBeElsewhere = e.isFromNoCopy() && ++notFound < copies.nodes().size();
         if (e.status() < 500 && !mayBeElsewhere) {
           throw e;
         }

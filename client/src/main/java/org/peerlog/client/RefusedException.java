@@ -48,6 +48,12 @@ public final class RefusedException extends IOException {
     return retryAfter;
   }
 
+  /** Whether the address is at fault. Any other 404 is the answer of a copy that has looked. */
+  boolean isFromNoCopy() {
+    return status == 404
+        && (code().isEmpty() || error.path("message").asText().startsWith(PeerClient.NO_COPY));
+  }
+
   private OptionalLong number(String field) {
     return error.path(field).isNumber()
         ? OptionalLong.of(error.path(field).asLong())

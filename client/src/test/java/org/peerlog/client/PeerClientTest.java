@@ -115,6 +115,28 @@ class PeerClientTest {
   }
 
   @Test
+  void whatACopyDoesNotFindIsNotSoughtAtTheOther() throws IOException {
+    URI first = node(404, "{\"error\":{\"code\":\"not_found\",\"message\":\"no such row\"}}");
+    assertThatThrownBy(() -> client(first, node(503, "{}")).why(Query.of("?- q."), List.of()))
+        .isInstanceOf(RefusedException.class)
+        .hasMessage("no such row");
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void aPeerIsNotCalledUnknownWhileOneOfItsAddressesGivesNoAnswer() throws IOException {
+    URI left =
+        node(
+            404,
+            "{\"error\":{\"code\":\"not_found\",\"message\":\"this node has no copy of that"
+                + " peer\"}}");
+    assertThatThrownBy(() -> client(node(503, "{}"), left).status())
+        .isExactlyInstanceOf(IOException.class);
+    assertThatThrownBy(() -> client(left, left).status()).isInstanceOf(RefusedException.class);
+    assertThat(client(left, healthy()).ask("?- q.").rows()).isEqualTo(NEW_ANSWER);
+  }
+
+  @Test
   void aPausedNodeIsPassedOverLongBeforeTheDeadline() throws IOException {
     // Like a stopped process, this socket takes connections and never reads from them.
     try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
