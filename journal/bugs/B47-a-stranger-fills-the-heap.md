@@ -25,3 +25,16 @@ abandoned scrapes.
 
 ## Cost
 A request with over 100 headers is refused, and a client can't pipeline a large body behind another request.
+
+## Attempts to break it
+
+A reviewer who did not write the fix killed a node of 256 MiB in three more ways, each from 1,500 connections with no token.
+
+- While a false owner's proof waited for its turn, Vert.x went on queueing its body: either a large one, or 10,000 chunks of one byte. `RequestDecoder` now leaves
+  the body in the socket until the token has been checked.
+- Hundreds of pipelined requests that are refused at once were all answered within one read, and each was held until its reply had been flushed. The next request is now
+  parsed only when the reply before it has left. A client that read its replies used to be dropped by the same pile.
+
+`StrangersTest.aBodyIsNotParsedWhileItsTokenIsBeingChecked` and `aRequestIsNotParsedUntilTheReplyBeforeItHasLeft` failed without these changes. With them the node
+outlived all three floods, over HTTP and HTTPS. Floods of long headers, of a thousand parameters, of a long `Accept`, of unread files and of chunks sent to `/metrics`
+did no harm. Two more tests hold that a large body and `100-continue` work with a new JWT. The cost is one turn of the event loop for each pipelined request.

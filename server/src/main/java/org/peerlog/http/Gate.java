@@ -8,6 +8,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import org.peerlog.access.Caller;
 import org.peerlog.access.IdentityProvider;
@@ -47,7 +48,7 @@ final class Gate {
     Copy copy = peer == null ? null : services.copies().apply(peer.id());
     Keyring keyring = peer == null ? null : access.keyrings().of(peer);
     if (peer == null || copy == null || keyring == null) {
-      throw Refusal.notFound("this node has no copy of that peer; check its name, and the address");
+      throw Refusal.notFound(PeerClient.NO_COPY + "; check its name, and the address");
     }
     String secret = bearerToken(exchange.request());
     if (route.needs() != ApiRoute.Needs.NOTHING && !access.keyrings().isCurrent(peer)) {
@@ -72,9 +73,8 @@ final class Gate {
   private Future<Caller> identify(Exchange exchange, Peer peer, Keyring keyring, String secret) {
     long now = access.clock().millis();
     if (OwnerProof.looksLikeOne(secret)) {
-      exchange.request().pause();
-      return exchange.inBackground(
-          ownerProofs, () -> access.keyrings().identifyOwner(peer, secret, now));
+      return checkSlowly(
+          exchange, ownerProofs, () -> access.keyrings().identifyOwner(peer, secret, now));
     }
     IdentityProvider provider =
         IdentityProvider.looksLikeJwt(secret)
@@ -85,9 +85,16 @@ final class Gate {
     if (known != null) {
       return Future.succeededFuture(known);
     }
-    exchange.request().pause();
     FairSemaphore turns = jwts.computeIfAbsent(peer.name(), _ -> new FairSemaphore(1));
-    return exchange.inBackground(turns, () -> verify(requireNonNull(provider), secret));
+    return checkSlowly(exchange, turns, () -> verify(requireNonNull(provider), secret));
+  }
+
+  private static Future<Caller> checkSlowly(
+      Exchange exchange, FairSemaphore turns, Callable<Caller> check) {
+    exchange.request().pause();
+    Future<Caller> caller = exchange.inBackground(turns, check);
+    RequestDecoder.holdBodyUntil(caller, exchange.client().channel().pipeline());
+    return caller;
   }
 
   private static Caller verify(IdentityProvider provider, String jwt) {

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
+import io.vertx.core.Future;
 import io.vertx.core.http.Http1ServerConfig;
 import io.vertx.core.http.impl.http1.VertxHttpRequestDecoder;
 import java.util.List;
@@ -21,7 +22,8 @@ import java.util.List;
  * no account pays for it before its token has been seen.
  *
  * <p>Invariant: a connection has at most one parsed request, with a bounded number of headers. What
- * a client sends ahead of a reply stays as bytes, and those are bounded too.
+ * a client sends ahead of a reply, or while its token is being checked, stays as bytes, and those
+ * are bounded too.
  */
 final class RequestDecoder extends VertxHttpRequestDecoder {
   /** Trailers count too. */
@@ -29,8 +31,13 @@ final class RequestDecoder extends VertxHttpRequestDecoder {
 
   private static final int MOST_BYTES_AHEAD = 32 << 10;
 
+  /** One read is far less. But once a client has hung up, all that it sent is read at once. */
+  private static final int MOST_BYTES_HELD = 256 << 10;
+
   private final Runnable dropClient;
   private int headers;
+  private boolean isBodyHeld;
+  private boolean hasStoppedReading;
 
   /** Whole requests less whole replies. It is below zero while a refused body is still coming. */
   private int unanswered;
@@ -47,18 +54,42 @@ final class RequestDecoder extends VertxHttpRequestDecoder {
     pipeline.addAfter("httpEncoder", "replies", decoder.new Replies(pipeline.context(decoder)));
   }
 
+  /**
+   * Leaves the current request's body in the socket until the check is over. Pausing the request is
+   * not enough: Vert.x would still keep a megabyte of it, or thousands of tiny chunks.
+   */
+  static void holdBodyUntil(Future<?> check, ChannelPipeline pipeline) {
+    if (pipeline.get(RequestDecoder.class) instanceof RequestDecoder decoder) {
+      ChannelHandlerContext context = pipeline.context(decoder);
+      decoder.isBodyHeld = true;
+      check.onComplete(_ -> context.executor().execute(() -> decoder.releaseBody(context)));
+    }
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> decoded)
       throws Exception {
-    if (unanswered <= 0) {
+    if (unanswered <= 0 && !isBodyHeld) {
       super.decode(context, bytes, decoded);
       if (!decoded.isEmpty() && decoded.getLast() instanceof LastHttpContent) {
         unanswered++;
       }
-    } else if (bytes.readableBytes() > MOST_BYTES_AHEAD) {
+    } else if (bytes.readableBytes() > (unanswered > 0 ? MOST_BYTES_AHEAD : MOST_BYTES_HELD)) {
       bytes.skipBytes(bytes.readableBytes());
       unanswered = Integer.MAX_VALUE; // What follows the gap must never be read as a request.
       dropClient.run();
+    } else if (unanswered <= 0 && context.channel().config().isAutoRead()) {
+      hasStoppedReading = true;
+      context.channel().config().setAutoRead(false);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (isBodyHeld) {
+      context.fireChannelReadComplete(); // Netty would read on, since nothing was decoded.
+    } else {
+      super.channelReadComplete(context);
     }
   }
 
@@ -76,6 +107,15 @@ final class RequestDecoder extends VertxHttpRequestDecoder {
     return super.splitHeaderName(line, start, length);
   }
 
+  private void releaseBody(ChannelHandlerContext context) {
+    isBodyHeld = false;
+    if (hasStoppedReading) {
+      hasStoppedReading = false;
+      context.channel().config().setAutoRead(true);
+    }
+    readWhatWaited(context);
+  }
+
   private void readWhatWaited(ChannelHandlerContext context) {
     try {
       if (context.channel().isActive()) {
@@ -87,7 +127,7 @@ final class RequestDecoder extends VertxHttpRequestDecoder {
     }
   }
 
-  /** Lets the decoder go on when a reply ends. */
+  /** Lets the decoder go on once a reply has left. Until then it holds its request in memory. */
   private final class Replies extends ChannelOutboundHandlerAdapter {
     private final ChannelHandlerContext decoder;
 
@@ -101,12 +141,17 @@ final class RequestDecoder extends VertxHttpRequestDecoder {
           part instanceof HttpResponse head
               && head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
       if (part instanceof LastHttpContent && !isInterim) {
-        unanswered--;
-        if (actualReadableBytes() > 0) {
-          context.executor().execute(() -> readWhatWaited(decoder));
-        }
+        var _ = context.write(part, written.unvoid().addListener(_ -> replyHasLeft()));
+      } else {
+        var _ = context.write(part, written);
       }
-      var _ = context.write(part, written);
+    }
+
+    private void replyHasLeft() {
+      unanswered--;
+      if (actualReadableBytes() > 0) {
+        decoder.executor().execute(() -> readWhatWaited(decoder));
+      }
     }
   }
 }

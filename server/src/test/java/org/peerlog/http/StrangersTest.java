@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.access.Issuer;
 
 /** What a client with no token makes a node hold is small, and goes with its connection. */
 class StrangersTest {
@@ -104,6 +105,45 @@ class StrangersTest {
         api.connect(forged).close();
       }
       eventually(() -> refusals() >= 19); // One may have the turn.
+    }
+  }
+
+  /** Were the body parsed, its mistake would end the connection before the 401. */
+  @Test
+  void aBodyIsNotParsedWhileItsTokenIsBeingChecked() throws IOException {
+    String head =
+        api.head("/facts", "Transfer-Encoding: chunked").replace(api.tokens.owner, "a.b.c");
+    try (Socket client = api.connect(head + "1\r\na\r\n".repeat(50) + "no size\r\n")) {
+      assertThat(client.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 401");
+    }
+  }
+
+  @Test
+  void aLargeBodyWaitsForItsJwtAndIsThenReadWhole() throws Exception {
+    String jwt = api.issuer.sign(Issuer.goodClaims());
+    String body = " ".repeat(900_000) + TestApi.QUERY;
+    assertThat(api.call("POST /explain", "a.b.c", body).status()).isEqualTo(401);
+    assertThat(api.call("POST /explain", jwt, body).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aClientWithANewJwtIsInvitedToSendItsBody() throws Exception {
+    String head =
+        api.head("/explain", "Expect: 100-continue\r\nContent-Length: " + TestApi.QUERY.length())
+            .replace(api.tokens.owner, api.issuer.sign(Issuer.goodClaims()));
+    try (Socket client = api.connect(head)) {
+      assertThat(client.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 100");
+      client.getOutputStream().write(TestApi.QUERY.getBytes(UTF_8));
+      assertThat(replies(client)).contains("HTTP/1.1 200");
+    }
+  }
+
+  /** Replies that were made faster than they left would pile up, and their client be dropped. */
+  @Test
+  void aRequestIsNotParsedUntilTheReplyBeforeItHasLeft() throws IOException {
+    String several = "GET /nothing HTTP/1.1\r\nHost: x\r\n\r\n".repeat(800);
+    try (Socket client = api.connect(several + HEALTH + LAST)) {
+      assertThat(Pattern.compile("HTTP/1.1 404").matcher(replies(client)).results()).hasSize(800);
     }
   }
 
