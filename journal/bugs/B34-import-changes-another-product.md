@@ -23,5 +23,18 @@ fix. The case passes.
 
 ## Cost
 
-Up to three more lookups for each hundred parts. A document that gives the contents of the same maker's part still replaces that bill for every
-product that has the part, as documented.
+Up to three more lookups for each hundred parts. Changing a component that other products share needs `--force`.
+
+## Attempts to break it
+
+A reviewer who did not write the fix changed another product in three more ways. All are mended, each with a test in `ExactCommandsIT` that failed before.
+
+- A document gave another bill to the same maker's component, perhaps a later revision, and an expired part left a product that shared it. `OtherProducts` now follows the stored
+  lines upwards, and the import needs `--force` if they lead out of the documents' products (`anImportChangesASharedBillOnlyWhenToldTo`).
+- Buying from a non-member a number that the peer also makes turned the peer's own part into a finding everywhere. The same check covers it
+  (`buyingANumberThatWeMakeDoesNotQuietlyFailOurOtherProducts`).
+- The bill of a non-member's part stayed when nothing bought it any more, and the next part with that number took it over. Such a bill is now removed, and a non-member's part
+  can't take over a bill that no line buys (`aPartThatIsOnlyNamedDoesNotGetABillThatWasLeftBehind`).
+
+A stored bill that no line buys is still taken for the peer's own, as it must be for one that was loaded. The checks apply under the standard rules, which say what a line means.
+They cost one lookup for each level above a changed bill.

@@ -21,4 +21,9 @@ Links to and from services are left out, and make nothing raw. Empty XML lists a
 
 ## Cost
 
-None. A VEX that lists some components, and does not call the list incomplete, can't be told from a bill, and is still taken for one.
+A bill in a document that reports vulnerabilities needs `--force`, unless a composition calls it complete.
+
+## Attempts to break it
+
+A reviewer who did not write the fix found that a VEX which lists only its affected components was taken for the whole bill. It can't be told from a bill, so it is now refused as one that
+may be incomplete. `AmbiguousBillTest.aReportOfVulnerabilitiesIsAWholeBillOnlyIfItSaysSo` failed before that.

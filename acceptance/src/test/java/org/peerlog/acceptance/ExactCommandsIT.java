@@ -58,6 +58,40 @@ class ExactCommandsIT {
   }
 
   @Test
+  void anImportChangesASharedBillOnlyWhenToldTo() throws Exception {
+    String drive = "{'name': 'DRIVE', 'components': [{'name': 'GEAR', 'components': [%s]}]}";
+    importProduct("LIFT", drive.formatted("{'name': 'EXPIRED'}")).expect(0);
+    importProduct("WINCH", drive.formatted("{'name': 'EXPIRED'}")).expect(0);
+    String revised = drive.formatted("{'name': 'NEW-PIN'}");
+    assertThat(importProduct("WINCH", revised).expect(2).err()).contains("GEAR", "LIFT");
+    assertThat(cluster.owner("a").ask("?- source(\"LIFT\", \"EXPIRED\", _).").rows()).hasSize(1);
+    assertThat(importProduct("WINCH", revised, "--force").expect(0).err()).contains("LIFT");
+    importProduct("GEAR", "{'name': 'NEWER-PIN'}").expect(0);
+  }
+
+  @Test
+  void buyingANumberThatWeMakeDoesNotQuietlyFailOurOtherProducts() throws Exception {
+    importProduct("FAN", "{'name': 'BLADE'}").expect(0);
+    String bought = "{'name': 'BLADE', 'supplier': {'name': 'Knives'}}";
+    assertThat(importProduct("MIXER", bought).expect(2).err()).contains("BLADE", "FAN");
+  }
+
+  @Test
+  void aPartThatIsOnlyNamedDoesNotGetABillThatWasLeftBehind() throws Exception {
+    String cell =
+        "{'name': 'CELL', 'supplier': {'name': 'Alpha'}, 'components': [{'name': 'TIN'}]}";
+    importProduct("TORCH", cell).expect(0);
+    importProduct("TORCH", "{'name': 'CRANK'}").expect(0);
+    importProduct("RADIO", "{'name': 'CELL'}").expect(0);
+    assertThat(cluster.owner("a").ask("?- source(\"RADIO\", P, _).").rows())
+        .containsOnly(List.of("CELL"));
+
+    cluster.owner("a").write(new Changes().add("bom", "COIL", "WIRE", "a", 1));
+    String coil = "{'name': 'COIL', 'supplier': {'name': 'Beta'}}";
+    assertThat(importProduct("RADIO", coil).expect(2).err()).contains("'COIL'");
+  }
+
+  @Test
   void aRecordIsVerifiedOnlyAtItsOwnPeer() throws Exception {
     Path record = folder.resolve("record.json");
     run("a", "query", "?- X = 1.", "--record", record).expect(0);
@@ -139,14 +173,16 @@ class ExactCommandsIT {
     assertThat(run("a", "load", bom).expect(2).err()).contains("3 mistakes", "no total");
   }
 
-  private Launcher.Result importProduct(String name, String components) throws Exception {
+  private Launcher.Result importProduct(String name, String components, String... options)
+      throws Exception {
     String document =
         """
         {"bomFormat": "CycloneDX", "specVersion": "1.6", "metadata": {"component": {"name": "%s"}},
          "components": [%s]}
         """
-            .formatted(name, components);
-    return run("a", "import", Files.writeString(folder.resolve("bill.json"), document));
+            .formatted(name, components.replace('\'', '"'));
+    Path file = Files.writeString(folder.resolve("bill.json"), document);
+    return run("a", Stream.concat(Stream.of("import", file), Stream.of(options)).toArray());
   }
 
   private static Launcher.Result run(String peer, Object... words) throws Exception {

@@ -111,8 +111,14 @@ final class BillOfMaterials {
     Set<Item> statedEmpty = items(document.statedEmpty());
     statedEmpty.removeAll(doubted);
     Set<List<String>> assemblies = new HashSet<>();
+    Set<Item> complete = items(document.calledComplete());
+    boolean mayBeAnExcerpt = document.reportsVulnerabilities() && !complete.contains(root);
     for (Item item : kept) {
-      describe(name, item, billOf(name, item, root, statedEmpty));
+      Map<List<String>, BigDecimal> bill = billOf(name, item, root, statedEmpty);
+      describe(name, item, bill);
+      if (mayBeAnExcerpt && bill != null && !bill.isEmpty() && !complete.contains(item)) {
+        partial.add(item.id());
+      }
       if (item.equals(root) || (isKept(item) && contents.containsKey(item))) {
         assemblies.add(List.of(item.id(), item.maker()));
       }
@@ -212,6 +218,11 @@ final class BillOfMaterials {
     return makers;
   }
 
+  /** The numbers of the parts that come from non-members. */
+  Set<String> boughtOutside() {
+    return nonMembersByNumber.keySet();
+  }
+
   /** The product of each document. */
   Set<String> products() {
     return products;
@@ -221,7 +232,10 @@ final class BillOfMaterials {
     return foreignLinks;
   }
 
-  /** The assemblies whose bills a document gives, and calls incomplete or unknown. */
+  /**
+   * The assemblies whose bills a document gives, and calls incomplete or unknown, or gives only in
+   * a report of vulnerabilities.
+   */
   Set<String> partial() {
     return partial;
   }

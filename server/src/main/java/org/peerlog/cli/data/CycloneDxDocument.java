@@ -126,12 +126,24 @@ final class CycloneDxDocument {
    */
   List<String> statedEmpty() {
     return Stream.concat(
-            dependencies().stream().filter(entry -> dependenciesOf(entry).isEmpty()),
-            each(bom.getCompositions())
-                .filter(composition -> composition.getAggregate() == COMPLETE)
-                .flatMap(CycloneDxDocument::subjects))
+            dependencies().stream()
+                .filter(entry -> dependenciesOf(entry).isEmpty())
+                .map(this::resolve),
+            calledComplete().stream())
+        .toList();
+  }
+
+  List<String> calledComplete() {
+    return each(bom.getCompositions())
+        .filter(composition -> composition.getAggregate() == COMPLETE)
+        .flatMap(CycloneDxDocument::subjects)
         .map(this::resolve)
         .toList();
+  }
+
+  /** A VEX does. It may list only the components that are affected, and look just like a bill. */
+  boolean reportsVulnerabilities() {
+    return each(bom.getVulnerabilities()).findAny().isPresent();
   }
 
   /** The references, other than to services, whose contents are called incomplete or unknown. */

@@ -4,11 +4,13 @@ import static java.net.HttpURLConnection.HTTP_CONFLICT;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -81,7 +83,10 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--dry-run", order = 5, description = "Show the links, and save nothing.")
   boolean dryRun;
 
-  @Option(names = "--force", order = 6, description = "Save a bill that calls itself incomplete.")
+  @Option(
+      names = "--force",
+      order = 6,
+      description = "Save a bill that may be incomplete, or that changes other products too.")
   boolean force;
 
   @Mixin Target target = new Target();
@@ -101,7 +106,8 @@ public final class ImportCommand implements Callable<Integer> {
     }
     bill.finish();
     note(
-        "The document calls these bills incomplete, but an audit would take them for whole: %s.",
+        "The document calls these bills incomplete, or reports vulnerabilities and does not call"
+            + " them complete. An audit would take them for whole: %s.",
         bill.partial().stream());
     if (!bill.partial().isEmpty() && !force) {
       throw Failure.badInput("nothing was imported. Complete the bills, or use --force.");
@@ -147,20 +153,37 @@ public final class ImportCommand implements Callable<Integer> {
     var made = stored.startingWith(partRelation, makers.keySet());
     Map<String, List<List<String>>> bills = bill.bills(made::containsKey);
     makers.keySet().removeAll(made.keySet());
-    new SharedNumbers(stored, linkRelation, isMember).check(makers, bills);
+    var sharedNumbers = new SharedNumbers(stored, linkRelation, isMember);
+    sharedNumbers.check(makers, bills);
     int width = isStandard ? 4 : 3;
     List<List<String>> links =
         bills.values().stream().flatMap(List::stream).map(row -> row.subList(0, width)).toList();
     List<String> parts = bill.parts().stream().map(List::getFirst).toList();
     List<String> silent = parts.stream().filter(id -> !bills.containsKey(id)).toList();
     var earlier = stored.startingWith(linkRelation, bills.keySet());
+    if (isStandard) {
+      var others = new OtherProducts(stored, linkRelation, peer.peer(), isMember);
+      Set<String> madeAndBought = new HashSet<>(made.keySet());
+      madeAndBought.retainAll(bill.boughtOutside());
+      Set<String> changed = new TreeSet<>(OtherProducts.replaced(earlier, bills));
+      changed.addAll(others.notYetBought(madeAndBought));
+      changed.removeAll(bill.products());
+      Set<String> described = new HashSet<>(parts);
+      described.addAll(bills.keySet());
+      refuseUnlessForced(changed, others.changedWith(changed, bill.products(), described));
+    }
     Set<List<String>> kept = Set.copyOf(links);
     List<List<Object>> removed =
         earlier.values().stream()
             .flatMap(List::stream)
             .filter(row -> !kept.contains(row.stream().map(Values::format).toList()))
             .toList();
-    var changes = new Changes().removeAll(linkRelation, removed);
+    List<List<Object>> leftBehind =
+        isStandard
+            ? sharedNumbers.leftBehind(removed, bill.makers().keySet(), partRelation)
+            : List.of();
+    var changes =
+        new Changes().removeAll(linkRelation, removed).removeAll(linkRelation, leftBehind);
     changes.addAll(partRelation, bill.parts()).addAll(linkRelation, links);
     if (isStandard) {
       changes.addAll("outside", bill.outside());
@@ -197,6 +220,9 @@ public final class ImportCommand implements Callable<Integer> {
             + ".",
         removed.stream().map(row -> row.getFirst().toString()).distinct());
     note(
+        "Nothing has these non-members' parts any more, so their bills are removed: %s.",
+        leftBehind.stream().map(row -> row.getFirst().toString()).distinct());
+    note(
         "The document does not say what is in these products, so their bills stay as they are: %s.",
         bill.products().stream().filter(id -> !bills.containsKey(id)));
     note(
@@ -211,6 +237,23 @@ public final class ImportCommand implements Callable<Integer> {
             + " %s.",
         bill.outsideAssemblies().stream()
             .filter(id -> made.containsKey(id) || bill.parts().contains(List.of(id))));
+  }
+
+  private void refuseUnlessForced(Set<String> changed, Set<String> otherProducts) {
+    if (!otherProducts.isEmpty()) {
+      note(
+          "These parts get another bill, or are yours and would count as bought from a non-member:"
+              + " %s.",
+          changed.stream());
+      note(
+          "That changes these too, which the documents do not describe: %s.",
+          otherProducts.stream());
+      if (!force) {
+        throw Failure.badInput(
+            "nothing was imported. If they are other parts or revisions, give them other names, as"
+                + " --with-versions does. If they are to change in every product, use --force.");
+      }
+    }
   }
 
   private static void note(String template, Stream<String> names) {

@@ -3,6 +3,8 @@ package org.peerlog.cli.data;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,11 +41,12 @@ final class SharedNumbers {
   void check(Map<String, Set<String>> makers, Map<String, List<List<String>>> bills)
       throws IOException {
     var buyers = stored.withValueIn(linkRelation, PART, makers.keySet());
-    var earlier = stored.startingWith(linkRelation, buyers.keySet());
-    for (var entry : buyers.entrySet()) {
+    var earlier = stored.startingWith(linkRelation, makers.keySet());
+    for (var entry : makers.entrySet()) {
       String id = entry.getKey();
-      Set<String> described = makers.getOrDefault(id, Set.of());
-      List<List<String>> lines = entry.getValue().stream().map(SharedNumbers::texts).toList();
+      Set<String> described = entry.getValue();
+      List<List<String>> lines =
+          buyers.getOrDefault(id, List.of()).stream().map(SharedNumbers::texts).toList();
       Set<List<String>> before =
           earlier.getOrDefault(id, List.of()).stream().map(SharedNumbers::texts).collect(toSet());
       List<List<String>> after = bills.get(id);
@@ -61,11 +64,46 @@ final class SharedNumbers {
                   .formatted(line.getFirst(), id, supplier, id, String.join(" or ", described)));
         }
       }
+      // A bill that no line buys is the peer's own, since an import leaves no other behind.
+      if (borrows && described.stream().noneMatch(isMember)) {
+        throw Failure.badInput(
+            ("nothing was imported. There is a bill for '%s' already, and nothing says that it is"
+                 + " that of the part from %s. Give this part's contents or another name, or remove"
+                 + " that bill.")
+                .formatted(id, String.join(" or ", described)));
+      }
     }
   }
 
+  /**
+   * The stored bills of the non-members' parts that nothing will buy any more. Only those lines
+   * said whose bills they are, so the next part with such a number would take one over.
+   *
+   * @param removed the stored lines that the import removes
+   * @param stillUsed the numbers that the documents have
+   */
+  List<List<Object>> leftBehind(
+      List<List<Object>> removed, Set<String> stillUsed, String partRelation) throws IOException {
+    Set<List<Object>> gone = new HashSet<>(removed);
+    List<List<Object>> leftBehind = new ArrayList<>();
+    for (List<List<Object>> lines = removed; !lines.isEmpty(); ) {
+      Set<String> unbought = new HashSet<>();
+      lines.stream()
+          .filter(line -> !isMember.test(line.get(SUPPLIER).toString()))
+          .forEach(line -> unbought.add(line.get(PART).toString()));
+      unbought.removeAll(stillUsed);
+      var bills = stored.startingWith(linkRelation, unbought);
+      bills.keySet().removeAll(stored.startingWith(partRelation, bills.keySet()).keySet());
+      var buyers = stored.withValueIn(linkRelation, PART, bills.keySet());
+      bills.keySet().removeIf(id -> !gone.containsAll(buyers.getOrDefault(id, List.of())));
+      lines = bills.values().stream().flatMap(List::stream).filter(gone::add).toList();
+      leftBehind.addAll(lines);
+    }
+    return leftBehind;
+  }
+
   /** The first four columns, as a document's lines have them. */
-  private static List<String> texts(List<Object> row) {
+  static List<String> texts(List<Object> row) {
     return row.stream().limit(4).map(Values::format).toList();
   }
 }

@@ -96,6 +96,16 @@ class AmbiguousBillTest {
     assertThat(bill.raw()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReportOfVulnerabilitiesIsAWholeBillOnlyIfItSaysSo(boolean saysSo) {
+    read(
+        "components: [{name: 'a', 'bom-ref': 'a'}],"
+            + " vulnerabilities: [{id: 'CVE-1', affects: [{ref: 'a'}]}]"
+            + (saysSo ? ", compositions: [{aggregate: 'complete', assemblies: ['p']}]" : ""));
+    assertThat(bill.partial()).isEqualTo(saysSo ? Set.of() : Set.of("P"));
+  }
+
   @Test
   void emptyListsInXmlAreEmpty() {
     bill.read(
