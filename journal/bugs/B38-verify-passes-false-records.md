@@ -1,6 +1,6 @@
 # B38: `verify` passes a record of another peer, and one of old versions that is dated now
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -26,3 +26,12 @@ rows that were untrue then, but are true again now, gets no warning.
 ## Cost
 
 `verify` asks twice. 534a749 calls a record with `as_of` changed; all other records keep their digests.
+
+## Attempts to break it
+
+A reviewer who did not write the fix gave a later date to an honest record, after its part had been revoked, and computed the digest again. `verify` said "Verified" with a warning, and exited with 0.
+A warning is not a fix, so the bug is open for that forgery alone, and `operator/verify_passes_a_forged_date.py` shows it.
+
+The command line can't mend it alone: the forged record differs from the honest one only in its date, and the honest one must still be verified. So failing whenever the latest
+rows differ is no fix. What is left to try is for each peer to report when a pinned version was replaced, and for `verify` to fail if that was before `asked_at`. That changes
+the frames and the verdict, and has not been attempted.
