@@ -22,3 +22,7 @@ open.
 ## Cost
 
 One scan of the processes.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran `cluster down` 0.02, 0.1 and 0.4 s after starting a node by hand. The node ended each time.

@@ -18,3 +18,7 @@ Seven new rows of `NodeFolderTest.aMistakeIsPointedAt`, all of which failed with
 
 ## Cost
 A `node.conf` with a bare number now stops the node at its start, and the message names the line.
+
+## Attempts to break it
+
+A reviewer who did not write the fix started a node with a retention of `1e3`, `"12 m"`, `6M`, `1y`, `0`, `365.0`, `5.` and `null`, and with `request.memory = 512K`. Each was refused.

@@ -19,3 +19,8 @@ or a process that was killed, may have left the folder there unsynced.
 
 ## Cost
 One more sync for each change of tokens.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the case, which passes, and read every other place that makes a folder. Those that do not use `Durable` belong to the store and its scratch files.
+No new kind of power cut was tried.

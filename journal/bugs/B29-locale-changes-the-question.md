@@ -24,3 +24,8 @@ pass. The interactive shell and the console's part have no test.
 ## Cost
 
 One more short process at each start. A value that really holds U+FFFD can be asked about only by an escape in a query, or over HTTP.
+
+## Attempts to break it
+
+A reviewer who did not write the fix asked about `DÜSE` with a missing Latin-1 locale, with only `LC_TIME` missing, with `POSIX`, and with `-Dfile.encoding=ISO-8859-1`. Each answer was right,
+and an argument in Latin-1 was refused.

@@ -24,3 +24,8 @@ or JSON key, and two quantities are refused too. `--with-groups` is the way to i
 
 Some documents that were imported before now need `--with-versions`, `--with-groups` or an edit. Two versions of a part that has no bill in the
 documents still count as one number.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran both cases, which pass, and left one thing as it is: two versions of a part with no bill count as one number. Without `--with-versions` a version is
+no part of a number, so the total for that number is true, and no bill is merged. A revision whose bill differs from the stored one is dealt with under B34.

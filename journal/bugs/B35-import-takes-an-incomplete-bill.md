@@ -22,3 +22,7 @@ makes nothing raw. A doubted bill of a non-member's part is refused too. Doubts 
 ## Cost
 
 More documents need `--force`.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the case, which passes, and gave the product a `complete` composition beside a report of vulnerabilities. See B36 for what broke.

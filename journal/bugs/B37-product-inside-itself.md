@@ -22,3 +22,7 @@ differ in group or version, the document is refused.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the case, which passes, and read how the product's second entry is treated. No new document was tried.

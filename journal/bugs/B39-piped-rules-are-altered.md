@@ -21,3 +21,7 @@ It is decoded strictly, for rules, queries, imports and the shell's scripts.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix piped Latin-1 into `load` and `import`, and UTF-16 into `query -f`. Each was refused with exit code 2. XML that declares another encoding than its bytes have is read as it declares.

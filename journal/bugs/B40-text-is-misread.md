@@ -22,3 +22,8 @@ which reads stores, logs and backups, is unchanged, so stored rules keep their m
 ## Cost
 
 Arithmetic such as `2000/10` needs spaces around the sign. A stored program with one of these texts must be corrected before it is installed again.
+
+## Attempts to break it
+
+A reviewer who did not write the fix tried nine forms of dates, and the two tests inside a negation and an aggregate. All that the documents call mistyped dates were refused. `2027-1` and `1/2027`
+are still arithmetic; `MistypedDateTest` demands that of the first form.

@@ -23,3 +23,8 @@ So `MemoryAlarm` waits for the JVM to clear a soft reference, which it does befo
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix asked for 250,000 rows with heaps of 32 to 96 MiB and two collectors, with and without the alarm. Every run with the alarm either gave all rows and 0, or said that it ran out
+of memory and gave 1. Without it, one run hung. With G1 and 48 MiB the alarm ended a command that finished without it, so it can stop a command whose heap is all but full. That is a cost, and was left.

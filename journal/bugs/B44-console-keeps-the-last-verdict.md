@@ -21,3 +21,7 @@ The page reloads when the address names a peer or a question that it did not put
 ## Cost
 
 Opening such a link drops what the other views of that tab held.
+
+## Attempts to break it
+
+A reviewer who did not write the fix read the change and reran the case, which passes. No other link was tried.

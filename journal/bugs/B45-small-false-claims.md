@@ -25,3 +25,7 @@ Five tests of `ExactCommandsIT`, from `aMisspeltPeerInAsOfIsRefused` on, failed 
 ## Cost
 
 `--as-of` takes one more request.
+
+## Attempts to break it
+
+A reviewer who did not write the fix gave `why` a misspelt `--as-of`, which was refused, and wrote a record to `/dev/full`, which gave exit code 1. Of two `--as-of` for one peer, the last counts.

@@ -22,3 +22,9 @@ in 0.5 to 2.1 s at 512 MiB, the supplier's query is complete, and the two hostil
 
 ## Cost
 A vertex whose seeds are all more than 64 apart is charged 32 bytes for each, where it was 12. The time of ordinary traced calls was not measured.
+
+## Attempts to break it
+
+A reviewer who did not write the fix asked 240 queries of four real nodes, over 40 random graphs with loops, hubs and 63 to 3,000 seeds, and compared them with a plain model.
+They were joins, negations, counts, maxima and a nested negation over the recursive call. All were complete and exact. Reading found no work in `CallGraph`
+that is unpaid, or that is more than linear between pauses.

@@ -22,3 +22,7 @@ or Peerlog or Java is upgraded.
 ## Cost
 
 Each start with a cache reads all of it. The review measured 0.2 to 0.4 s.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the case, which passes. No other damage was tried.

@@ -21,3 +21,7 @@ It does now.
 ## Cost
 
 An owner can't repeat its own record of a private relation in Compare.
+
+## Attempts to break it
+
+A reviewer who did not write the fix read the change and reran the case, which passes. No other record was tried.
