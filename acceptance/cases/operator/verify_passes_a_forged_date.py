@@ -5,17 +5,33 @@ A part passes an audit, and its certificate is then revoked. A forger dates the 
 The earlier record itself is honest, and must still be verified.
 """
 
+import hashlib
 import json
 import os
 import sys
 import time
+from pathlib import Path
 
-from verify_passes_false_records import digest, peerlog, running, standard_rules
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from cluster import running
+from common import peerlog
+
+
+def digest(record):
+    def line(values):
+        return "".join(f"t{len(v.encode())}:{v}" if isinstance(v, str) else f"d{v['date']};" if isinstance(v, dict) else f"i{v};"
+                       for v in values).encode() + b"\n"
+
+    by_name = lambda values: [each for pair in sorted(values.items()) for each in pair]
+    lines = [line(record[name] for name in ("format", "peer", "query", "asked_at", "status", "form") if name in record),
+             line([{"date": record["today"]}, *by_name(record["parameters"])]), line([]), line(by_name(record["versions"])),
+             line(record["columns"]), *sorted(map(line, record["rows"]))]
+    return "sha256:" + hashlib.sha256(b"".join(lines)).hexdigest()
 
 
 def main():
     with running(["acme"], 2) as cluster:
-        standard_rules(cluster, "acme")
+        cluster.put_rules("acme", peerlog("rules", "standard").stdout)
         cluster.write("acme", add={"part": [["WIRE"]], "raw": [["WIRE"]], "certificate": [["WIRE", "AS9100", "2099-01-01"]]})
         auditor = os.environ | {"PEERLOG_URL": cluster.nodes["n0"]["url"] + "/v1/peers/acme", "PEERLOG_TOKEN": cluster.peers["acme"]["auditor_token"]}
         honest, later, forged = (cluster.folder / f"{name}.json" for name in ("honest", "later", "forged"))
