@@ -25,4 +25,4 @@ More documents need `--force`.
 
 ## Attempts to break it
 
-A reviewer who did not write the fix reran the case, which passes, and gave the product a `complete` composition beside a report of vulnerabilities. See B36 for what broke.
+A reviewer who did not write the fix reran the case, which passes. The one other partial bill that was tried, a VEX, got through: see B36.

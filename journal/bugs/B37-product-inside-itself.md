@@ -25,4 +25,5 @@ None.
 
 ## Attempts to break it
 
-A reviewer who did not write the fix reran the case, which passes, and read how the product's second entry is treated. No new document was tried.
+A reviewer who did not write the fix reran the case beside the fix to B30, and it no longer passes, though the product is not inside itself. Its document does not say what is in the rivet, so the total
+is now "no total: at least 10, but RIVET from acme has no bill and is not raw", and the case demands 10. With the rivet stated to be empty, and nothing else changed, it passes.
