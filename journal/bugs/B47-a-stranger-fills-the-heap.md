@@ -38,3 +38,7 @@ A reviewer who did not write the fix killed a node of 256 MiB in three more ways
 `StrangersTest.aBodyIsNotParsedWhileItsTokenIsBeingChecked` and `aRequestIsNotParsedUntilTheReplyBeforeItHasLeft` failed without these changes. With them the node
 outlived all three floods, over HTTP and HTTPS. Floods of long headers, of a thousand parameters, of a long `Accept`, of unread files and of chunks sent to `/metrics`
 did no harm. Two more tests hold that a large body and `100-continue` work with a new JWT. The cost is one turn of the event loop for each pipelined request.
+
+The original case `security/stranger_kills_node.py` also killed the node again, in all three of its parts, when it ran on three cores. The thread that accepts connections ran
+ahead of the event loop without limit, and the closing of earlier connections waited behind the new ones. `AcceptingTransport` now lets at most 256 connections wait for their
+loop, and the rest wait in the kernel's queue of 4,096. That case is the only test of this, and it passes again.

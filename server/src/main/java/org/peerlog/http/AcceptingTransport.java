@@ -3,6 +3,8 @@ package org.peerlog.http;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -15,7 +17,9 @@ import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +99,30 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
     }
   }
 
+  /**
+   * Keeps the thread that accepts connections from running far ahead of the event loops. Until its
+   * loop has seen a connection, no bound counts it, and the closing of others waits behind it. The
+   * rest of a flood waits in the kernel.
+   */
+  private static final class AcceptPacer extends ChannelInboundHandlerAdapter {
+    private static final int MOST_UNSEEN = 256;
+
+    private final Semaphore room = new Semaphore(MOST_UNSEEN);
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted)
+        throws InterruptedException {
+      // Only for so long, since this thread must also be able to close the listening socket.
+      boolean hasRoom = room.tryAcquire(100, TimeUnit.MILLISECONDS);
+      context.fireChannelRead(accepted);
+      if (hasRoom) {
+        ((Channel) accepted).eventLoop().execute(room::release);
+      }
+    }
+  }
+
   private void intercept(ServerBootstrap server) {
+    server.handler(new AcceptPacer());
     ChannelHandler vertx = server.config().childHandler();
     server.childHandler(
         new ChannelInitializer<>() {
