@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""A record that claims a later time than its versions held at should not get exit code 0 from `verify`.
+
+A part passes an audit, and its certificate is then revoked. A forger dates the earlier record after the revocation, and computes its digest again.
+The earlier record itself is honest, and must still be verified.
+"""
+
+import hashlib
+import json
+import os
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from cluster import running
+from common import peerlog
+
+
+def digest(record):
+    def line(values):
+        return "".join(f"t{len(v.encode())}:{v}" if isinstance(v, str) else f"d{v['date']};" if isinstance(v, dict) else f"i{v};"
+                       for v in values).encode() + b"\n"
+
+    by_name = lambda values: [each for pair in sorted(values.items()) for each in pair]
+    lines = [line(record[name] for name in ("format", "peer", "query", "asked_at", "status", "form") if name in record),
+             line([{"date": record["today"]}, *by_name(record["parameters"])]), line([]), line(by_name(record["versions"])),
+             line(record["columns"]), *sorted(map(line, record["rows"]))]
+    return "sha256:" + hashlib.sha256(b"".join(lines)).hexdigest()
+
+
+def main():
+    with running(["acme"], 2) as cluster:
+        cluster.put_rules("acme", peerlog("rules", "standard").stdout)
+        cluster.write("acme", add={"part": [["WIRE"]], "raw": [["WIRE"]], "certificate": [["WIRE", "AS9100", "2099-01-01"]]})
+        auditor = os.environ | {"PEERLOG_URL": cluster.nodes["n0"]["url"] + "/v1/peers/acme", "PEERLOG_TOKEN": cluster.peers["acme"]["auditor_token"]}
+        honest, later, forged = (cluster.folder / f"{name}.json" for name in ("honest", "later", "forged"))
+        peerlog("query", '?- status("WIRE", Status).', "--record", honest, env=auditor)
+        cluster.write("acme", add={"revoked": [["WIRE", "AS9100", "2020-01-01"]]})
+        time.sleep(3)
+        peerlog("query", '?- status("WIRE", Status).', "--record", later, env=auditor)
+        record = json.loads(honest.read_text())
+        if digest(record) != record["digest"]:
+            raise RuntimeError("the digest is not as docs/console.md describes it")
+        record["asked_at"] = json.loads(later.read_text())["asked_at"]
+        forged.write_text(json.dumps(record | {"digest": digest(record)}))
+        if peerlog("verify", honest, must=False, env=auditor).returncode != 0:
+            return "an honest record is no longer verified once its part has been revoked"
+        if peerlog("verify", forged, must=False, env=auditor).returncode == 0:
+            return "a record in which WIRE is certified after its revocation gets exit code 0"
+        return None
+
+
+if __name__ == "__main__":
+    try:
+        bug = main()
+    except Exception as problem:
+        print(f"could not set the case up: {problem!r}")
+        sys.exit(2)
+    print(f"BUG: {bug}" if bug else "ok")
+    sys.exit(1 if bug else 0)
