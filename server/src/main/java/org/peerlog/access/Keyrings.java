@@ -372,7 +372,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     if (!takeover.isFinished()) {
       exchange.keyring.merge(List.of()); // An earlier merge may have failed to save.
     }
-    takeover.sawReplicasList();
+    // A replica on an empty disk has nothing to hand over, and its real disk may yet come back.
+    if (!exchange.keyring.tokens().isEmpty()
+        || takeover.formerPrimaries().isEmpty()
+        || (list != null && list.isSignedByOneOf(takeover.formerPrimaries(), exchange.subject()))) {
+      takeover.sawReplicasList();
+    }
     exchange.keyring.forgetPrimarysList();
     exchange.heard();
     if (isFirst || !before.equals(exchange.keyring.tokens())) {

@@ -11,7 +11,8 @@ import org.peerlog.trust.Placement;
  * <p>Invariant: a former primary's key is believed at one exchange in each term of this primary, or
  * whoever has that key could make tokens for ever. The exchange is marked in the data folder at
  * once. It is marked outside that folder only when the replica has this primary's own list, since
- * until then a lost disk can be made good only from the former primary's.
+ * until then a lost disk can be made good only from the former primary's. An exchange that leaves
+ * this primary with no token, and shows it no former primary's list, does not count.
  */
 final class Takeover {
   private final TokenFile inData;
@@ -53,7 +54,7 @@ final class Takeover {
   }
 
   void replicaHasOurList() throws IOException {
-    if (!isFinished) {
+    if (isMarked && !isFinished) {
       inNodeFolder.writeTakeover(placementMillis);
       isFinished = true;
     }

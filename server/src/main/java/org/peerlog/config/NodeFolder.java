@@ -208,13 +208,7 @@ public final class NodeFolder implements Supplier<Directory> {
       LOG.error("Directory {} is in use but not saved: {}", offered.serial(), e.getMessage());
     }
     signed = offered;
-    // Another machine may have this node's number now. Its copies are not ours to serve.
-    boolean isListed = offered.directory().keyOf(id()).equals(ownKey());
-    if (isListed) {
-      isDismissed = false;
-    }
-    inUse = isListed ? offered.directory() : withoutOwnPeers(Dismissal.NO_PEER);
-    LOG.info("Now using directory {}", offered.serial());
+    // First, since a new key's certificate may have been waiting for the authority's new key.
     if (!offered.authorities().trusted().equals(credentials.authorities())) {
       try {
         renewCredentials();
@@ -224,6 +218,13 @@ public final class NodeFolder implements Supplier<Directory> {
             e.getMessage());
       }
     }
+    // Another machine may have this node's number now. Its copies are not ours to serve.
+    boolean isListed = offered.directory().keyOf(id()).equals(ownKey());
+    if (isListed) {
+      isDismissed = false;
+    }
+    inUse = isListed ? offered.directory() : withoutOwnPeers(Dismissal.NO_PEER);
+    LOG.info("Now using directory {}", offered.serial());
     directoryListeners.forEach(listener -> listener.accept(inUse));
     isDismissed = !isListed;
     return true;
@@ -253,7 +254,12 @@ public final class NodeFolder implements Supplier<Directory> {
     isDismissed = true;
   }
 
-  /** Whether this node has learned that its key is out, and has stopped serving. */
+  /** A dismissed node may go on serving a peer that left with it, and that peer may come back. */
+  public boolean hasStoppedServing() {
+    return isDismissed && inUse.peers().stream().noneMatch(peer -> peer.livesOn(id()));
+  }
+
+  /** Whether this node has learned that its key is out. */
   public boolean isDismissed() {
     return isDismissed;
   }

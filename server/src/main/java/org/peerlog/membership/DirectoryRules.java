@@ -45,13 +45,13 @@ record DirectoryRules(IssuedCertificates issued, RemovedPeers removed) {
     for (JoinRequest request : requests) {
       checkFit(register, request);
     }
-    register = MoveRules.check(before, register);
+    register = MoveRules.check(before, register, removed);
     checkConsent(register);
     return register;
   }
 
   Register place(Register before, Placement placement, boolean newOwner) {
-    return MoveRules.check(before, withPlacement(before, placement, newOwner, List.of()));
+    return MoveRules.check(before, withPlacement(before, placement, newOwner, List.of()), removed);
   }
 
   /** A certificate for a host lets its holder pose as any node there, and collect its tokens. */

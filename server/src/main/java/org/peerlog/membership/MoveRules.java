@@ -25,7 +25,7 @@ final class MoveRules {
    * @return {@code after}, with what must be remembered of its moves
    * @throws ConfigException if the step could lose a peer's facts or tokens
    */
-  static Register check(Register before, Register after) {
+  static Register check(Register before, Register after, RemovedPeers removed) {
     Register checked = after;
     for (Peer peer : before.peers()) {
       String name = peer.name().toString();
@@ -36,7 +36,27 @@ final class MoveRules {
         checked = checked.withMove(name, check(was, before.move(name), next, keys));
       }
     }
+    for (Peer peer : after.peers()) {
+      String name = peer.name().toString();
+      if (before.peer(name).isEmpty()
+          && removed.lastPlacement(name).orElse(null) instanceof Placement was) {
+        checked = checked.withMove(name, checkReturn(was, after.placement(name)));
+      }
+    }
     return checked;
+  }
+
+  /** A removed peer may begin afresh elsewhere, but its former nodes still have its tokens. */
+  private static Register.Move checkReturn(Placement was, Placement next) {
+    boolean dropsTokens = dropsTokens(was, next);
+    String primary = next.primary().key();
+    if (primary.equals(was.primary().key())) {
+      return Register.Move.NONE;
+    }
+    if (!dropsTokens && !was.names(primary) && was.names(next.replica().key())) {
+      checkTokensFollow(was, next, primary, Placement.NOBODY);
+    }
+    return new Register.Move(next.signedAtMillis(), Placement.NOBODY);
   }
 
   /**
@@ -84,8 +104,13 @@ final class MoveRules {
     }
     signers.remove(primary);
     History history = next.history();
+    // A restored folder may go on with an earlier term of this primary, whose takeover is spent.
+    boolean isEarlierTerm =
+        !primary.equals(was.primary().key())
+            && history.primarySinceMillis() > 0
+            && history.primarySinceMillis() < was.signedAtMillis();
     // Without a placement of its own, a new key is refused for that reason.
-    if (next.names(primary) && !history.formerPrimaries().containsAll(signers)) {
+    if (next.names(primary) && (isEarlierTerm || !history.formerPrimaries().containsAll(signers))) {
       throw new ConfigException(
           ("the new primary of %s could not take over its tokens, since this placement does not"
                   + " follow from the one in force. Have the owner first sign for the present two"

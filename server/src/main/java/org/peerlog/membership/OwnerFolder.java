@@ -44,6 +44,7 @@ public record OwnerFolder(Path root) {
         throw new ConfigException(
             root + " is the folder of " + last.peer() + "; each peer needs one of its own");
       }
+      Succession.checkSurvivor(last, first, second, choices);
       now = Instant.ofEpochMilli(Math.max(now.toEpochMilli(), last.signedAtMillis() + 1));
     }
     KeyPair keys = Files.exists(root.resolve(KEY)) ? keys() : Keys.generate();

@@ -2,7 +2,9 @@ package org.peerlog.membership;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.config.ConfigException;
 import org.peerlog.trust.History;
 import org.peerlog.trust.History.CompleteCopy;
 import org.peerlog.trust.History.FormerCopy;
@@ -30,6 +32,32 @@ final class Succession {
                 new CompleteCopy(primary.key(), nowMillis),
                 new CompleteCopy(replica.key(), nowMillis))
             : choices.completeCopies());
+  }
+
+  /**
+   * The authority is offline, and takes a node that has long held the peer to have it still. Only
+   * the owner can see that it is down or has lost its disk, while the one that is to leave is well.
+   */
+  static void checkSurvivor(
+      Placement last, Placement.Host primary, Placement.Host replica, OwnerChoices choices) {
+    List<Placement.Host> staying =
+        Stream.of(primary, replica).filter(host -> last.names(host.key())).toList();
+    if (staying.size() != 1 || choices.survivorIsComplete()) {
+      return;
+    }
+    Placement.Host survivor = staying.getFirst();
+    List<CompleteCopy> seen = choices.completeCopies();
+    if (seen.stream().noneMatch(copy -> copy.key().equals(survivor.key()))
+        && seen.stream()
+            .filter(copy -> last.names(copy.key()))
+            .anyMatch(copy -> copy.placementMillis() == last.signedAtMillis())) {
+      throw new ConfigException(
+          ("%s would be left with the copy at %s, which has not been seen to have its facts and"
+                  + " tokens, though the copy that is to leave has them. Wait until it is serving,"
+                  + " or move that one instead. If it is serving and can't be asked from here, say"
+                  + " --survivor-is-complete.")
+              .formatted(last.peer(), survivor.url()));
+    }
   }
 
   /**

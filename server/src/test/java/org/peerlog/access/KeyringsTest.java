@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.directory.Peer;
+import org.peerlog.membership.OwnerFolder;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 
@@ -238,6 +240,60 @@ class KeyringsTest {
     copies.movePrimary(0, 2, false);
     awaitComplete(0);
     assertThat(isRevokedAt(0)).isTrue();
+  }
+
+  @Test
+  void aNewPrimaryThatFirstMeetsAnEmptyDiskTakesOverFromTheRealOne() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copies.cut(true);
+    copies.restart(1, "empty");
+    copies.movePrimary(2, 1, false);
+    copies.restart(2, "data");
+    copies.cut(false);
+    TwoCopies.eventually(() -> copies.at(1).isCurrent(ACME));
+
+    copies.restart(1, "data");
+    TwoCopies.eventually(() -> copies.at(1).isCurrent(ACME));
+    assertThat(keyring(2).tokens()).contains(dana.token());
+    awaitComplete(2);
+  }
+
+  @Test
+  void aNewPrimaryThatFoundNoTokensBelievesNoFormerOneOnceItHasMadeItsOwn() throws IOException {
+    copies.cut(true);
+    copies.restart(1, "empty");
+    copies.movePrimary(2, 1, false);
+    copies.restart(2, "data");
+    copies.cut(false);
+    TwoCopies.eventually(() -> copies.at(1).isCurrent(ACME));
+    var _ = copies.at(2).add(ACME, dana.token());
+    awaitComplete(2);
+    assertPlantsNoToken(2, "data", 0);
+  }
+
+  @Test
+  void droppedTokensAreRefusedAtANodeThatWasAwayWhenTheyWereDropped() throws IOException {
+    copies.movePrimary(2, 1, true);
+    copies.restart(2, "data");
+    awaitComplete(2);
+    copies.movePrimary(0, 2, false);
+    awaitComplete(0);
+    assertThat(keyring(0).tokens()).isEmpty();
+    assertThat(keyring(2).tokens()).isEmpty();
+  }
+
+  /** The replica was the primary long ago. Its successor took over, and has now been lost. */
+  @Test
+  @KnownBug(
+      id = "B73",
+      cause = "A lost primary can't say that it took over, so those before it are named again.")
+  void aReplicaThatWasOnceThePrimaryMakesNoTokenWhenALaterPrimaryIsLost() throws IOException {
+    var owner = new OwnerFolder(folder.resolve("owner"));
+    var _ = owner.place("acme", copies.requestOf(1), copies.requestOf(0), true);
+    var _ = owner.place("acme", copies.requestOf(0), copies.requestOf(1), true);
+    copies.cut(true);
+    copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), true), 2, 1);
+    assertPlantsNoToken(2, "data", 1);
   }
 
   @Test

@@ -16,7 +16,10 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.transport.PerfectLinks;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.History;
+import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 import org.peerlog.value.Value;
@@ -111,6 +114,20 @@ public final class TwoCopies implements AutoCloseable {
     placedAtMillis = now;
     var signed = new History(now, List.of(host(node).key()), droppedAtMillis, List.of(), List.of());
     place(acme.primary(), acme.replica(), signed.text());
+  }
+
+  /** Puts in force what a real owner's folder has signed. */
+  void follow(Placement placement, int primary, int replica) throws IOException {
+    placedAtMillis = placement.signedAtMillis();
+    primarySinceMillis = placement.signedAtMillis();
+    place(primary, replica, placement.historyText());
+  }
+
+  JoinRequest requestOf(int node) {
+    return new JoinRequest(
+        Claims.of("n" + node, List.of("acme")),
+        new Endpoint("n" + node, 7400, 7401),
+        keysOf(node).getPublic());
   }
 
   void list(Peer... peers) throws IOException {

@@ -230,6 +230,59 @@ class JoiningTest {
   }
 
   @Test
+  void aRestoredOwnersFolderCannotSendAPrimaryBackToItsOldTokens() throws IOException {
+    admit(false, request("b1", "b1", "acme"));
+    place("acme", "b1", "a2");
+    Path file = folder.resolve("acme/placement.txt");
+    String backup = Files.readString(file);
+    place("acme", "a1", "a2");
+    Files.writeString(file, backup);
+    Placement forgetful = sign("acme", "b1", "a2");
+    assertRefused(() -> admin.place(forgetful, false), "could not take over its tokens");
+    var _ = sign("acme", "a1", "a2");
+    place("acme", "b1", "a2");
+  }
+
+  @Test
+  void aRemovedPeerDoesNotComeBackWithTokensThatWereDropped() throws IOException {
+    JoinRequest a1 = member("a1").lastRequest();
+    JoinRequest a2 = member("a2").lastRequest();
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    admin.place(owner.place("acme", a1, a2, false), false);
+    admin.removePeer("acme");
+    admit(false, a1, a2);
+    Placement forgetful = new OwnerFolder(folder.resolve("other")).place("acme", a1, a2, true);
+    assertRefused(() -> admin.place(forgetful, true), "would bring them back");
+    place("acme", "a1", "a2");
+  }
+
+  @Test
+  void aRemovedPeerThatComesBackWithAnotherPrimaryBeginsANewTerm() {
+    admin.removePeer("acme");
+    admit(false, request("b1", "b1", "acme"), request("a2", "a2", "acme"));
+    Placement back = sign("acme", "b1", "a2");
+    admin.place(back, false);
+    assertThat(admin.directory().register().move("acme").primarySinceMillis())
+        .isEqualTo(back.signedAtMillis());
+  }
+
+  @Test
+  void anOwnerDoesNotSignAwayTheOnlyCopyThatIsSeenToBeComplete() throws IOException {
+    JoinRequest b1 = request("b1", "b1", "acme");
+    JoinRequest a2 = member("a2").lastRequest();
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    var seen = List.of(new History.CompleteCopy(key("a1"), owner.placement().signedAtMillis()));
+    assertRefused(
+        () -> owner.place("acme", b1, a2, new OwnerChoices(false, false, seen)),
+        "--survivor-is-complete");
+    assertThat(
+            owner
+                .place("acme", b1, a2, new OwnerChoices(false, false, true, seen))
+                .names(key("b1")))
+        .isTrue();
+  }
+
+  @Test
   void aRemovedPeerLeavesNoNodeBehindThatServedItAlone() {
     admit(false, request("b1", "b1", "acme"), request("spare", "spare", "acme"));
     admit(false, request("c1", "c1", "bolt"));

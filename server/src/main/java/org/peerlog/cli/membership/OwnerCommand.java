@@ -70,13 +70,13 @@ public final class OwnerCommand {
               names = "--survivor-is-complete",
               description =
                   "Vouch that the copy which stays has the peer's facts and tokens. This is needed"
-                      + " only if that copy was the last to come, and can't be asked from here.")
+                      + " only if that copy can't be asked from here, and a step is refused.")
           boolean survivorIsComplete) {
     var owner = new OwnerFolder(folder);
     JoinRequest first = request(primary);
     JoinRequest second = request(replica);
     var hosts = new ArrayList<>(List.of(Placement.Host.of(first), Placement.Host.of(second)));
-    owner.lastPlacement().ifPresent(last -> hosts.add(last.primary()));
+    owner.lastPlacement().ifPresent(last -> hosts.addAll(List.of(last.primary(), last.replica())));
     var choices =
         new OwnerChoices(dropTokens, formerIsOff, survivorIsComplete, CopyCheck.ask(peer, hosts));
     Placement placement = owner.place(peer, first, second, choices);

@@ -117,6 +117,30 @@ class ChangingMembersTest {
   }
 
   @Test
+  void aNodeThatGetsANewKeyAndHearsOfARotationAtOnceGoesOnServing() {
+    nodes.get(1).mesh.close();
+    NodeFolder node = NodeFolder.open(cluster.home(1));
+    admin.rotateKey();
+    JoinRequest same = new MemberFolder(cluster.home(1)).standing().orElseThrow();
+    enrol(cluster.home(1), same.claims(), same.endpoint(), true);
+    node.refresh();
+    assertThat(node.isDismissed()).isFalse();
+    assertThat(node.get().peers()).hasSize(3);
+  }
+
+  /** The peer may come back on other nodes, which would take that word and write without it. */
+  @Test
+  void aNodeThatGoesOnServingARemovedPeerDoesNotSayThatItHasStopped() {
+    nodes.get(1).mesh.close();
+    NodeFolder node = NodeFolder.open(cluster.home(1));
+    var signer = List.of(Authority.create(Instant.now()));
+    node.dismiss(Dismissal.sign(node.get().keyOf(1), 2, "p0", signer));
+    assertThat(node.isDismissed()).isTrue();
+    assertThat(node.get().peers()).anyMatch(peer -> peer.livesOn(1));
+    assertThat(node.hasStoppedServing()).isFalse();
+  }
+
+  @Test
   void onlyTheAuthorityCanDismissANodeAndOnlyByItsOwnKey() {
     NodeFolder node = NodeFolder.open(cluster.home(1));
     var forger = List.of(Authority.create(Instant.now()));

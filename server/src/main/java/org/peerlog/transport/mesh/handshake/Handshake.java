@@ -82,7 +82,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
 
   @Override
   public void secured(Connection which) {
-    ownSerial = folder.isDismissed() ? Hello.DISMISSED : folder.get().serial();
+    ownSerial = folder.hasStoppedServing() ? Hello.DISMISSED : folder.get().serial();
     connection.send(new Hello(lane, ownSerial).frame());
   }
 
