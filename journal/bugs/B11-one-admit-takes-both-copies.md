@@ -21,3 +21,11 @@ A directory from 534a749 names no newcomer, so both of its copies are taken to b
 
 ## Cost
 Anyone can ask a node when the placement of a peer that it serves was signed. New formats for placements (2) and directories (3). `owner place` waits up to 5 s for a node that does not answer. An owner can't sign for both steps of a double move in advance.
+
+## Attempts to break it
+A reviewer who did not write the fix stopped the replica, emptied its disk, and moved the primary, on real nodes. Every command accepted that, and the peer was left with two empty copies.
+They did not serve, but going back to the former node ended in `conflict`, which needs the runbook.
+
+`owner place` now asks the copy that is to leave as well, and refuses to sign if that one is complete and the one that stays is not seen to be.
+`JoiningTest.anOwnerDoesNotSignAwayTheOnlyCopyThatIsSeenToBeComplete` failed without that, and real nodes showed the refusal. The cost is that an owner who can reach only the copy that leaves must say `--survivor-is-complete`.
+A disk that is lost after the owner has signed is still not seen.

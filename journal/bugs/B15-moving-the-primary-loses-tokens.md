@@ -23,3 +23,15 @@ With the takeover as it was, four tests of `KeyringsTest` failed: `aPrimaryThatB
 
 ## Cost
 The placement's format, a flag in the tokens' frame, and one check of a signature at the replica for each list.
+
+## Attempts to break it
+A reviewer who did not write the fix found three holes. All are mended, with tests that failed first.
+
+- On real nodes, an owner's folder from a backup named a primary that had since been replaced, and went on with that primary's earlier term. It skipped the takeover, and a revoked owner's token wrote again.
+  The authority now refuses a term that began before the placement in force (`JoiningTest.aRestoredOwnersFolderCannotSendAPrimaryBackToItsOldTokens`).
+- A new primary that first met a replica on an empty disk spent its takeover, and had no token when the real disk came back. An exchange that leaves it with no token, and shows it no former primary's list,
+  no longer counts (`KeyringsTest.aNewPrimaryThatFirstMeetsAnEmptyDiskTakesOverFromTheRealOne`). A primary that has tokens from an earlier term still spends it, since the chance must not stay open unnoticed.
+- A peer that was removed and came back with another primary began no new term (`JoiningTest.aRemovedPeerThatComesBackWithAnotherPrimaryBeginsANewTerm`).
+
+A cluster of 534a749 with a moved primary and a revoked token was upgraded. The live token still wrote, and the revoked one got 401, also after two more moves of the primary.
+The first of those was to a node whose old folder had not been deleted, and that node waited for an operator, as the runbook says.

@@ -1,6 +1,6 @@
 # B73: a former primary's host could make an owner's token at any later restart
 
-Status: mended
+Status: open
 
 ## How it showed
 Long after the primary had moved, the replica gave it a list that the former primary's key had signed, just after a restart. The token in it replaced the rules.
@@ -20,3 +20,10 @@ In the case `security/former_primary_key_mints_owner_token` the frame is unchang
 
 ## Cost
 Two small files for each peer whose primary has moved.
+
+## Attempts to break it
+A reviewer who did not write the fix found that the one exchange is wider than it needs to be, which keeps this bug open. A former primary stays named until `owner place` has seen its successor complete.
+If the owner signs nothing until that successor is lost, it can't be asked, and both are named for the next primary. So a replica that was the primary years ago can then make an owner's token with its own key alone.
+`KeyringsTest.aReplicaThatWasOnceThePrimaryMakesNoTokenWhenALaterPrimaryIsLost` shows it, and is expected to fail.
+
+Naming only the last primary would lose every token if that one never took over, and only the replica is left to say which is so. No fix was tried. The next thing to try is to name earlier primaries only when the owner asks for it.

@@ -17,3 +17,9 @@ The authority refuses a placement that would go back on a drop.
 
 ## Cost
 The option now drops every token, even if the primary stays. An owner with a new folder must drop them again if the last owner ever did.
+
+## Attempts to break it
+A reviewer who did not write the fix dropped the tokens, removed the peer, and admitted it again from an owner's folder that had lost its placement. On real nodes the dropped tokens wrote again.
+The authority now holds a returning peer to its last placement's drop too. `JoiningTest.aRemovedPeerDoesNotComeBackWithTokensThatWereDropped` failed without that.
+
+A node that was away during the drop, and came back as the replica and then the primary, refused the old tokens. `KeyringsTest.droppedTokensAreRefusedAtANodeThatWasAwayWhenTheyWereDropped` now holds that.
