@@ -26,4 +26,6 @@ A reviewer who did not write the fix found that the one exchange is wider than i
 If the owner signs nothing until that successor is lost, it can't be asked, and both are named for the next primary. So a replica that was the primary years ago can then make an owner's token with its own key alone.
 `KeyringsTest.aReplicaThatWasOnceThePrimaryMakesNoTokenWhenALaterPrimaryIsLost` shows it, and is expected to fail.
 
+The first case still passes, and is listed with B15, so that CI goes on demanding that.
+
 Naming only the last primary would lose every token if that one never took over, and only the replica is left to say which is so. No fix was tried. The next thing to try is to name earlier primaries only when the owner asks for it.
