@@ -26,12 +26,14 @@ A new frame, and a line of under 200 bytes in the directory for each of the last
 its copies stop until it has. While a placement with `--former-is-off` spreads, queries that span nodes with and without it start over.
 
 ## Attempts to break it
-A reviewer who did not write the fix broke it twice on real nodes. Both are mended, with tests in `ChangingMembersTest` that failed first.
+A reviewer who did not write the fix broke it twice on real nodes. Both are mended, with tests that failed first, in `ChangingMembersTest` unless another class is named.
 
 - A node that installed a new key together with news of the authority's rotation took itself for dismissed, and answered 404 from then on. It had looked for its old key in the new directory.
   It now reads its certificate first (`aNodeThatGetsANewKeyAndHearsOfARotationAtOnceGoesOnServing`).
 - A node that was removed with its peer said that it had stopped, while it went on serving that peer. When the peer came back without it, writes resumed, and it stayed at the old version.
-  It now says so only if it serves nothing, so such writes wait for `--former-is-off` (`aNodeThatGoesOnServingARemovedPeerDoesNotSayThatItHasStopped`).
+  It now says so only if it serves nothing (`aNodeThatGoesOnServingARemovedPeerDoesNotSayThatItHasStopped`). That was not enough, since the copy that came back had also forgotten its former partner.
+  It now remembers those that the owner's placement names, so such writes wait for `--former-is-off` (`CopiesTest.aRemovedPeerThatComesBackWithItsFactsWaitsForTheCopyThatItLeftBehind`).
+  A peer that comes back on two new nodes, or from a new owner's folder, is taken for a new one, and waits for nobody.
 
 These held. A node whose new key was published before it had installed it was dismissed, and took writes again afterwards, with and without a rotation. Six placements with `--former-is-off` on seven nodes
 failed none of 9,943 queries between two other peers. A node that lags for long was not tried.

@@ -63,6 +63,11 @@ final class CopyRecords {
     return saved == null || saved.peerId != peer.id() ? null : saved.record;
   }
 
+  List<Machine> holdersBeforeRemoval(Peer peer) {
+    Saved saved = byName.get(HostedCopy.nameOf(peer));
+    return saved == null || saved.peerId == peer.id() ? List.of() : saved.record.others();
+  }
+
   void save(Peer peer, CopyRecord record) {
     var words = new ArrayList<String>();
     words.addAll(List.of(String.valueOf(peer.id()), record.standing().name(), record.firstKey()));

@@ -3,6 +3,7 @@ package org.peerlog.copy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,6 +14,7 @@ import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
+import org.peerlog.replication.Machine;
 import org.peerlog.replication.Pins;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
@@ -346,6 +348,11 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     @Override
     public @Nullable CopyRecord record() {
       return node.records().get(peer);
+    }
+
+    @Override
+    public List<Machine> holdersBeforeRemoval() {
+      return node.records().holdersBeforeRemoval(peer);
     }
 
     @Override

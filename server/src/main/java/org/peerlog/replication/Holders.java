@@ -39,20 +39,24 @@ final class Holders {
     this.host = host;
     CopyRecord saved = host.record();
     isSaved = saved != null;
-    record = saved != null ? saved : inferred(host.assignment(), host.key(), store);
+    record = saved != null ? saved : inferred(host, store);
   }
 
   /** A store that has served, with no record, is from an earlier release or another machine. */
-  private static CopyRecord inferred(Assignment now, String key, Store store) {
+  private static CopyRecord inferred(ReplicatorHost host, Store store) {
+    Assignment now = host.assignment();
+    String key = host.key();
     if (store.metadata().length == 0) {
       return new CopyRecord(key, Standing.FOUNDING, List.of(), Set.of());
     }
     boolean isWritten = store.lastVersion() > 0 || store.lostVersion() > 0;
-    return new CopyRecord(
-        key,
-        isWritten ? Standing.WRITTEN : Standing.UNWRITTEN,
-        List.of(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey())),
-        Set.of());
+    var others = new ArrayList<Machine>();
+    others.add(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey()));
+    // A removed peer's nodes go on serving it. The owner can sign off those that it names.
+    host.holdersBeforeRemoval().stream()
+        .filter(other -> now.formerKeys().contains(other.key()))
+        .forEach(others::add);
+    return new CopyRecord(key, isWritten ? Standing.WRITTEN : Standing.UNWRITTEN, others, Set.of());
   }
 
   Standing standing() {

@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** All that a {@link Replicator} asks of the world, besides its store. */
@@ -17,6 +18,11 @@ public interface ReplicatorHost {
 
   /** What {@link #save} last saved, if anything. */
   @Nullable CopyRecord record();
+
+  /** The other machines that held a peer of this name before it was removed and admitted again. */
+  default List<Machine> holdersBeforeRemoval() {
+    return List.of();
+  }
 
   /**
    * Durable when it returns.

@@ -172,6 +172,24 @@ class CopiesTest {
   }
 
   @Test
+  void aRemovedPeerThatComesBackWithItsFactsWaitsForTheCopyThatItLeftBehind() {
+    rack.cutOff.add(1);
+    rack.stop(0);
+    var back = new Peer(ACME.id() + 1, ACME.name(), 0, 2);
+    rack.move(back, 1, /* isOff= */ false);
+    rack.start(0, folder.resolve("n0"));
+    rack.start(2, folder.resolve("n2"));
+    rack.awaitPaired();
+    Copy primary = rack.copy(0, back);
+    assertThatThrownBy(() -> primary.write(add(0, 1)).join())
+        .hasMessageContaining("--former-is-off");
+
+    rack.move(back, 1, /* isOff= */ true);
+    await(() -> primary.status().paired() && primary.status().reason().isEmpty());
+    assertThat(primary.write(add(0, 1)).join()).isEqualTo(2);
+  }
+
+  @Test
   void twoNewCopiesOfAPeerThatHasBeenElsewhereDoNotPassForANewPeer() {
     var moved = new Peer(ACME.id(), ACME.name(), 2, 3);
     rack.move(moved, 0, /* isOff= */ true);
