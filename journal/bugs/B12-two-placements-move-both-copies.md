@@ -16,3 +16,6 @@ The rule of [B11](B11-one-admit-takes-both-copies.md), which looks only at the s
 
 ## Cost
 That of B11.
+
+## Attempts to break it
+A reviewer who did not write the fix read it, and reran the first case together with the fixes to replication. It passed. No other attack was run.

@@ -16,3 +16,6 @@ In that case it ends as when its copy stops, so the client fails over.
 
 ## Cost
 None.
+
+## Attempts to break it
+A reviewer who did not write the fix read it, and reran the first case together with the fixes to replication. It passed. No other attack was run.

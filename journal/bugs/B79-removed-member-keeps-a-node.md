@@ -16,3 +16,6 @@ An empty node is removed too if it once held the peer or its certificate names i
 
 ## Cost
 None.
+
+## Attempts to break it
+A reviewer who did not write the fix read it, and reran the first case together with the fixes to replication. It passed. No other attack was run.

@@ -16,3 +16,6 @@ It refuses a directory with its own serial and other contents, and says how to b
 
 ## Cost
 None.
+
+## Attempts to break it
+A reviewer who did not write the fix read it, and reran the first case together with the fixes to replication. It passed. No other attack was run.

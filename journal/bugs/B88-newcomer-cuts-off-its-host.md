@@ -19,3 +19,6 @@ For a node that keeps its key, only a certificate that was issued earlier counts
 
 ## Cost
 Such a join takes the administrator two steps.
+
+## Attempts to break it
+A reviewer who did not write the fix read it, and reran the first case together with the fixes to replication. It passed. With the links between two copies cut for 20 s, `cluster status` showed a copy as not paired and exited with 1. After 10 s it still exited with 0.

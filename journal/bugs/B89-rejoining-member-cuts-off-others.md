@@ -16,3 +16,6 @@ The authority keeps each removed peer's last placement in `removed/`, and holds 
 
 ## Cost
 One file for each removed peer.
+
+## Attempts to break it
+A reviewer who did not write the fix read it, and reran the first case together with the fixes to replication. It passed. A peer's return also brought back dropped tokens, which is mended under B78.

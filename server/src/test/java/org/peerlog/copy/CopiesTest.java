@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.error.InvalidException;
@@ -169,6 +170,20 @@ class CopiesTest {
     rack.reconnect(former);
     await(() -> primary.status().paired() && primary.status().reason().isEmpty());
     assertThat(primary.write(add(0, 1)).join()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(id = "B128", cause = "A new owner's folder names no former copy, so none is awaited.")
+  void aRemovedPeerWaitsForTheCopyThatItLeftBehindEvenIfItsPlacementNamesNone() {
+    rack.cutOff.add(1);
+    rack.stop(0);
+    var back = new Peer(ACME.id() + 1, ACME.name(), 0, 2);
+    rack.place(back);
+    rack.start(0, folder.resolve("n0"));
+    rack.start(2, folder.resolve("n2"));
+    rack.awaitPaired();
+    assertThatThrownBy(() -> rack.copy(0, back).write(add(0, 1)).join())
+        .hasMessageContaining("--former-is-off");
   }
 
   @Test
