@@ -17,12 +17,10 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
-import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.replication.Assignment;
@@ -279,17 +277,13 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   private Assignment assignment(Peer peer, Directory source) {
     int partner = peer.partnerOf(resources.node());
-    List<FormerCopy> formers = source.formerCopies(peer);
     return new Assignment(
         source.serial(),
         resources.node(),
         partner,
         source.keyOf(partner),
-        formers.stream().map(FormerCopy::key).collect(Collectors.toUnmodifiableSet()),
-        formers.stream()
-            .filter(FormerCopy::isOff)
-            .map(FormerCopy::key)
-            .collect(Collectors.toUnmodifiableSet()));
+        source.moves(peer),
+        former -> source.nodeWithKey(former).orElse(resources.node()));
   }
 
   private Path folderOf(Peer peer) {

@@ -11,8 +11,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -30,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * Any thread may read, and one at a time may save for any one peer.
  *
  * <p>A file is one line, written twice so that it survives damage to either: a checksum, the peer's
- * number, the standing, this machine's first key, the settled keys, and each other machine's node
- * and two keys.
+ * number, the standing, this machine's first key, the settled placement, and each other machine's
+ * node and two keys.
  */
 final class CopyRecords {
   private static final Logger LOG = LoggerFactory.getLogger(CopyRecords.class);
@@ -66,7 +64,7 @@ final class CopyRecords {
   void save(Peer peer, CopyRecord record) {
     var words = new ArrayList<String>();
     words.addAll(List.of(String.valueOf(peer.id()), record.standing().name(), record.firstKey()));
-    words.add(String.join(",", new TreeSet<>(record.settledKeys())));
+    words.add(String.valueOf(record.settledAtMillis()));
     for (Machine other : record.others()) {
       words.addAll(List.of(String.valueOf(other.node()), other.firstKey(), other.key()));
     }
@@ -97,7 +95,7 @@ final class CopyRecords {
         for (int i = 4; i < words.length; i += 3) {
           others.add(new Machine(Integer.parseInt(words[i]), words[i + 1], words[i + 2]));
         }
-        Set<String> settled = words[3].isEmpty() ? Set.of() : Set.of(words[3].split(",", -1));
+        long settled = Long.parseLong(words[3]);
         var record = new CopyRecord(words[2], Standing.valueOf(words[1]), others, settled);
         byName.put(
             String.valueOf(file.getFileName()), new Saved(Integer.parseInt(words[0]), record));

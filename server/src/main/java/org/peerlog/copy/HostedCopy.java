@@ -173,7 +173,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   void assign(Peer placed, Assignment next) {
     mailbox.post(
         () -> {
-          if (placed.equals(peer) && next.partnerKey().equals(assignment.partnerKey())) {
+          if (placed.equals(peer) && next.continues(assignment)) {
             assignment = next;
             if (replicator != null) {
               replicator.directoryChanged();

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.value.Row;
@@ -18,7 +19,7 @@ public final class Directory {
   private final List<NodeAddress> nodes;
   private final List<Peer> peers;
   private final Map<Integer, String> keys;
-  private final Map<Integer, List<FormerCopy>> formerCopies;
+  private final Map<Integer, Moves> moves;
   private final Int2ObjectMap<NodeAddress> nodesById = new Int2ObjectOpenHashMap<>();
   private final @Nullable Peer[] peersById;
   private final Map<Row, Peer> peersByName = new Object2ObjectOpenHashMap<>();
@@ -30,20 +31,18 @@ public final class Directory {
 
   /**
    * @param keys fingerprints, by node
-   * @param formerCopies by peer
+   * @param moves by peer
    */
   public Directory(
       long serial,
       List<NodeAddress> nodes,
       List<Peer> peers,
       Map<Integer, String> keys,
-      Map<Integer, List<FormerCopy>> formerCopies) {
+      Map<Integer, Moves> moves) {
     this.keys = Map.copyOf(keys);
-    this.formerCopies = Map.copyOf(formerCopies);
+    this.moves = Map.copyOf(moves);
     this.offCopiesDigest =
-        formerCopies.entrySet().stream()
-            .mapToLong(each -> digest(each.getKey(), each.getValue()))
-            .sum();
+        moves.entrySet().stream().mapToLong(each -> digest(each.getKey(), each.getValue())).sum();
     this.serial = serial;
     this.nodes = List.copyOf(nodes);
     this.peers = List.copyOf(peers);
@@ -58,7 +57,7 @@ public final class Directory {
   /** The same, as a node uses it that may no longer serve some of the peers. */
   public Directory without(Predicate<Peer> unwanted) {
     return new Directory(
-        serial, nodes, peers.stream().filter(unwanted.negate()).toList(), keys, formerCopies);
+        serial, nodes, peers.stream().filter(unwanted.negate()).toList(), keys, moves);
   }
 
   public long serial() {
@@ -90,7 +89,16 @@ public final class Directory {
    * only for the peers that it holds.
    */
   public List<FormerCopy> formerCopies(Peer peer) {
-    return formerCopies.getOrDefault(peer.id(), List.of());
+    return moves(peer).formerCopies();
+  }
+
+  public Moves moves(Peer peer) {
+    return moves.getOrDefault(peer.id(), Moves.NONE);
+  }
+
+  /** The number of the node that has this key now, if any has. */
+  public OptionalInt nodeWithKey(String key) {
+    return keys.keySet().stream().mapToInt(id -> id).filter(id -> keyOf(id).equals(key)).findAny();
   }
 
   /** Whether the owner has signed that the copy on the node with this key is off. */
@@ -107,11 +115,12 @@ public final class Directory {
     return offCopiesDigest;
   }
 
-  private static long digest(int peer, List<FormerCopy> copies) {
-    return copies.stream()
-        .filter(FormerCopy::isOff)
-        .mapToLong(copy -> HashCommon.mix((peer + 1L) << Integer.SIZE ^ copy.key().hashCode()))
-        .sum();
+  private static long digest(int peer, Moves moves) {
+    return HashCommon.mix(moves.signedOffAtMillis() * (2L * peer + 1))
+        + moves.formerCopies().stream()
+            .filter(FormerCopy::isOff)
+            .mapToLong(copy -> HashCommon.mix((peer + 1L) << Integer.SIZE ^ copy.key().hashCode()))
+            .sum();
   }
 
   public @Nullable Peer peer(int id) {

@@ -186,10 +186,13 @@ final class Routes {
         && services.copies().apply(peer.id()) instanceof Copy copy
         && copy.status().serving()
         && keyrings.isComplete(peer)) {
+      // Serving is not enough: a copy that missed its own move and return serves throughout.
       reply
           .putObject("complete_copy")
           .put("key", directory.keyOf(services.node().id()))
-          .put("placed_at_ms", keyrings.placedAtMillis(peer));
+          .put(
+              "placed_at_ms",
+              Math.min(keyrings.placedAtMillis(peer), copy.status().filledUnderMillis()));
     }
     return exchange.reply(reply);
   }

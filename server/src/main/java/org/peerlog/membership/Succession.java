@@ -24,12 +24,15 @@ final class Succession {
         primaryChanges ? nowMillis : before.primarySinceMillis(),
         last == null || choices.dropsTokens() ? List.of() : formerPrimaries(last, primary, choices),
         choices.dropsTokens() ? nowMillis : before.tokensDroppedAtMillis(),
-        last == null ? List.of() : formerCopies(last, primary, replica, choices.formerIsOff()),
+        last == null
+            ? List.of()
+            : formerCopies(last, primary, replica, nowMillis, choices.formerIsOff()),
         choices.survivorIsComplete()
             ? List.of(
                 new CompleteCopy(primary.key(), nowMillis),
                 new CompleteCopy(replica.key(), nowMillis))
-            : choices.completeCopies());
+            : choices.completeCopies(),
+        choices.formerIsOff() ? nowMillis : before.signedOffAtMillis());
   }
 
   /**
@@ -55,12 +58,17 @@ final class Succession {
 
   /** The other copy may have missed any number of directories, so they are all repeated. */
   private static List<FormerCopy> formerCopies(
-      Placement last, Placement.Host primary, Placement.Host replica, boolean areOff) {
+      Placement last,
+      Placement.Host primary,
+      Placement.Host replica,
+      long nowMillis,
+      boolean areOff) {
     var copies = new ArrayList<>(last.history().formerCopies());
-    copies.add(new FormerCopy(last.primary(), false));
-    copies.add(new FormerCopy(last.replica(), false));
+    copies.add(new FormerCopy(last.primary(), nowMillis, false));
+    copies.add(new FormerCopy(last.replica(), nowMillis, false));
     copies.removeIf(copy -> List.of(primary.key(), replica.key()).contains(copy.host().key()));
-    copies.replaceAll(copy -> new FormerCopy(copy.host(), areOff || copy.isOff()));
+    copies.replaceAll(
+        copy -> new FormerCopy(copy.host(), copy.leftAtMillis(), areOff || copy.isOff()));
     return latest(copies);
   }
 

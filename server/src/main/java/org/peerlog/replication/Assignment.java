@@ -1,17 +1,24 @@
 package org.peerlog.replication;
 
-import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.peerlog.directory.Moves;
 
 /**
  * What one directory says of a copy.
  *
- * @param formerKeys the keys of the nodes that the peer has left
- * @param offKeys those of them that the owner has signed are off
+ * @param nodeWithKey the number at which a key can be reached, or else this copy's own
  */
 public record Assignment(
     long serial,
     int node,
     int partnerNode,
     String partnerKey,
-    Set<String> formerKeys,
-    Set<String> offKeys) {}
+    Moves moves,
+    ToIntFunction<String> nodeWithKey) {
+
+  /** Whether the two copies need not meet afresh when one assignment follows the other. */
+  public boolean continues(Assignment earlier) {
+    return partnerKey.equals(earlier.partnerKey)
+        && moves.placedAtMillis() == earlier.moves.placedAtMillis();
+  }
+}

@@ -2,10 +2,10 @@ package org.peerlog.replication;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.FormerCopy;
+import org.peerlog.directory.Moves;
 import org.peerlog.replication.ReplicationMessage.Introduction;
 import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
@@ -26,11 +26,8 @@ final class Holders {
   private CopyRecord record;
   private boolean isSaved;
 
-  /** Of the directory that the partner had when the two last met; as high as can be until then. */
-  private long partnersSerial = Long.MAX_VALUE;
-
-  /** The former holders in a directory that the partner had too, when the two last met. */
-  private @Nullable Set<String> formerKeysAtMeeting;
+  /** The placement that the partner had when the two last met; as late as can be until then. */
+  private long partnersPlacement = Long.MAX_VALUE;
 
   /** Those that have confirmed in this round. They name each other, and must not come back. */
   private final List<Machine> stopped = new ArrayList<>();
@@ -42,21 +39,28 @@ final class Holders {
     record = saved != null ? saved : inferred(host.assignment(), host.key(), store);
   }
 
-  /** A store that has served, with no record, is from an earlier release or another machine. */
+  /**
+   * A store that has served, with no record, is from an earlier release or another machine, or its
+   * record was lost. Nothing then says that any former copy has stopped.
+   */
   private static CopyRecord inferred(Assignment now, String key, Store store) {
     if (store.metadata().length == 0) {
-      return new CopyRecord(key, Standing.FOUNDING, List.of(), Set.of());
+      return new CopyRecord(key, Standing.FOUNDING, List.of(), 0);
+    }
+    var others = new ArrayList<Machine>();
+    others.add(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey()));
+    for (FormerCopy former : now.moves().formerCopies()) {
+      if (!former.isOff()) {
+        others.add(
+            new Machine(now.nodeWithKey().applyAsInt(former.key()), former.key(), former.key()));
+      }
     }
     boolean isWritten = store.lastVersion() > 0 || store.lostVersion() > 0;
-    return new CopyRecord(
-        key,
-        isWritten ? Standing.WRITTEN : Standing.UNWRITTEN,
-        List.of(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey())),
-        Set.of());
+    return new CopyRecord(key, isWritten ? Standing.WRITTEN : Standing.UNWRITTEN, others, 0);
   }
 
   Standing standing() {
-    return record.standing() == Standing.FOUNDING && !host.assignment().formerKeys().isEmpty()
+    return record.standing() == Standing.FOUNDING && !moves().formerCopies().isEmpty()
         ? Standing.JOINING
         : record.standing();
   }
@@ -71,7 +75,7 @@ final class Holders {
   }
 
   Introduction introduce() {
-    return new Introduction(host.assignment().serial(), self(), record.others());
+    return new Introduction(moves().placedAtMillis(), self(), record.others());
   }
 
   /** Saves the partner, and all that it knows of, before either can serve on the other's word. */
@@ -81,8 +85,7 @@ final class Holders {
     if (machine.node() != now.partnerNode() || !machine.key().equals(now.partnerKey())) {
       throw new MalformedException("the other copy is not on the machine that the directory names");
     }
-    partnersSerial = partner.serial();
-    formerKeysAtMeeting = partnersSerial >= now.serial() ? now.formerKeys() : null;
+    partnersPlacement = partner.placedAtMillis();
     var others = new ArrayList<>(record.others());
     others.replaceAll(other -> other.isSameAs(machine) ? machine : other);
     include(others, List.of(machine));
@@ -131,31 +134,53 @@ final class Holders {
 
   /** Those that are cleared by the word of the machine with this key, which has been replaced. */
   List<Machine> formersThatMayDepart(String key) {
-    return accountsForEveryMove(record.others())
+    return accountsForEveryMove()
         ? formers().stream().filter(former -> former.key().equals(key)).toList()
         : List.of();
   }
 
   /**
-   * Neither a signature nor a replaced machine says which others that machine knew of. So either is
-   * enough only if the directory shows no other move that this copy has missed.
+   * A signature, a replaced machine and one that has lost its record do not say which others that
+   * machine knew of. So each is enough only if the placement shows no other move that this copy has
+   * missed.
    */
+  boolean accountsForEveryMove() {
+    return accountsForEveryMove(record.others());
+  }
+
   private boolean accountsForEveryMove(List<Machine> others) {
-    Assignment now = host.assignment();
-    return now.formerKeys().stream()
-        .filter(key -> !record.settledKeys().contains(key) && !now.offKeys().contains(key))
+    return moves().formerCopies().stream()
+        .filter(former -> isUnsettled(former) && !former.isOff())
         .allMatch(
-            key ->
+            former ->
                 Stream.concat(others.stream(), stopped.stream())
-                    .anyMatch(other -> other.key().equals(key)));
+                    .anyMatch(other -> other.key().equals(former.key())));
+  }
+
+  /** A node can hold the peer more than once, so its key alone does not say. */
+  private boolean isUnsettled(FormerCopy former) {
+    return former.leftAtMillis() > record.settledAtMillis();
+  }
+
+  /** Whether the partner had this copy's placement when the two last met. */
+  boolean sharesPlacement() {
+    return partnersPlacement == moves().placedAtMillis();
   }
 
   /** The two copies are in step. */
   void paired() {
-    Set<String> keys = formerKeysAtMeeting;
-    if (keys != null && !keys.equals(record.settledKeys()) && !hasFormers()) {
-      save(new CopyRecord(record.firstKey(), record.standing(), record.others(), keys));
+    List<FormerCopy> formers = moves().formerCopies();
+    if (sharesPlacement()
+        && !formers.isEmpty()
+        && isUnsettled(formers.getLast())
+        && !hasFormers()) {
+      save(
+          new CopyRecord(record.firstKey(), record.standing(), record.others(), partnersPlacement));
     }
+  }
+
+  private Moves moves() {
+    return host.assignment().moves();
   }
 
   private boolean hasStopped(Machine machine) {
@@ -175,19 +200,28 @@ final class Holders {
   }
 
   private void replace(List<Machine> others) {
-    // A later directory may have given the peer back to a machine that was once off. And
-    // before a meeting, a key that is off may be only the old key of the partner itself.
-    Assignment now = host.assignment();
-    boolean isCurrent = partnersSerial <= now.serial();
-    Set<String> off = isCurrent && accountsForEveryMove(others) ? now.offKeys() : Set.of();
     List<Machine> running =
-        others.stream().filter(other -> !off.contains(other.key())).distinct().toList();
+        others.stream().filter(other -> !isSignedOff(other, others)).distinct().toList();
     if (running.size() > MOST) {
       throw new MalformedException("over " + MOST + " machines are said to hold this peer");
     }
     if (!running.equals(record.others()) || (!isSaved && !running.isEmpty())) {
-      save(new CopyRecord(record.firstKey(), record.standing(), running, record.settledKeys()));
+      save(new CopyRecord(record.firstKey(), record.standing(), running, record.settledAtMillis()));
     }
+  }
+
+  private boolean isSignedOff(Machine machine, List<Machine> others) {
+    // A later placement may have given the peer back to a machine that was once off. And
+    // before a meeting, a key that is off may be only the old key of the partner itself.
+    Moves moves = moves();
+    if (partnersPlacement > moves.placedAtMillis() || !isFormer(machine)) {
+      return false;
+    }
+    // A placement lists only the latest former copies, and only those that its folder knows of.
+    return moves.areAllOthersOff()
+        || (moves.formerCopies().stream()
+                .anyMatch(former -> former.isOff() && former.key().equals(machine.key()))
+            && accountsForEveryMove(others));
   }
 
   private void save(CopyRecord next) {

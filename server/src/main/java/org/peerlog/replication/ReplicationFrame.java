@@ -62,12 +62,13 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Knock _ -> out.putByte(KNOCK);
           case Hello(LogSummary summary, Introduction from) ->
               put(
-                  put(out.putByte(HELLO), summary).putVarint(from.serial()),
+                  put(out.putByte(HELLO), summary).putVarint(from.placedAtMillis()),
                   from.self(),
                   from.others());
           case Welcome(LogSummary summary, boolean holdsYours, Introduction from) ->
               put(
-                  put(put(out.putByte(WELCOME), summary), holdsYours).putVarint(from.serial()),
+                  put(put(out.putByte(WELCOME), summary), holdsYours)
+                      .putVarint(from.placedAtMillis()),
                   from.self(),
                   from.others());
           case Show(long version) -> out.putByte(SHOW).putVarint(version);

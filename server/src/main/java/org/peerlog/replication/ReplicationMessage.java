@@ -33,10 +33,10 @@ sealed interface ReplicationMessage {
   record Knock() implements ReplicationMessage {}
 
   /**
-   * Who is speaking, by which directory, and which other machines it believes may be serving the
+   * Who is speaking, under which placement, and which other machines it believes may be serving the
    * peer.
    */
-  record Introduction(long serial, Machine self, List<Machine> others) {}
+  record Introduction(long placedAtMillis, Machine self, List<Machine> others) {}
 
   record Hello(LogSummary summary, Introduction introduction) implements ReplicationMessage {}
 

@@ -48,6 +48,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   private boolean serving;
   private long readable;
   private long safe;
+  private long filledUnderMillis;
   private int unsavedTicks;
   private int unaskedTicks;
 
@@ -99,12 +100,15 @@ public abstract sealed class Replicator permits Primary, Replica {
     return new Text(new ByteReader(frame).getBytes());
   }
 
-  /** Takes over after {@link #close}, when the directory names another partner or role. */
+  /**
+   * Takes over after {@link #close}, when the directory names another partner, role or placement.
+   */
   public final Replicator successor(CopyRole newRole) {
     Replicator next = create(peer, newRole, store, host, limits);
     next.serving = serving;
     next.readable = readable;
     next.safe = safe;
+    next.filledUnderMillis = filledUnderMillis;
     next.epochs.learn(epochs.known());
     next.whyApart = UNREACHABLE;
     next.failure = failure;
@@ -154,7 +158,8 @@ public abstract sealed class Replicator permits Primary, Replica {
     if (frame.message() instanceof Vacated vacated
         && round != NO_RECONCILIATION
         && frame.reconciliation() == round
-        && vacated.machine().node() == node) {
+        && vacated.machine().node() == node
+        && (!vacated.others().isEmpty() || holders.accountsForEveryMove())) {
       guard(() -> vacated(vacated));
     }
   }
@@ -353,6 +358,9 @@ public abstract sealed class Replicator permits Primary, Replica {
     serving = true;
     conflict = null;
     readable = version;
+    if (holders.sharesPlacement()) {
+      filledUnderMillis = host.assignment().moves().placedAtMillis();
+    }
     // Or a partner that has only missed the last few writes would stop serving, for a checkpoint.
     store.keepLogAfter(version);
   }
@@ -481,7 +489,15 @@ public abstract sealed class Replicator permits Primary, Replica {
             ? absentPartner
             : reconciliation.partner();
     return new Status(
-        role, state(), readable, safe, store.lastVersion(), paired, partner, reason());
+        role,
+        state(),
+        readable,
+        safe,
+        store.lastVersion(),
+        paired,
+        filledUnderMillis,
+        partner,
+        reason());
   }
 
   private CopyState state() {

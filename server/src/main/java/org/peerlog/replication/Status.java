@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param safeVersion the newest that is known to be on both disks, and at least {@code version}
  * @param storedVersion the newest on this disk
  * @param paired whether both copies are in step. Writes then wait only for a former copy to stop.
+ * @param filledUnderMillis the last placement under which both copies met and matched their logs,
+ *     since this one was opened; 0 if there is none
  * @param partner null while it is out of reach
  * @param reason for people: what keeps this copy from serving or the peer from taking writes; empty
  *     if nothing does
@@ -21,6 +23,7 @@ public record Status(
     long safeVersion,
     long storedVersion,
     boolean paired,
+    long filledUnderMillis,
     @Nullable Partner partner,
     String reason) {
 
@@ -33,7 +36,7 @@ public record Status(
       boolean paired,
       @Nullable Partner partner,
       String reason) {
-    this(role, state, version, version, storedVersion, paired, partner, reason);
+    this(role, state, version, version, storedVersion, paired, 0, partner, reason);
   }
 
   /** The other copy, as last heard of. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -17,24 +18,28 @@ import java.util.stream.Stream;
  * @param tokensDroppedAtMillis no token from before this placement is believed; 0 if there is none
  * @param formerCopies the latest nodes that the peer has left, oldest first
  * @param completeCopies the nodes that the owner found to have the peer's facts and tokens
+ * @param signedOffAtMillis the last placement that vouched that every other copy was off, even one
+ *     that it did not list; 0 if there is none
  */
 public record History(
     long primarySinceMillis,
     List<String> formerPrimaries,
     long tokensDroppedAtMillis,
     List<FormerCopy> formerCopies,
-    List<CompleteCopy> completeCopies) {
-  public static final History NONE = new History(0, List.of(), 0, List.of(), List.of());
+    List<CompleteCopy> completeCopies,
+    long signedOffAtMillis) {
+  public static final History NONE = new History(0, List.of(), 0, List.of(), List.of(), 0);
 
   /** The longest that any of the lists may be, since every member keeps them. */
   public static final int LONGEST_LIST = 16;
 
-  private static final String KEY = "[0-9a-f]{64}";
+  private static final Pattern KEY = Pattern.compile("[0-9a-f]{64}");
 
   /**
+   * @param leftAtMillis the placement that last took the peer from it
    * @param isOff whether the owner vouches that this copy is not serving, and never will again
    */
-  public record FormerCopy(Placement.Host host, boolean isOff) {}
+  public record FormerCopy(Placement.Host host, long leftAtMillis, boolean isOff) {}
 
   /**
    * @param placementMillis the placement under which the node with that key had everything
@@ -55,7 +60,8 @@ public record History(
         "former-primaries=" + String.join(",", formerPrimaries),
         "tokens-dropped-at=" + tokensDroppedAtMillis,
         "former-copies=" + join(formerCopies, History::text),
-        "complete=" + join(completeCopies, copy -> copy.key + "@" + copy.placementMillis));
+        "complete=" + join(completeCopies, copy -> copy.key + "@" + copy.placementMillis),
+        "signed-off-at=" + signedOffAtMillis);
   }
 
   /** Whether the word is from a placement in format 1, which has only a former primary's key. */
@@ -68,7 +74,7 @@ public record History(
     if (isFirstFormat(word)) {
       return word.equals(Placement.NOBODY)
           ? NONE
-          : new History(0, List.of(key(word)), 0, List.of(), List.of());
+          : new History(0, List.of(key(word)), 0, List.of(), List.of(), 0);
     }
     try {
       List<String> values =
@@ -81,7 +87,8 @@ public record History(
               items(values.get(3)).map(History::formerCopy).toList(),
               items(values.get(4))
                   .map(item -> new CompleteCopy(key(item[0]), Long.parseLong(item[1])))
-                  .toList());
+                  .toList(),
+              Long.parseUnsignedLong(values.get(5)));
       if (!history.text().equals(word)) {
         throw damaged();
       }
@@ -92,11 +99,17 @@ public record History(
   }
 
   private static String text(FormerCopy copy) {
-    return copy.host.key() + "@" + (copy.isOff ? "off" : "left") + "@" + copy.host.url();
+    return String.join(
+        "@",
+        copy.host.key(),
+        copy.isOff ? "off" : "left",
+        String.valueOf(copy.leftAtMillis),
+        copy.host.url());
   }
 
   private static FormerCopy formerCopy(String[] item) {
-    return new FormerCopy(new Placement.Host(item[2], key(item[0])), item[1].equals("off"));
+    return new FormerCopy(
+        new Placement.Host(item[3], key(item[0])), Long.parseLong(item[2]), item[1].equals("off"));
   }
 
   private static <T> String join(List<T> items, Function<T, String> text) {
@@ -108,11 +121,11 @@ public record History(
     if (items.length > LONGEST_LIST) {
       throw damaged();
     }
-    return Arrays.stream(items).map(item -> item.split("@", 3));
+    return Arrays.stream(items).map(item -> item.split("@", 4));
   }
 
   private static String key(String text) {
-    if (!text.matches(KEY)) {
+    if (!KEY.matcher(text).matches()) {
       throw damaged();
     }
     return text;

@@ -7,6 +7,8 @@ import java.security.PublicKey;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import org.peerlog.directory.FormerCopy;
+import org.peerlog.directory.Moves;
 
 /**
  * An owner's signed statement of which two nodes may hold its peer. The directory carries one for
@@ -88,6 +90,20 @@ public record Placement(
 
   public History history() {
     return History.parse(historyText);
+  }
+
+  /** What the directory tells a node's copies of this. */
+  public Moves moves() {
+    History history = history();
+    return new Moves(
+        signedAtMillis,
+        history.signedOffAtMillis(),
+        history.formerCopies().stream()
+            .map(
+                copy ->
+                    new FormerCopy(
+                        copy.host().key(), copy.host().url(), copy.leftAtMillis(), copy.isOff()))
+            .toList());
   }
 
   /** Whether one of the two nodes has this key. */

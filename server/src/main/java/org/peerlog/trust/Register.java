@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.peerlog.directory.Directory;
-import org.peerlog.directory.FormerCopy;
+import org.peerlog.directory.Moves;
 import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.value.Text;
@@ -213,20 +213,14 @@ public record Register(
   }
 
   Directory directory() {
-    var formerCopies = new HashMap<Integer, List<FormerCopy>>();
-    for (Peer peer : peers) {
-      formerCopies.put(
-          peer.id(),
-          placement(peer.name().toString()).history().formerCopies().stream()
-              .map(copy -> new FormerCopy(copy.host().key(), copy.host().url(), copy.isOff()))
-              .toList());
-    }
+    var signed = new HashMap<Integer, Moves>();
+    peers.forEach(peer -> signed.put(peer.id(), placement(peer.name().toString()).moves()));
     return new Directory(
         serial,
         nodes.stream().map(Node::address).toList(),
         peers,
         nodes.stream().collect(toMap(node -> node.address().id(), Node::key)),
-        formerCopies);
+        signed);
   }
 
   /** One line for each node and peer, so that members can read and compare directories. */

@@ -101,7 +101,9 @@ public final class TwoCopies implements AutoCloseable {
     droppedAtMillis = dropTokens ? now : droppedAtMillis;
     List<String> trusted = dropTokens ? List.of() : List.of(host(former).key());
     place(
-        primary, replica, new History(now, trusted, droppedAtMillis, List.of(), List.of()).text());
+        primary,
+        replica,
+        new History(now, trusted, droppedAtMillis, List.of(), List.of(), 0).text());
   }
 
   /** The owner has signed for that node as the primary in between, but it was never placed. */
@@ -109,7 +111,8 @@ public final class TwoCopies implements AutoCloseable {
     Peer acme = requireNonNull(directory.peer(ACME.name()));
     long now = placedAtMillis + 1;
     placedAtMillis = now;
-    var signed = new History(now, List.of(host(node).key()), droppedAtMillis, List.of(), List.of());
+    var signed =
+        new History(now, List.of(host(node).key()), droppedAtMillis, List.of(), List.of(), 0);
     place(acme.primary(), acme.replica(), signed.text());
   }
 

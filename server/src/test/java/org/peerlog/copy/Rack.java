@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import javax.crypto.spec.SecretKeySpec;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.FormerCopy;
+import org.peerlog.directory.Moves;
 import org.peerlog.directory.Peer;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Page;
@@ -121,11 +122,12 @@ final class Rack implements AutoCloseable {
 
   /** With the owner's word, or not, that the copy on a former node is off. */
   void move(Peer peer, int formerNode, boolean isOff) {
-    var former = new FormerCopy("key" + formerNode, "", isOff);
-    publish(List.of(peer), Map.of(peer.id(), List.of(former)));
+    long now = directory.serial() + 1;
+    var former = new FormerCopy("key" + formerNode, "", now, isOff);
+    publish(List.of(peer), Map.of(peer.id(), new Moves(now, isOff ? now : 0, List.of(former))));
   }
 
-  private void publish(List<Peer> peers, Map<Integer, List<FormerCopy>> formers) {
+  private void publish(List<Peer> peers, Map<Integer, Moves> formers) {
     directory = new Directory(directory.serial() + 1, List.of(), peers, KEYS, formers);
     running.keySet().stream().filter(node -> !cutOff.contains(node)).forEach(this::reconnect);
   }

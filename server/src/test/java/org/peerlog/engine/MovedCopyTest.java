@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.FormerCopy;
+import org.peerlog.directory.Moves;
 import org.peerlog.directory.Peer;
 
 /** Queries that meet nodes with different directories. Peer K is on nodes 2K and 2K + 1. */
@@ -41,7 +42,7 @@ class MovedCopyTest {
   }
 
   private static Directory withACopyOff(Directory old) {
-    var off = Map.of(1, List.of(new FormerCopy("key", "", true)));
+    var off = Map.of(1, new Moves(1, 0, List.of(new FormerCopy("key", "", 1, true))));
     return new Directory(2, old.nodes(), old.peers(), Map.of(), off);
   }
 

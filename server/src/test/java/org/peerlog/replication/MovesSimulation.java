@@ -3,21 +3,39 @@ package org.peerlog.replication;
 import static org.peerlog.value.Invariants.check;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Moves;
+import org.peerlog.membership.OwnerChoices;
+import org.peerlog.membership.SimulatedAuthority;
 import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.trust.History.CompleteCopy;
 
 /**
  * One peer on five nodes, whose operator moves copies, replaces machines, changes keys and swaps
  * roles without waiting. Machines hear of directories late or skip them, crash, and are cut off.
- * Whatever happens, every copy that serves has every acknowledged write.
+ * Whatever happens, every copy that serves has every acknowledged write. Each step is judged by the
+ * authority's real rules.
  *
  * <p>The owner is honest: a machine that it signs is off has really stopped.
  */
 final class MovesSimulation {
+  /** When the owner says {@code --survivor-is-complete}, which overrides the authority. */
+  enum Owner {
+    /**
+     * Never. It asks the nodes, and they also lose their records. Nothing that was read is lost.
+     */
+    ASKS,
+    /** If it sees that the survivor serves. */
+    VOUCHES_IF_SERVING,
+    /** At every step. That can be false, and about one seed in 25,000 then loses a write. */
+    VOUCHES_BLINDLY
+  }
+
   private static final int NODES = 5;
   private static final int STEPS = 3000;
   private static final int CALM_ROUNDS = 400;
@@ -29,13 +47,7 @@ final class MovesSimulation {
   private static final int SIGN_OFF = 3;
 
   /** Each node's key, by number. */
-  private record Edition(
-      int serial,
-      int primary,
-      int replica,
-      List<String> keys,
-      Set<String> formers,
-      Set<String> off) {
+  private record Edition(int serial, int primary, int replica, List<String> keys, Moves moves) {
     boolean holds(Host host) {
       return (host.node == primary || host.node == replica) && lists(host);
     }
@@ -67,6 +79,8 @@ final class MovesSimulation {
   }
 
   private final SplittableRandom random;
+  private final Owner owner;
+  private final SimulatedAuthority authority;
   private final Witness witness = new Witness();
   private final List<Host> hosts = new ArrayList<>();
   private final List<Edition> editions = new ArrayList<>();
@@ -79,24 +93,29 @@ final class MovesSimulation {
   private final boolean isPatient;
 
   /**
-   * The peer is back on a node that never heard that it had left, and the operator may take the
-   * other copy away before they meet. A write that was read but never acknowledged can go with it.
+   * The peer is back on a node that never heard that it had left, and the owner may vouch for it
+   * before it has met the other copy. A write that was read but never acknowledged goes with that.
    */
   private boolean mayLoseReads;
 
   private List<String> acknowledged = List.of();
   private boolean stormy = true;
   private int keys = NODES;
+  private boolean hasLostARecord;
+  private int lastToCome = -1;
   private int writes;
   private int acknowledgedAfterAMove;
 
-  MovesSimulation(long seed) {
+  MovesSimulation(long seed, Owner owner) {
+    this.owner = owner;
     random = new SplittableRandom(seed);
     logEntries = random.nextBoolean() ? 1 : 1000;
     crashesInThousand = random.nextInt(3) * 15;
     changesInThousand = 3 + random.nextInt(3) * 10;
     isPatient = random.nextBoolean();
-    var first = new Edition(1, 0, 1, List.of("k0", "k1", "k2", "k3", "k4"), Set.of(), Set.of());
+    List<String> firstKeys = IntStream.range(0, NODES).mapToObj(MovesSimulation::key).toList();
+    authority = new SimulatedAuthority(firstKeys);
+    var first = new Edition(1, 0, 1, firstKeys, authority.inForce());
     editions.add(first);
     for (int node = 0; node < NODES; node++) {
       hosts.add(new Host(node, first.keys.get(node), first));
@@ -139,8 +158,9 @@ final class MovesSimulation {
     if (isPatient && !holders(last).stream().allMatch(host -> hasFilled(host, last))) {
       return;
     }
-    // A folder that has missed writes unawares can't show it. The authority refuses such a step.
-    if (mayLoseReads && !holders(last).stream().allMatch(host -> host.copy.status().serving())) {
+    if (owner == Owner.VOUCHES_BLINDLY
+        && mayLoseReads
+        && !holders(last).stream().allMatch(host -> host.copy.status().serving())) {
       return;
     }
     change(random.nextInt(8));
@@ -152,34 +172,36 @@ final class MovesSimulation {
     int changing = atPrimary ? last.primary : last.replica;
     int staying = atPrimary ? last.replica : last.primary;
     var nextKeys = new ArrayList<>(last.keys);
-    var off = new HashSet<>(last.off);
     switch (way) {
-      case REPLACE, NEW_KEY -> nextKeys.set(changing, "k" + keys++);
+      case REPLACE, NEW_KEY -> nextKeys.set(changing, key(keys++));
       case SWAP -> atPrimary = !atPrimary;
-      case SIGN_OFF -> {
-        hosts.stream().filter(host -> !last.holds(host)).forEach(this::switchOff);
-        off.addAll(last.formers);
-      }
+      case SIGN_OFF -> hosts.stream().filter(host -> !last.holds(host)).forEach(this::switchOff);
       default -> changing = (staying + 1 + random.nextInt(NODES - 1)) % NODES;
     }
-    var formers = new HashSet<>(last.formers);
-    formers.addAll(List.of(last.keys.get(last.primary), last.keys.get(last.replica)));
-    formers.removeAll(List.of(nextKeys.get(changing), nextKeys.get(staying)));
-    off.retainAll(formers);
-    var next =
-        new Edition(
-            last.serial + 1,
-            atPrimary ? changing : staying,
-            atPrimary ? staying : changing,
-            nextKeys,
-            formers,
-            off);
+    int primary = atPrimary ? changing : staying;
+    int replica = atPrimary ? staying : changing;
+    Host survivor = holders(last).get(staying == last.primary ? 0 : 1);
+    Optional<Moves> moves = authority.place(primary, replica, nextKeys, choose(way, survivor));
+    if (moves.isEmpty()) {
+      if (random.nextInt(4) > 0) {
+        authority.forgetRefusedPlacements();
+      }
+      return;
+    }
+    var next = new Edition(last.serial + 1, primary, replica, nextKeys, moves.get());
     editions.add(next);
+    if (changing != last.primary && changing != last.replica) {
+      lastToCome = changing;
+    }
     for (Host host : holders(next)) {
       CopyRecord record = host.copy.record;
       boolean isUnaware = record != null && record.standing() != Standing.LEFT;
       mayLoseReads |=
-          !isPatient && isUnaware && host.node != last.primary && host.node != last.replica;
+          owner != Owner.ASKS
+              && !isPatient
+              && isUnaware
+              && host.node != last.primary
+              && host.node != last.replica;
     }
     if (way == REPLACE) {
       hosts.add(new Host(changing, nextKeys.get(changing), next));
@@ -189,6 +211,27 @@ final class MovesSimulation {
       host.copy.key = nextKeys.get(changing);
       adopt(host, next);
     }
+  }
+
+  /** What {@code owner place} hears from the nodes, and what the owner adds. */
+  private OwnerChoices choose(int way, Host survivor) {
+    List<CompleteCopy> complete =
+        holders(editions.getLast()).stream()
+            .filter(host -> host.copy.status().serving())
+            .map(host -> new CompleteCopy(host.copy.key, host.copy.status().filledUnderMillis()))
+            .toList();
+    // The word covers both nodes, so it is given only in a step that takes one away.
+    boolean vouches =
+        owner == Owner.VOUCHES_BLINDLY
+            || (owner == Owner.VOUCHES_IF_SERVING
+                && way != SWAP
+                && way != SIGN_OFF
+                && survivor.copy.status().serving());
+    return new OwnerChoices(false, way == SIGN_OFF, vouches, complete);
+  }
+
+  private static String key(int number) {
+    return "0".repeat(56) + HexFormat.of().toHexDigits(number);
   }
 
   private boolean hasFilled(Host host, Edition last) {
@@ -219,6 +262,15 @@ final class MovesSimulation {
       case 2 -> {
         if (!host.edition.holds(host) && host.edition.lists(host) && random.nextBoolean()) {
           host.copy.replaceDisk(Image.EMPTY); // The operator deletes what a move has left.
+        }
+      }
+      case 3 -> {
+        host.isCutOff = false;
+        if (owner == Owner.ASKS && random.nextInt(4) == 0) {
+          host.copy.crash();
+          host.isRunning = false;
+          host.copy.record = null;
+          hasLostARecord = true;
         }
       }
       default -> host.isCutOff = false;
@@ -256,13 +308,13 @@ final class MovesSimulation {
             host.node,
             partner,
             edition.keys.get(partner),
-            edition.formers,
-            edition.off);
+            edition.moves,
+            key -> edition.keys.contains(key) ? edition.keys.indexOf(key) : host.node);
     if (!copy.isUp()) {
       copy.role = role;
       copy.assignment = next;
       copy.start();
-    } else if (role == copy.role && next.partnerKey().equals(copy.assignment.partnerKey())) {
+    } else if (role == copy.role && next.continues(copy.assignment)) {
       copy.assignment = next;
       copy.event(Replicator::directoryChanged);
     } else {
@@ -405,14 +457,20 @@ final class MovesSimulation {
     }
   }
 
-  private static boolean isLeftOver(SimulatedNode copy) {
-    return copy.record != null && copy.record.standing() == Standing.LEFT;
+  private boolean isLeftOver(SimulatedNode copy) {
+    return (copy.record != null && copy.record.standing() == Standing.LEFT)
+        || (hasLostARecord && copy.assignment.node() == lastToCome);
   }
 
-  /** After a replacement among other changes, only the owner can say that all are off. */
+  /**
+   * After a lost record, or a replacement among other changes, only the owner can say that all are
+   * off.
+   */
   private boolean mayNeedASignature() {
     Edition last = editions.getLast();
-    return last.formers.size() > 1 && hosts.stream().anyMatch(host -> !last.lists(host));
+    int formers = last.moves.formerCopies().size();
+    return (formers > 0 && hasLostARecord)
+        || (formers > 1 && hosts.stream().anyMatch(host -> !last.lists(host)));
   }
 
   private void observe() {

@@ -2,11 +2,11 @@ package org.peerlog.replication;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Moves;
 import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -63,7 +63,7 @@ final class SimulatedNode implements ReplicatorHost {
 
   SimulatedNode(
       CopyRole role, int id, ReplicationLimits limits, int logEntries, RandomGenerator random) {
-    this.assignment = new Assignment(1, id, 1 - id, "key" + (1 - id), Set.of(), Set.of());
+    this.assignment = new Assignment(1, id, 1 - id, "key" + (1 - id), Moves.NONE, _ -> id);
     this.key = "key" + id;
     this.role = role;
     this.limits = limits;

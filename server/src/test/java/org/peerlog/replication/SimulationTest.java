@@ -1,15 +1,15 @@
 package org.peerlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
+import org.peerlog.replication.MovesSimulation.Owner;
 
 /**
  * {@code -Dseed=N} replays one seed. {@code -Dfirst=N -Dseeds=M} chooses those of the long run and
@@ -57,22 +57,24 @@ class SimulationTest {
 
   @Test
   void noCopyAnswersFromThePastHoweverThePeerIsMoved() {
-    assertThat(runEach(1000, seed -> new MovesSimulation(seed).run()))
+    assertThat(runEach(1000, seed -> new MovesSimulation(seed, Owner.VOUCHES_BLINDLY).run()))
+        .as("writes acknowledged after a move")
+        .isGreaterThan(1000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ASKS", "VOUCHES_IF_SERVING"})
+  void norIfTheOwnerTakesOnlyTheStepsThatTheAuthorityAllows(Owner owner) {
+    assertThat(runEach(1000, seed -> new MovesSimulation(seed, owner).run()))
         .as("writes acknowledged after a move")
         .isGreaterThan(1000);
   }
 
   /** Each of these once had a copy answer from the past. */
   @ParameterizedTest
-  @ValueSource(longs = {12717, 1036076, 1048442, 1050280})
+  @ValueSource(longs = {12717, 1036076, 1048442, 1050280, 3020081, 3061255})
   void norOnTheSeedsThatOnceFailed(long seed) {
-    var _ = new MovesSimulation(seed).run();
-  }
-
-  @Test
-  @KnownBug(id = "B13", cause = "The survivor takes a former copy for settled from its first move.")
-  void aSurvivorThatMissedItsOwnMoveAndReturnOverlooksNoFormerCopy() {
-    assertThatCode(() -> new MovesSimulation(3020081).run()).doesNotThrowAnyException();
+    var _ = new MovesSimulation(seed, Owner.VOUCHES_BLINDLY).run();
   }
 
   @Test

@@ -1,0 +1,73 @@
+package org.peerlog.membership;
+
+import java.util.List;
+import java.util.Optional;
+import org.peerlog.config.ConfigException;
+import org.peerlog.directory.Moves;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.History;
+import org.peerlog.trust.Placement;
+import org.peerlog.trust.Register;
+
+/** One peer's owner and the authority, with their real rules but no signatures or files. */
+public final class SimulatedAuthority {
+  private static final String PEER = "acme";
+
+  private Register register = Register.EMPTY;
+  private Placement lastSigned;
+  private long nowMillis = 1;
+
+  /**
+   * @param keys by node; the peer begins on the first two
+   */
+  public SimulatedAuthority(List<String> keys) {
+    lastSigned = placement(host(0, keys), host(1, keys), History.NONE);
+    register = withLastSigned(0, 1, keys);
+  }
+
+  public Moves inForce() {
+    return register.placement(PEER).moves();
+  }
+
+  /** The owner signs, and the authority judges. Empty if it refuses. */
+  public Optional<Moves> place(int primary, int replica, List<String> keys, OwnerChoices choices) {
+    Placement.Host first = host(primary, keys);
+    Placement.Host second = host(replica, keys);
+    nowMillis++;
+    lastSigned =
+        placement(first, second, Succession.of(lastSigned, first, second, nowMillis, choices));
+    try {
+      register = MoveRules.check(register, withLastSigned(primary, replica, keys));
+      return Optional.of(inForce());
+    } catch (ConfigException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** The owner's folder goes back to the placement that is in force. */
+  public void forgetRefusedPlacements() {
+    lastSigned = register.placement(PEER);
+  }
+
+  private Placement placement(Placement.Host primary, Placement.Host replica, History history) {
+    return new Placement(PEER, "", nowMillis, primary, replica, history.text(), "");
+  }
+
+  private Register withLastSigned(int primary, int replica, List<String> keys) {
+    Register next = register;
+    for (int node = 0; node < keys.size(); node++) {
+      if (!next.listsKey(keys.get(node))) {
+        next = next.withNode("n" + node, endpoint(node), keys.get(node));
+      }
+    }
+    return next.withPeer(lastSigned, primary, replica);
+  }
+
+  private static Placement.Host host(int node, List<String> keys) {
+    return new Placement.Host(endpoint(node).url(), keys.get(node));
+  }
+
+  private static Endpoint endpoint(int node) {
+    return new Endpoint("n" + node, 1, 2);
+  }
+}

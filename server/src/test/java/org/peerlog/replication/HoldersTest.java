@@ -1,0 +1,134 @@
+package org.peerlog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.directory.FormerCopy;
+import org.peerlog.directory.Moves;
+import org.peerlog.replication.ReplicationMessage.Vacated;
+
+/** The peer is on nodes 0 and 1, under placement 3. It left node 2 under placement 2. */
+class HoldersTest {
+  private static final int FORMER = 2;
+
+  private final Pair pair = new Pair();
+  private final SimulatedNode primary = pair.primary;
+  private final SimulatedNode replica = pair.replica;
+
+  @BeforeEach
+  void settleAnEarlierMove() {
+    place(new Moves(3, 0, List.of(left("key2", 2))));
+    pair.save("first");
+  }
+
+  @Test
+  void theWordOfAReplacedMachineIsEnoughAfterAnEarlierMoveThatWasSettled() {
+    replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
+    assertThat(takesAWrite()).isFalse();
+    primary.event(copy -> copy.departed("key1"));
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  /** The primary missed placement 4, which gave its place to node 2, and 5, which undid that. */
+  @Test
+  void butNotIfThatNodeHasHeldThePeerAgainSince() {
+    replaceTheReplica(new Moves(6, 0, List.of(left("key2", 5), left("key1", 6))));
+    primary.event(copy -> copy.departed("key1"));
+    assertThat(takesAWrite()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsTheWordOfAFormerCopyThatHasLostItsRecord(boolean hasMissedAMove) {
+    rememberOnlyAtThePrimary(new Machine(3, "key3", "key3"));
+    var answers = new ArrayList<byte[]>();
+    primary.toFormer = (node, ask) -> answers.add(Handover.answer(ask, 6, node, "key3", null));
+    place(new Moves(6, 0, List.of(left("key2", hasMissedAMove ? 5 : 2), left("key3", 6))));
+    primary.event(copy -> copy.receivedFromFormer(3, answers.getLast()));
+    assertThat(takesAWrite()).isEqualTo(!hasMissedAMove);
+  }
+
+  /** The placement lists only the latest sixteen, and a new owner's folder lists none. */
+  @Test
+  void aSignatureCoversAMachineThatThePlacementDoesNotList() {
+    rememberOnlyAtThePrimary(new Machine(3, "gone", "gone"));
+    place(new Moves(5, 4, List.of()));
+    assertThat(takesAWrite()).as("under an earlier signature").isFalse();
+    place(new Moves(6, 6, List.of()));
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  @Test
+  void aCopyThatHasLostItsRecordAsksEveryFormerCopyAgain() {
+    var asked = new ArrayList<Long>();
+    primary.toFormer = (_, ask) -> asked.add(ReplicationFrame.decode(ask).reconciliation());
+    primary.record = null;
+    pair.restart(primary, primary.disk());
+    pair.settle();
+    assertThat(takesAWrite()).isFalse();
+
+    var vacated =
+        new Vacated(new Machine(FORMER, "key2", "key2"), List.of(new Machine(0, "key0", "key0")));
+    byte[] answer = new ReplicationFrame(SimulatedNode.PEER, asked.getLast(), vacated).encode();
+    primary.event(copy -> copy.receivedFromFormer(FORMER, answer));
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  /** Or the authority would let the other copy go, and with it whatever was read meanwhile. */
+  @Test
+  void aCopyThatMissedItsOwnMoveAndReturnIsNotCompleteUntilItsPartnerHasHeardOfBoth() {
+    var back = new Moves(5, 0, List.of(left("key2", 5)));
+    assign(replica, back, "key0");
+    pair.settle();
+    assertThat(replica.status().paired()).isTrue();
+    assertThat(replica.status().filledUnderMillis()).isEqualTo(3);
+
+    assign(primary, back, "key1");
+    pair.settle();
+    assertThat(replica.status().filledUnderMillis()).isEqualTo(5);
+  }
+
+  private static FormerCopy left(String key, long atMillis) {
+    return new FormerCopy(key, "", atMillis, /* isOff= */ false);
+  }
+
+  private void rememberOnlyAtThePrimary(Machine former) {
+    var others = List.of(new Machine(1, "key1", "key1"), former);
+    primary.record = new CopyRecord("key0", Standing.WRITTEN, others, 3);
+    pair.restart(primary, primary.disk());
+  }
+
+  private void replaceTheReplica(Moves moves) {
+    replica.key = "key5";
+    replica.record = null;
+    pair.restart(replica, SimulatedStore.Image.EMPTY);
+    place(moves);
+  }
+
+  private void place(Moves moves) {
+    assign(replica, moves, primary.key);
+    assign(primary, moves, replica.key);
+    pair.settle();
+  }
+
+  /** As a node does with a directory. */
+  private static void assign(SimulatedNode node, Moves moves, String partnerKey) {
+    int id = node.assignment.node();
+    var next = new Assignment(moves.placedAtMillis(), id, 1 - id, partnerKey, moves, _ -> FORMER);
+    assertThat(next.continues(node.assignment)).isFalse();
+    node.assume(node.role, next);
+    node.flush();
+  }
+
+  private boolean takesAWrite() {
+    var outcome = pair.send("next");
+    pair.settle();
+    assertThat(primary.status().paired()).isTrue();
+    return !outcome.isCompletedExceptionally();
+  }
+}
