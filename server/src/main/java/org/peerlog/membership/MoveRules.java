@@ -44,6 +44,7 @@ final class MoveRules {
    */
   private static Register.Move check(
       Placement was, Register.Move last, Placement next, List<String> keys) {
+    checkOffMarksAreCurrent(was, next);
     boolean isFilled =
         next.history().completeCopies().stream()
             .filter(copy -> copy.key().equals(last.newcomer()))
@@ -61,6 +62,29 @@ final class MoveRules {
     return new Register.Move(
         primary.equals(was.primary().key()) ? last.primarySinceMillis() : next.signedAtMillis(),
         keys.stream().filter(key -> !complete.contains(key)).findAny().orElse(Placement.NOBODY));
+  }
+
+  /** The survivor would write without waiting for a node that may be serving. */
+  private static void checkOffMarksAreCurrent(Placement was, Placement next) {
+    History history = next.history();
+    if (history.signedOffAtMillis() > was.signedAtMillis()) {
+      return;
+    }
+    List<History.FormerCopy> inForce = was.history().formerCopies();
+    for (History.FormerCopy copy : history.formerCopies()) {
+      String key = copy.host().key();
+      boolean mayServe =
+          was.names(key)
+              || inForce.stream()
+                  .anyMatch(other -> !other.isOff() && other.host().key().equals(key));
+      if (copy.isOff() && mayServe) {
+        throw new ConfigException(
+            ("this placement, from a restored folder, says that the copy of %s at %s is off, but"
+                    + " that node has held the peer since. If it is off again, sign with"
+                    + " --former-is-off. Otherwise sign from a later folder.")
+                .formatted(was.peer(), copy.host().url()));
+      }
+    }
   }
 
   private static boolean dropsTokens(Placement was, Placement next) {

@@ -15,6 +15,7 @@ public final class SimulatedAuthority {
 
   private Register register = Register.EMPTY;
   private Placement lastSigned;
+  private Placement backup;
   private long nowMillis = 1;
 
   /**
@@ -23,6 +24,7 @@ public final class SimulatedAuthority {
   public SimulatedAuthority(List<String> keys) {
     lastSigned = placement(host(0, keys), host(1, keys), History.NONE);
     register = withLastSigned(0, 1, keys);
+    backup = lastSigned;
   }
 
   public Moves inForce() {
@@ -47,6 +49,14 @@ public final class SimulatedAuthority {
   /** The owner's folder goes back to the placement that is in force. */
   public void forgetRefusedPlacements() {
     lastSigned = register.placement(PEER);
+  }
+
+  public void backUpOwnersFolder() {
+    backup = lastSigned;
+  }
+
+  public void restoreOwnersFolder() {
+    lastSigned = backup;
   }
 
   private Placement placement(Placement.Host primary, Placement.Host replica, History history) {

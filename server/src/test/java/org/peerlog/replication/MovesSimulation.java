@@ -27,7 +27,8 @@ final class MovesSimulation {
   /** When the owner says {@code --survivor-is-complete}, which overrides the authority. */
   enum Owner {
     /**
-     * Never. It asks the nodes, and they also lose their records. Nothing that was read is lost.
+     * Never. It asks the nodes. They also lose their records, and it restores old folders. Nothing
+     * that was read is lost.
      */
     ASKS,
     /** If it sees that the survivor serves. */
@@ -103,6 +104,7 @@ final class MovesSimulation {
   private int keys = NODES;
   private boolean hasLostARecord;
   private int lastToCome = -1;
+  private boolean hasForgottenMoves;
   private int writes;
   private int acknowledgedAfterAMove;
 
@@ -180,6 +182,13 @@ final class MovesSimulation {
     }
     int primary = atPrimary ? changing : staying;
     int replica = atPrimary ? staying : changing;
+    if (owner == Owner.ASKS) {
+      switch (random.nextInt(16)) {
+        case 0, 1 -> authority.backUpOwnersFolder();
+        case 2 -> restoreOwnersFolder();
+        default -> {}
+      }
+    }
     Host survivor = holders(last).get(staying == last.primary ? 0 : 1);
     Optional<Moves> moves = authority.place(primary, replica, nextKeys, choose(way, survivor));
     if (moves.isEmpty()) {
@@ -210,6 +219,13 @@ final class MovesSimulation {
       Host host = holders(last).get(atPrimary ? 0 : 1);
       host.copy.key = nextKeys.get(changing);
       adopt(host, next);
+    }
+  }
+
+  private void restoreOwnersFolder() {
+    if (stormy) {
+      authority.restoreOwnersFolder();
+      hasForgottenMoves = true;
     }
   }
 
@@ -463,13 +479,14 @@ final class MovesSimulation {
   }
 
   /**
-   * After a lost record, or a replacement among other changes, only the owner can say that all are
-   * off.
+   * After a lost record, a restored folder, or a replacement among other changes, only the owner
+   * can say that all are off.
    */
   private boolean mayNeedASignature() {
     Edition last = editions.getLast();
     int formers = last.moves.formerCopies().size();
-    return (formers > 0 && hasLostARecord)
+    return hasForgottenMoves
+        || (formers > 0 && hasLostARecord)
         || (formers > 1 && hosts.stream().anyMatch(host -> !last.lists(host)));
   }
 

@@ -1,0 +1,25 @@
+package org.peerlog.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MoveRulesTest {
+  private static final List<String> KEYS =
+      Stream.of("0", "1", "2", "3").map(digit -> digit.repeat(64)).toList();
+  private static final OwnerChoices FORMER_IS_OFF = new OwnerChoices(false, true, List.of());
+
+  @Test
+  void aRestoredOwnersFolderCannotCallANodeOffThatHasHeldThePeerSince() {
+    var authority = new SimulatedAuthority(KEYS);
+    assertThat(authority.place(0, 2, KEYS, FORMER_IS_OFF)).isPresent();
+    authority.backUpOwnersFolder();
+    assertThat(authority.place(0, 1, KEYS, OwnerChoices.NONE)).isPresent();
+    authority.restoreOwnersFolder();
+
+    assertThat(authority.place(0, 3, KEYS, OwnerChoices.NONE)).isEmpty();
+    assertThat(authority.place(0, 3, KEYS, FORMER_IS_OFF)).isPresent();
+  }
+}
