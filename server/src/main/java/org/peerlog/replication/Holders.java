@@ -16,7 +16,8 @@ import org.peerlog.value.MalformedException;
  * <p>Invariant: a machine is saved here before it can begin to serve, and stays until it has said
  * that it has stopped, or the owner has signed that it is off. Copies pass the list on when they
  * meet and when they leave. A write needs the partner to be the only one on it, so no write is
- * acknowledged that a serving copy lacks.
+ * acknowledged that a serving copy lacks. Two copies meet only under the same placement, so every
+ * machine on the list came under this placement or an earlier one.
  */
 final class Holders {
   /** The longest list that a frame may carry. */
@@ -26,8 +27,8 @@ final class Holders {
   private CopyRecord record;
   private boolean isSaved;
 
-  /** The placement that the partner had when the two last met; as late as can be until then. */
-  private long partnersPlacement = Long.MAX_VALUE;
+  /** Whether it has met its partner under this placement. A new placement gets a new object. */
+  private boolean hasMet;
 
   /** Those that have confirmed in this round. They name each other, and must not come back. */
   private final List<Machine> stopped = new ArrayList<>();
@@ -85,7 +86,11 @@ final class Holders {
     if (machine.node() != now.partnerNode() || !machine.key().equals(now.partnerKey())) {
       throw new MalformedException("the other copy is not on the machine that the directory names");
     }
-    partnersPlacement = partner.placedAtMillis();
+    // Or a signature could clear a machine that came back under a later placement.
+    if (partner.placedAtMillis() != moves().placedAtMillis()) {
+      throw new MalformedException("one of the two nodes does not yet have the latest placement");
+    }
+    hasMet = true;
     var others = new ArrayList<>(record.others());
     others.replaceAll(other -> other.isSameAs(machine) ? machine : other);
     include(others, List.of(machine));
@@ -162,20 +167,12 @@ final class Holders {
     return former.leftAtMillis() > record.settledAtMillis();
   }
 
-  /** Whether the partner had this copy's placement when the two last met. */
-  boolean sharesPlacement() {
-    return partnersPlacement == moves().placedAtMillis();
-  }
-
   /** The two copies are in step. */
   void paired() {
     List<FormerCopy> formers = moves().formerCopies();
-    if (sharesPlacement()
-        && !formers.isEmpty()
-        && isUnsettled(formers.getLast())
-        && !hasFormers()) {
-      save(
-          new CopyRecord(record.firstKey(), record.standing(), record.others(), partnersPlacement));
+    if (!formers.isEmpty() && isUnsettled(formers.getLast()) && !hasFormers()) {
+      long now = moves().placedAtMillis();
+      save(new CopyRecord(record.firstKey(), record.standing(), record.others(), now));
     }
   }
 
@@ -211,10 +208,9 @@ final class Holders {
   }
 
   private boolean isSignedOff(Machine machine, List<Machine> others) {
-    // A later placement may have given the peer back to a machine that was once off. And
-    // before a meeting, a key that is off may be only the old key of the partner itself.
+    // Before a meeting, a key that is off may be only the old key of the partner itself.
     Moves moves = moves();
-    if (partnersPlacement > moves.placedAtMillis() || !isFormer(machine)) {
+    if (!hasMet || !isFormer(machine)) {
       return false;
     }
     // A placement lists only the latest former copies, and only those that its folder knows of.

@@ -358,9 +358,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     serving = true;
     conflict = null;
     readable = version;
-    if (holders.sharesPlacement()) {
-      filledUnderMillis = host.assignment().moves().placedAtMillis();
-    }
+    filledUnderMillis = host.assignment().moves().placedAtMillis();
     // Or a partner that has only missed the last few writes would stop serving, for a checkpoint.
     store.keepLogAfter(version);
   }

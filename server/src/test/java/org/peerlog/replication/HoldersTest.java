@@ -85,7 +85,8 @@ class HoldersTest {
     var back = new Moves(5, 0, List.of(left("key2", 5)));
     assign(replica, back, "key0");
     pair.settle();
-    assertThat(replica.status().paired()).isTrue();
+    assertThat(replica.status().serving()).isTrue();
+    assertThat(replica.status().paired()).isFalse();
     assertThat(replica.status().filledUnderMillis()).isEqualTo(3);
 
     assign(primary, back, "key1");

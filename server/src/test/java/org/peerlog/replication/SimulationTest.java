@@ -78,6 +78,11 @@ class SimulationTest {
   }
 
   @Test
+  void norAfterASignatureThatIsOlderThanTheReturnOfAFormerCopy() {
+    var _ = new MovesSimulation(6001628, Owner.ASKS).run();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     assertThat(LongStream.range(0, 20).map(SimulationTest::run).toArray())
         .containsExactly(LongStream.range(0, 20).map(SimulationTest::run).toArray());
