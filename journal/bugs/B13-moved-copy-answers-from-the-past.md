@@ -1,6 +1,6 @@
 # B13: a moved copy gives complete answers that lack acknowledged writes
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,25 +12,41 @@ A copy that is alone is right only while no write is taken without it. The survi
 
 ## Fix
 
-`Holders` keeps, in the node's own folder, every other machine that may be serving the peer. Copies merge their lists when they meet, before either can serve. A new copy is filled and serves at once, but the primary takes no write while anyone but its partner is on the list. A machine leaves the list in one of three ways.
+`Holders` keeps, in the node's own folder, every other machine that may be serving the peer. Two copies meet only under the same placement, and merge their lists then, before either can serve. A new copy is filled and serves at once, but the primary takes no write while anyone but its partner is on the list. A machine leaves the list in one of three ways.
 
 - It answers `Vacate`, under the same directory, after it has durably marked its copy as left. Its answer hands on its own list. The replication lane is open to it for that.
 - It has been replaced, and says so with its old key.
-- The owner signs `--former-is-off`.
+- The owner signs `--former-is-off`. While that placement is in force it covers every other machine, listed or not.
 
-The last two hand on no list, so they count only if the directory shows no other move that the copy has missed. A machine is known by its first key as well as its present one, so a new key needs no signature. A folder that a move left behind serves only beside a copy that has kept up.
+A replaced machine, one that has lost its record, and an earlier signature hand on no list. So they count only if the placement shows no other move that the copy has missed; it says when each former copy left. A machine is known by its first key as well as its present one, so a new key needs no signature. A folder that a move left behind serves only beside a copy that has kept up. A copy that has lost its record asks every former copy again.
 
-`MovesSimulation` refuted three earlier forms of this, each with an old key that was signed off while its machine went on under a new one, or with a replaced machine that alone knew of another. Two things are left. The first is a limit, which the authority's check of the survivor guards against. If the peer returns to a node that never heard that it had left, and the other copy is taken away before they meet, the peer is left with an old folder that can't know it. The authority refuses that step unless the node serves, and so does the simulation's operator since seed 2046534 showed it. If the node never stopped serving, it has every acknowledged write, but may lack one that was only read.
-The simulation's operator can still take that step by two changes in a row, as on seeds 3016845, 3018653 and 3040858, which the authority should refuse too.
+The authority lets a copy go only once the other has met it under the placement that brought that other one. So the survivor has all that was read, and the whole list.
 
-The second keeps this bug open, and seed 3020081 shows it. A serving copy misses both the directory that moves it away and the one that brings it back. Meanwhile its partner pairs with a node that had also held the peer long before, and is then replaced. The survivor has that node's key down as settled from its first leaving, so it takes the replaced machine's word, and writes while that node, which has not heard either, still serves. The next thing to try: have the placement say *when* each former copy left, and settle that time along with the key.
+All of this rests on the owner's two words being true. A copy that is signed off while it runs, cut off, still answers its own clients. A false `--survivor-is-complete` can lose writes.
 
 ## Test
 
-`CopiesTest.noWriteIsTakenWhileAMovedCopyMayStillServeEvenAfterRestarts`, `MembershipIT`, and `MovesSimulation`, whose operator moves, replaces, swaps and changes keys without waiting. The first and last fail when writes do not wait.
+`CopiesTest.noWriteIsTakenWhileAMovedCopyMayStillServeEvenAfterRestarts`, `MembershipIT`, and `MovesSimulation`, whose operator moves, replaces, swaps and changes keys without waiting. The first and last fail when writes do not wait. `HoldersTest` and `MoveRulesTest` hold what the attempts below found.
 
 The case with a node that is cut off expects a write with no signature, so it now ends as not set up, with "x takes no writes". That refusal is the fix. This project's copy of it ends the cut after 20 s with no write, and then demands both the write and a fresh answer.
 
 ## Cost
 
-Writes pause from a move until the former node answers. If it is dead or cut off, they wait for the owner's signature.
+Writes pause from a move until the former node answers. If it is dead or cut off, they wait for the owner's signature. So do they if a node has lost `copies/PEER` and a former copy's key is no longer in the directory, or if a former node changed its key before it was asked. Any new placement, even for the same two nodes, pauses writes until both have it.
+
+## Attempts to break it
+
+A reviewer who did not write the first fix put the real `Succession` and `MoveRules` behind the simulation's operator. It added lost records, placements that were signed but refused, and owners' folders that were restored. That reviewer also wrote the mends below, and nobody else has attacked them yet.
+
+| what broke | the mend | seen to fail without it |
+|---|---|---|
+| A former copy was settled by its key, though it had held the peer again. | The placement says when it left. | Seeds 3020081 and 3061255, which passed with this change alone; `HoldersTest` |
+| A copy that had missed its own move and return told `owner place` that it was complete, since it had never stopped serving. The simulation excused the reads that this can lose. | It reports the placement under which it last matched its partner's log. | `HoldersTest` |
+| A copy met a machine under a later placement than its own, and then cleared it with a signature that lay between the two. | Copies meet only under the same placement. | Seed 6001628 of `ASKS` |
+| A machine that the placement did not list, beyond its sixteen or from before a new owner's folder, could not be signed off, so writes stayed blocked. | A signature covers every other machine. | `HoldersTest` |
+| A copy that lost its record forgot a former copy that was still serving, and a former copy that lost its own vouched for an empty list. | The first asks again, and the second counts as a replaced machine. | `HoldersTest` |
+| A restored owner's folder still called a node off that had held the peer since. | The authority refuses that. | Found by reading; `MoveRulesTest` was not run without the mend |
+
+Seeds 2046534, 3016845, 3018653 and 3040858 failed with the first operator. Replayed beside the real `MoveRules`, each ends in a step that it refuses. That operator stays, as the owner who `VOUCHES_BLINDLY`. The owner who `ASKS` overrides nothing, and is judged on every read, with no waiting. The one who `VOUCHES_IF_SERVING` is excused only a read that was never acknowledged, after a return to a node that had not heard.
+
+This project's copy of the case is as strict as the original: if a write is taken during the cut, the two are the same.
