@@ -3,7 +3,6 @@ package org.peerlog.copy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,7 +13,6 @@ import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
-import org.peerlog.replication.Machine;
 import org.peerlog.replication.Pins;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
@@ -187,7 +185,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   void assign(Peer placed, Assignment next) {
     mailbox.post(
         () -> {
-          if (placed.equals(peer) && next.partnerKey().equals(assignment.partnerKey())) {
+          if (placed.equals(peer) && next.continues(assignment)) {
             assignment = next;
             if (replicator != null) {
               replicator.directoryChanged();
@@ -360,11 +358,6 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     @Override
     public @Nullable CopyRecord record() {
       return node.records().get(peer);
-    }
-
-    @Override
-    public List<Machine> holdersBeforeRemoval() {
-      return node.records().holdersBeforeRemoval(peer);
     }
 
     @Override

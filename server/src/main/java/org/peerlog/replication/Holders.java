@@ -2,10 +2,10 @@ package org.peerlog.replication;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.FormerCopy;
+import org.peerlog.directory.Moves;
 import org.peerlog.replication.ReplicationMessage.Introduction;
 import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
@@ -16,7 +16,8 @@ import org.peerlog.value.MalformedException;
  * <p>Invariant: a machine is saved here before it can begin to serve, and stays until it has said
  * that it has stopped, or the owner has signed that it is off. Copies pass the list on when they
  * meet and when they leave. A write needs the partner to be the only one on it, so no write is
- * acknowledged that a serving copy lacks.
+ * acknowledged that a serving copy lacks. Two copies meet only under the same placement, so every
+ * machine on the list came under this placement or an earlier one.
  */
 final class Holders {
   /** The longest list that a frame may carry. */
@@ -26,11 +27,8 @@ final class Holders {
   private CopyRecord record;
   private boolean isSaved;
 
-  /** Of the directory that the partner had when the two last met; as high as can be until then. */
-  private long partnersSerial = Long.MAX_VALUE;
-
-  /** The former holders in a directory that the partner had too, when the two last met. */
-  private @Nullable Set<String> formerKeysAtMeeting;
+  /** Whether it has met its partner under this placement. A new placement gets a new object. */
+  private boolean hasMet;
 
   /** Those that have confirmed in this round. They name each other, and must not come back. */
   private final List<Machine> stopped = new ArrayList<>();
@@ -39,28 +37,32 @@ final class Holders {
     this.host = host;
     CopyRecord saved = host.record();
     isSaved = saved != null;
-    record = saved != null ? saved : inferred(host, store);
+    record = saved != null ? saved : inferred(host.assignment(), host.key(), store);
   }
 
-  /** A store that has served, with no record, is from an earlier release or another machine. */
-  private static CopyRecord inferred(ReplicatorHost host, Store store) {
-    Assignment now = host.assignment();
-    String key = host.key();
+  /**
+   * A store that has served, with no record, is from an earlier release or another machine, or its
+   * record was lost, or its peer was removed and admitted again. Nothing then says that any former
+   * copy has stopped.
+   */
+  private static CopyRecord inferred(Assignment now, String key, Store store) {
     if (store.metadata().length == 0) {
-      return new CopyRecord(key, Standing.FOUNDING, List.of(), Set.of());
+      return new CopyRecord(key, Standing.FOUNDING, List.of(), 0);
     }
-    boolean isWritten = store.lastVersion() > 0 || store.lostVersion() > 0;
     var others = new ArrayList<Machine>();
     others.add(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey()));
-    // A removed peer's nodes go on serving it. The owner can sign off those that it names.
-    host.holdersBeforeRemoval().stream()
-        .filter(other -> now.formerKeys().contains(other.key()))
-        .forEach(others::add);
-    return new CopyRecord(key, isWritten ? Standing.WRITTEN : Standing.UNWRITTEN, others, Set.of());
+    for (FormerCopy former : now.moves().formerCopies()) {
+      if (!former.isOff()) {
+        others.add(
+            new Machine(now.nodeWithKey().applyAsInt(former.key()), former.key(), former.key()));
+      }
+    }
+    boolean isWritten = store.lastVersion() > 0 || store.lostVersion() > 0;
+    return new CopyRecord(key, isWritten ? Standing.WRITTEN : Standing.UNWRITTEN, others, 0);
   }
 
   Standing standing() {
-    return record.standing() == Standing.FOUNDING && !host.assignment().formerKeys().isEmpty()
+    return record.standing() == Standing.FOUNDING && !moves().formerCopies().isEmpty()
         ? Standing.JOINING
         : record.standing();
   }
@@ -75,7 +77,7 @@ final class Holders {
   }
 
   Introduction introduce() {
-    return new Introduction(host.assignment().serial(), self(), record.others());
+    return new Introduction(moves().placedAtMillis(), self(), record.others());
   }
 
   /** Saves the partner, and all that it knows of, before either can serve on the other's word. */
@@ -85,8 +87,11 @@ final class Holders {
     if (machine.node() != now.partnerNode() || !machine.key().equals(now.partnerKey())) {
       throw new MalformedException("the other copy is not on the machine that the directory names");
     }
-    partnersSerial = partner.serial();
-    formerKeysAtMeeting = partnersSerial >= now.serial() ? now.formerKeys() : null;
+    // Or a signature could clear a machine that came back under a later placement.
+    if (partner.placedAtMillis() != moves().placedAtMillis()) {
+      throw new MalformedException("one of the two nodes does not yet have the latest placement");
+    }
+    hasMet = true;
     var others = new ArrayList<>(record.others());
     others.replaceAll(other -> other.isSameAs(machine) ? machine : other);
     include(others, List.of(machine));
@@ -135,31 +140,45 @@ final class Holders {
 
   /** Those that are cleared by the word of the machine with this key, which has been replaced. */
   List<Machine> formersThatMayDepart(String key) {
-    return accountsForEveryMove(record.others())
+    return accountsForEveryMove()
         ? formers().stream().filter(former -> former.key().equals(key)).toList()
         : List.of();
   }
 
   /**
-   * Neither a signature nor a replaced machine says which others that machine knew of. So either is
-   * enough only if the directory shows no other move that this copy has missed.
+   * A signature, a replaced machine and one that has lost its record do not say which others that
+   * machine knew of. So each is enough only if the placement shows no other move that this copy has
+   * missed.
    */
+  boolean accountsForEveryMove() {
+    return accountsForEveryMove(record.others());
+  }
+
   private boolean accountsForEveryMove(List<Machine> others) {
-    Assignment now = host.assignment();
-    return now.formerKeys().stream()
-        .filter(key -> !record.settledKeys().contains(key) && !now.offKeys().contains(key))
+    return moves().formerCopies().stream()
+        .filter(former -> isUnsettled(former) && !former.isOff())
         .allMatch(
-            key ->
+            former ->
                 Stream.concat(others.stream(), stopped.stream())
-                    .anyMatch(other -> other.key().equals(key)));
+                    .anyMatch(other -> other.key().equals(former.key())));
+  }
+
+  /** A node can hold the peer more than once, so its key alone does not say. */
+  private boolean isUnsettled(FormerCopy former) {
+    return former.leftAtMillis() > record.settledAtMillis();
   }
 
   /** The two copies are in step. */
   void paired() {
-    Set<String> keys = formerKeysAtMeeting;
-    if (keys != null && !keys.equals(record.settledKeys()) && !hasFormers()) {
-      save(new CopyRecord(record.firstKey(), record.standing(), record.others(), keys));
+    List<FormerCopy> formers = moves().formerCopies();
+    if (!formers.isEmpty() && isUnsettled(formers.getLast()) && !hasFormers()) {
+      long now = moves().placedAtMillis();
+      save(new CopyRecord(record.firstKey(), record.standing(), record.others(), now));
     }
+  }
+
+  private Moves moves() {
+    return host.assignment().moves();
   }
 
   private boolean hasStopped(Machine machine) {
@@ -179,19 +198,27 @@ final class Holders {
   }
 
   private void replace(List<Machine> others) {
-    // A later directory may have given the peer back to a machine that was once off. And
-    // before a meeting, a key that is off may be only the old key of the partner itself.
-    Assignment now = host.assignment();
-    boolean isCurrent = partnersSerial <= now.serial();
-    Set<String> off = isCurrent && accountsForEveryMove(others) ? now.offKeys() : Set.of();
     List<Machine> running =
-        others.stream().filter(other -> !off.contains(other.key())).distinct().toList();
+        others.stream().filter(other -> !isSignedOff(other, others)).distinct().toList();
     if (running.size() > MOST) {
       throw new MalformedException("over " + MOST + " machines are said to hold this peer");
     }
     if (!running.equals(record.others()) || (!isSaved && !running.isEmpty())) {
-      save(new CopyRecord(record.firstKey(), record.standing(), running, record.settledKeys()));
+      save(new CopyRecord(record.firstKey(), record.standing(), running, record.settledAtMillis()));
     }
+  }
+
+  private boolean isSignedOff(Machine machine, List<Machine> others) {
+    // Before a meeting, a key that is off may be only the old key of the partner itself.
+    Moves moves = moves();
+    if (!hasMet || !isFormer(machine)) {
+      return false;
+    }
+    // A placement lists only the latest former copies, and only those that its folder knows of.
+    return moves.areAllOthersOff()
+        || (moves.formerCopies().stream()
+                .anyMatch(former -> former.isOff() && former.key().equals(machine.key()))
+            && accountsForEveryMove(others));
   }
 
   private void save(CopyRecord next) {

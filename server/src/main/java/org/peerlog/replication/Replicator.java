@@ -51,6 +51,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   private boolean serving;
   private long readable;
   private long safe;
+  private long filledUnderMillis;
   private int unsavedTicks;
   private int unaskedTicks;
 
@@ -102,12 +103,15 @@ public abstract sealed class Replicator permits Primary, Replica {
     return new Text(new ByteReader(frame).getBytes());
   }
 
-  /** Takes over after {@link #close}, when the directory names another partner or role. */
+  /**
+   * Takes over after {@link #close}, when the directory names another partner, role or placement.
+   */
   public final Replicator successor(CopyRole newRole) {
     Replicator next = create(peer, newRole, store, host, limits);
     next.serving = serving;
     next.readable = readable;
     next.safe = safe;
+    next.filledUnderMillis = filledUnderMillis;
     next.epochs.learn(epochs.known());
     next.whyApart = UNREACHABLE;
     next.failure = failure;
@@ -157,7 +161,8 @@ public abstract sealed class Replicator permits Primary, Replica {
     if (frame.message() instanceof Vacated vacated
         && round != NO_RECONCILIATION
         && frame.reconciliation() == round
-        && vacated.machine().node() == node) {
+        && vacated.machine().node() == node
+        && (!vacated.others().isEmpty() || holders.accountsForEveryMove())) {
       guard(() -> vacated(vacated));
     }
   }
@@ -356,6 +361,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     serving = true;
     conflict = null;
     readable = version;
+    filledUnderMillis = host.assignment().moves().placedAtMillis();
   }
 
   /**
@@ -490,7 +496,15 @@ public abstract sealed class Replicator permits Primary, Replica {
             ? absentPartner
             : reconciliation.partner();
     return new Status(
-        role, state(), readable, safe, store.lastVersion(), paired, partner, reason());
+        role,
+        state(),
+        readable,
+        safe,
+        store.lastVersion(),
+        paired,
+        filledUnderMillis,
+        partner,
+        reason());
   }
 
   private CopyState state() {

@@ -3,8 +3,6 @@ package org.peerlog.cli.data;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,8 +66,8 @@ final class SharedNumbers {
       if (borrows) {
         throw Failure.badInput(
             ("nothing was imported. There is a bill for '%s' already, and nothing says that it is"
-                 + " that of the part from %s. Give this part's contents or another name, remove"
-                 + " that bill, or list the number in `part` if that bill is your own.")
+                    + " that of the part from %s. Give this part's contents or another name, remove"
+                    + " that bill, or list the number in `part` if that bill is your own.")
                 .formatted(id, String.join(" or ", described)));
       }
     }
