@@ -128,6 +128,7 @@ public final class Engine {
 
   public void restored(int node) {
     health.restored(node);
+    sites.restored(node);
   }
 
   /** See {@link Links.Listener#suspected}. */

@@ -2,6 +2,7 @@ package org.peerlog.engine;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.site.FirstVersions;
 import org.peerlog.fairness.Asker;
@@ -30,6 +31,7 @@ final class KeptVersions {
     private final Key key;
     final FirstVersions versions = new FirstVersions();
     private int sites;
+    private long lastAttempt;
 
     /** The latest that any of its sites has asked for, since a member may give one no time. */
     private long expiresAt = Long.MIN_VALUE;
@@ -58,7 +60,8 @@ final class KeptVersions {
   }
 
   /** For a site that has closed, and has given its memory back. */
-  void leave(Entry entry, Asker asker, long expiresAt, long now) {
+  void leave(Entry entry, long attempt, Asker asker, long expiresAt, long now) {
+    entry.lastAttempt = attempt;
     entry.expiresAt = Math.max(entry.expiresAt, expiresAt);
     if (--entry.sites > 0 || entries.get(entry.key) != entry) {
       return;
@@ -75,6 +78,17 @@ final class KeptVersions {
     } catch (MemoryLimitException _) {
       drop(entry);
     }
+  }
+
+  /** The last attempt of each of that origin's queries that has versions here, and no site. */
+  Map<Long, Long> lastAttemptsByQuery(int originNode) {
+    Map<Long, Long> attempts = new TreeMap<>();
+    for (Entry entry : entries.values()) {
+      if (entry.key.originNode == originNode && entry.sites == 0) {
+        attempts.put(entry.key.query, entry.lastAttempt);
+      }
+    }
+    return attempts;
   }
 
   void queryEnded(long query, int originNode) {

@@ -236,6 +236,18 @@ final class Sites {
     }
   }
 
+  /**
+   * That origin's word that a query is over may have been lost. It repeats that to any node which
+   * speaks of an attempt that has ended.
+   */
+  void restored(int node) {
+    keptVersions
+        .lastAttemptsByQuery(node)
+        .forEach(
+            (query, attempt) ->
+                sink.send(node, new Message.Fault(query, attempt, Cause.LINK_LOST, node)));
+  }
+
   void suspected(int node) {
     for (SiteSlot slot : slots.values()) {
       if (slot.hasSentTo(node)) {
@@ -395,7 +407,8 @@ final class Sites {
         .forEach(node -> finisher.finishAt(node, slot.query, slot.attempt));
     slot.closeSite();
     if (slot.kept != null) {
-      keptVersions.leave(slot.kept, slot.asker, slot.deadline + GRACE_MILLIS, host.nowMillis());
+      keptVersions.leave(
+          slot.kept, slot.attempt, slot.asker, slot.deadline + GRACE_MILLIS, host.nowMillis());
       slot.kept = null;
     }
     scheduler.closed(slot);

@@ -72,6 +72,40 @@ class FirstVersionTest {
     assertThat(peers.memory(2).heldBytes()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void versionsGoWhenTheLinkIsBackIfTheQueryEndedDuringACut(boolean hadStartedOver) {
+    Peers.Answer answer = askUnheard();
+    if (hadStartedOver) {
+      peers.origin().suspected(2);
+      peers.hold((from, to) -> from == 2 || to == 3);
+      peers.pass(3000);
+    }
+    peers.hold((from, to) -> from == 0 || to == 0);
+    peers.node(2).lost(0);
+    peers.origin().cancel(answer.query);
+    peers.pass(100);
+    peers.loseWhatIsHeld();
+    assertThat(peers.memory(2).heldBytes()).isPositive();
+
+    peers.node(2).restored(0);
+    peers.pass(100);
+    assertThat(peers.memory(2).heldBytes()).isZero();
+  }
+
+  @Test
+  void aCopyStillKeepsItsVersionWhenTheLinkIsBackIfTheQueryGoesOn() {
+    Peers.Answer answer = askUnheard();
+    peers.node(2).lost(0);
+    peers.write();
+    peers.origin().lost(4);
+    peers.loseWhatIsHeld();
+    peers.node(2).restored(0);
+
+    assertThat(peers.finish(answer).verdict().versions()).containsEntry("b", 1L);
+    assertThat(answer.verdict().isComplete()).isTrue();
+  }
+
   @Test
   void aMemberCannotPlantAnOldVersionUnderTheQuerysId() {
     List<Message.Work> sent = new ArrayList<>();

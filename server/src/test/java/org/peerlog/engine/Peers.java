@@ -363,6 +363,12 @@ final class Peers {
     held.removeIf(each -> each.to == to);
   }
 
+  /** What has been held never arrives. */
+  void loseWhatIsHeld() {
+    held.clear();
+    release();
+  }
+
   long heldFor(int node) {
     return held.stream().filter(each -> each.to == node).count();
   }
