@@ -73,6 +73,24 @@ class FirstVersionTest {
   }
 
   @Test
+  @KnownBug(id = "B126", cause = "Neither side speaks of the query again when the link is back.")
+  void nothingIsKeptOnceTheLinkIsBackIfTheClientHungUpMeanwhile() {
+    Peers.Answer answer = askUnheard();
+    peers.hold((from, to) -> from == 0 || to == 0);
+    peers.origin().cancel(answer.query);
+    peers.node(2).lost(0);
+    peers.origin().lost(2);
+    peers.pass(5);
+
+    peers.hold((_, _) -> false); // What was held is never released, as it was lost with the link.
+    peers.node(2).restored(0);
+    peers.origin().restored(2);
+    peers.pass(30_000);
+
+    assertThat(peers.memory(2).heldBytes()).isZero();
+  }
+
+  @Test
   void aMemberCannotPlantAnOldVersionUnderTheQuerysId() {
     List<Message.Work> sent = new ArrayList<>();
     peers.tamper(
