@@ -356,7 +356,6 @@ class LoadTest {
 
   @Test
   @Tag("long")
-  @KnownBug(id = "B118", cause = "The origin admits a few more audits than it can finish.")
   void anOverloadOfOneSmallOriginIsRefusedPromptlyOnSeed214() {
     new Setting(40, 100, Conditions.LOSSY, 214)
         .check(LoadScenarios::smallOriginOverloaded, LoadTest::assertFewAreMissed);
