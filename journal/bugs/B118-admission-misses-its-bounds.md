@@ -17,3 +17,5 @@ None has been made. The next thing to try: see B109.
 ## Test
 
 The tests in `LoadTest` and `AdmissionQueueTest` that are marked `@KnownBug(id = "B118")` show it. They run with `-Pfull`.
+
+Seeds 214 and 9016 pass since [B25](B25-replica-host-falsifies-audit.md) was mended, and are ordinary tests now. Admission itself has not changed.
