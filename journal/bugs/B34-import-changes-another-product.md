@@ -33,8 +33,8 @@ A reviewer who did not write the fix changed another product in three more ways.
   lines upwards, and the import needs `--force` if they lead out of the documents' products (`anImportChangesASharedBillOnlyWhenToldTo`).
 - Buying from a non-member a number that the peer also makes turned the peer's own part into a finding everywhere. The same check covers it
   (`buyingANumberThatWeMakeDoesNotQuietlyFailOurOtherProducts`).
-- The bill of a non-member's part stayed when nothing bought it any more, and the next part with that number took it over. A part that is only named
-  is now refused if a stored bill has its number and nothing says whose that is (`aPartThatIsOnlyNamedDoesNotGetABillThatWasLeftBehind`).
+- The bill of a non-member's part stayed when nothing bought it any more, and the next part with that number took it over. Such a bill is now removed, and a non-member's part
+  can't take over a bill that no line buys (`aPartThatIsOnlyNamedDoesNotGetABillThatWasLeftBehind`).
 
-The reviewer's own fix removed such a bill. It was replaced by that refusal, since an import should delete nothing that its documents do not speak of. The checks apply under the standard rules, which say what a line means.
+A stored bill that no line buys is still taken for the peer's own, as it must be for one that was loaded. The checks apply under the standard rules, which say what a line means.
 They cost one lookup for each level above a changed bill.

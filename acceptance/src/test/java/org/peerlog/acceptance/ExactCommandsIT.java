@@ -82,10 +82,9 @@ class ExactCommandsIT {
         "{'name': 'CELL', 'supplier': {'name': 'Alpha'}, 'components': [{'name': 'TIN'}]}";
     importProduct("TORCH", cell).expect(0);
     importProduct("TORCH", "{'name': 'CRANK'}").expect(0);
-    assertThat(importProduct("RADIO", "{'name': 'CELL'}").expect(2).err()).contains("'CELL'");
-    assertThat(cluster.owner("a").ask("?- bom(\"RADIO\", P, _, _).").rows()).isEmpty();
-    assertThat(cluster.owner("a").ask("?- bom(\"CELL\", P, _, _).").rows())
-        .containsOnly(List.of("TIN"));
+    importProduct("RADIO", "{'name': 'CELL'}").expect(0);
+    assertThat(cluster.owner("a").ask("?- source(\"RADIO\", P, _).").rows())
+        .containsOnly(List.of("CELL"));
 
     cluster.owner("a").write(new Changes().add("bom", "COIL", "WIRE", "a", 1));
     String coil = "{'name': 'COIL', 'supplier': {'name': 'Beta'}}";

@@ -153,7 +153,8 @@ public final class ImportCommand implements Callable<Integer> {
     var made = stored.startingWith(partRelation, makers.keySet());
     Map<String, List<List<String>>> bills = bill.bills(made::containsKey);
     makers.keySet().removeAll(made.keySet());
-    new SharedNumbers(stored, linkRelation, isMember).check(makers, bills);
+    var sharedNumbers = new SharedNumbers(stored, linkRelation, isMember);
+    sharedNumbers.check(makers, bills);
     int width = isStandard ? 4 : 3;
     List<List<String>> links =
         bills.values().stream().flatMap(List::stream).map(row -> row.subList(0, width)).toList();
@@ -177,7 +178,12 @@ public final class ImportCommand implements Callable<Integer> {
             .flatMap(List::stream)
             .filter(row -> !kept.contains(row.stream().map(Values::format).toList()))
             .toList();
-    var changes = new Changes().removeAll(linkRelation, removed);
+    List<List<Object>> leftBehind =
+        isStandard
+            ? sharedNumbers.leftBehind(removed, bill.makers().keySet(), partRelation)
+            : List.of();
+    var changes =
+        new Changes().removeAll(linkRelation, removed).removeAll(linkRelation, leftBehind);
     changes.addAll(partRelation, bill.parts()).addAll(linkRelation, links);
     if (isStandard) {
       changes.addAll("outside", bill.outside());
@@ -213,6 +219,9 @@ public final class ImportCommand implements Callable<Integer> {
             + Screen.count(removed.size(), "line")
             + ".",
         removed.stream().map(row -> row.getFirst().toString()).distinct());
+    note(
+        "Nothing has these non-members' parts any more, so their bills are removed: %s.",
+        leftBehind.stream().map(row -> row.getFirst().toString()).distinct());
     note(
         "The document does not say what is in these products, so their bills stay as they are: %s.",
         bill.products().stream().filter(id -> !bills.containsKey(id)));

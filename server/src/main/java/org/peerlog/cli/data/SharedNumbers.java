@@ -3,6 +3,8 @@ package org.peerlog.cli.data;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,15 +64,42 @@ final class SharedNumbers {
                   .formatted(line.getFirst(), id, supplier, id, String.join(" or ", described)));
         }
       }
-      // A bill that no line buys may be that of a non-member's part which was once bought.
-      if (borrows) {
+      // A bill that no line buys is the peer's own, since an import leaves no other behind.
+      if (borrows && described.stream().noneMatch(isMember)) {
         throw Failure.badInput(
             ("nothing was imported. There is a bill for '%s' already, and nothing says that it is"
-                    + " that of the part from %s. Give this part's contents or another name, remove"
-                    + " that bill, or list the number in `part` if that bill is your own.")
+                 + " that of the part from %s. Give this part's contents or another name, or remove"
+                 + " that bill.")
                 .formatted(id, String.join(" or ", described)));
       }
     }
+  }
+
+  /**
+   * The stored bills of the non-members' parts that nothing will buy any more. Only those lines
+   * said whose bills they are, so the next part with such a number would take one over.
+   *
+   * @param removed the stored lines that the import removes
+   * @param stillUsed the numbers that the documents have
+   */
+  List<List<Object>> leftBehind(
+      List<List<Object>> removed, Set<String> stillUsed, String partRelation) throws IOException {
+    Set<List<Object>> gone = new HashSet<>(removed);
+    List<List<Object>> leftBehind = new ArrayList<>();
+    for (List<List<Object>> lines = removed; !lines.isEmpty(); ) {
+      Set<String> unbought = new HashSet<>();
+      lines.stream()
+          .filter(line -> !isMember.test(line.get(SUPPLIER).toString()))
+          .forEach(line -> unbought.add(line.get(PART).toString()));
+      unbought.removeAll(stillUsed);
+      var bills = stored.startingWith(linkRelation, unbought);
+      bills.keySet().removeAll(stored.startingWith(partRelation, bills.keySet()).keySet());
+      var buyers = stored.withValueIn(linkRelation, PART, bills.keySet());
+      bills.keySet().removeIf(id -> !gone.containsAll(buyers.getOrDefault(id, List.of())));
+      lines = bills.values().stream().flatMap(List::stream).filter(gone::add).toList();
+      leftBehind.addAll(lines);
+    }
+    return leftBehind;
   }
 
   /** The first four columns, as a document's lines have them. */
