@@ -212,6 +212,19 @@ class LogDamageTest {
     assertOpensAt(4);
   }
 
+  /** Opening it would delete the only table that has the write. */
+  @Test
+  void aManifestThatEndsJustBeforeTheFlushOfOneWriteIsDamage() throws IOException {
+    flush();
+    grow(1);
+    int start = flush();
+    store.close();
+    byte[] manifest = Files.readAllBytes(newest("MANIFEST"));
+    assertRefusedAndKept(newest("MANIFEST"), Arrays.copyOf(manifest, start));
+    Files.write(newest("MANIFEST"), manifest);
+    assertOpensAt(2);
+  }
+
   /** Earlier releases logged one for each slice of a sweep that found nothing to drop. */
   @Test
   void anEmptyWriteBeforeAFlushIsNoSignOfALostOne() throws IOException {

@@ -53,6 +53,11 @@ final class LogCheck {
   /** Every write up to this sequence number was durable. */
   private long syncedSequence;
 
+  /** The log before the newest, if it has been deleted, and the number of its last write. */
+  private long deletedLog;
+
+  private long lastWriteOfDeletedLog;
+
   private LogCheck(Path folder, StoreHealth health) {
     this.folder = folder;
     this.health = health;
@@ -62,7 +67,9 @@ final class LogCheck {
   static void run(Path folder, Tuning tuning, StoreHealth health)
       throws IOException, RocksDBException {
     LogCheck check = read(folder, health);
-    if (check.syncedSequence > 0 || !check.soundBytesOfTornFiles.isEmpty()) {
+    if (check.syncedSequence > 0
+        || check.lastWriteOfDeletedLog > 0
+        || !check.soundBytesOfTornFiles.isEmpty()) {
       check.rehearseRecovery(tuning, RocksDB::getLatestSequenceNumber);
     }
     check.cutTornTails();
@@ -179,6 +186,8 @@ final class LogCheck {
           if (isNewest && !Files.exists(folder.resolve("%06d.log".formatted(head.getLong(0))))) {
             // Earlier releases logged empty writes, whose number is one that no record has taken.
             long lastWrite = head.getLong(2 * Long.BYTES);
+            deletedLog = head.getLong(0);
+            lastWriteOfDeletedLog = lastWrite;
             syncedSequence = Math.max(syncedSequence, isManifestTorn ? lastWrite : lastWrite - 1);
           }
           continue;
@@ -252,7 +261,13 @@ final class LogCheck {
               soundBytesOfTornFiles.isEmpty() ? folder : withoutTornTails(trial),
               tuning.database(),
               tuning.families().subList(0, 2),
-              lastSequence);
+              db -> {
+                // A manifest that still needs the deleted log has forgotten that log's flush.
+                if (db.getLongProperty("rocksdb.min-log-number-to-keep") <= deletedLog) {
+                  syncedSequence = Math.max(syncedSequence, lastWriteOfDeletedLog);
+                }
+                return lastSequence.on(db);
+              });
       if (recovered < syncedSequence) {
         throw health.stopAsDamaged(
             "its files reach record %d, and it had synced %d".formatted(recovered, syncedSequence),
