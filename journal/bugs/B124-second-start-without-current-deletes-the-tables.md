@@ -16,8 +16,13 @@ RocksDB took the folder for a new one, and wrote an empty manifest and `CURRENT`
 
 ## Test
 
-`LogDamageTest.aStoreThatHasLostCurrentIsRefusedAtEveryStartAndKeepsItsTables` showed the above without the fix. The reviewer who found this also wrote the fix, and nobody else has tried to break it.
+`LogDamageTest.aStoreThatHasLostCurrentIsRefusedAtEveryStartAndKeepsItsTables` showed the above without the fix. The reviewer who found this also wrote the fix.
 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix tried a sibling in the store's own tests: about 1,400 stores with a flipped or cut manifest were opened, set aside if refused, and opened again as at a start.
+No refusal changed the length of a table or log, and no refused store opened later with facts missing. The one hole that this found is in [B2](B2-zeroed-page-left-a-hole.md). A missing `CURRENT` was tried only by the test above.

@@ -23,3 +23,7 @@ A log that is part of the primary's can't have a place that the primary's lacks.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix read it and reran `HostileReplicaTest`, but scripted no new lie. The check refused no honest replica in the runs on real nodes that [B5](B5-a-copy-forgets-a-version.md) describes: each ended in `serving` or the expected `conflict`.

@@ -32,3 +32,5 @@ A reviewer who did not write the fix found that each copy went by what it served
 The primary now tells its store of a version only once the replica shows it. `WriteTest.neitherCopyLetsAVersionExpireWhileTheOtherStillServesIt` failed before that.
 
 The changed sweeps of `RocksStoreTest` and `ModelTest` keep their seeds, times and assertions, and are as strict.
+
+A second reviewer read that repair, and reran `WriteTest` and the original case, which passed. No new attack was run.

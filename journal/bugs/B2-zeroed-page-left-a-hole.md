@@ -45,3 +45,8 @@ The new `PowerCutTest` zeroes any unsynced pages of the logs, amid flushes, chec
 Ten kills of both real nodes, amid backups and with a retention of one second, lost nothing and set nothing aside.
 
 Read, and not tried: a fact whose text imitates a log record could make a torn write look like damage. The store would be kept, and rebuilt.
+
+A second reviewer attacked those repairs. About 100 stores were made by random writes, flushes, compactions, checkpoints, dropped logs and restarts. Each of the manifest's last seven records in turn had a bit flipped, or the file was cut there.
+All 714 flips were refused with the files kept, or opened whole, so the rule of three records held. But 35 of 714 cuts opened one version short: the allowance for an empty write of 534a749 also excused a forgotten flush of a single write.
+The allowance is now withheld if the manifest still needs the log that was deleted. `LogDamageTest.aManifestThatEndsJustBeforeTheFlushOfOneWriteIsDamage` failed before that. Afterwards none of 1,400 openings was short,
+and 40 seeds of `PowerCutTest` and the original cases of B2, B3 and B9 passed.

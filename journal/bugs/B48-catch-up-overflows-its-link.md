@@ -29,3 +29,6 @@ A reviewer who did not write the fix reran the three original cases, the one wit
 One catch-up could hold the whole window, so if it hung, no other copy could be sent to that node. And a replica that was the sender waited for ever. Now one catch-up holds at most half, or a single frame, and a replica gives up
 after 30 s without a word, and waits twice as long the next time, as a primary does. `CatchUpBudgetTest.aCatchUpThatHangsLeavesRoomForTheOthers` and `ReconciliationTest.aReplicaGivesUpACatchUpThatItsPrimaryNoLongerConfirmsAndWaitsLongerNextTime`
 failed before. A lone catch-up from the log now has four frames under way where it had eight. Each node has its own window, so a hostile partner stalls only what is sent to itself.
+
+A second reviewer read that repair, and reran its two test classes, which passed. No new attack was run. Read, and not tried: a catch-up that is first in line, and then asks for a larger frame that would pass its half,
+stays first in line. If it hangs just then, the others wait until it is given up.

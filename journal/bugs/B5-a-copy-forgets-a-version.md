@@ -40,3 +40,6 @@ These held on real nodes, before the note was added: both original cases; a back
 stopped cleanly, killed under six writers, or killed with every copy that answered in `catching_up`. Each upgrade served every acknowledged write with no operator, and took new ones. With the note, step 3 of the runbook's "Both disks are damaged" worked, also after another kill.
 
 Faults at the primary alone ended in a needless `conflict` in 3 of 100,000 seeds. 534a749 does the same, for the same reason: [B127](B127-an-epoch-that-never-opened-causes-a-conflict.md).
+
+A second reviewer attacked the note on two real nodes, which were killed between the steps, and broke nothing. These served the expected facts: a restore by the runbook, step 3, beginning afresh, two old copied folders,
+a note of zeros beside an empty one, and two old notes. An older backup restored into a damaged folder, and an old disk beside a damaged one, ended in `conflict`, as they should. Both original cases passed. No real power cut was made.

@@ -28,3 +28,7 @@ A reviewer who did not write the fix found two new faults, and mended both.
 
 - **A passing EIO at both disks set both sound stores aside,** and a restart no longer helped. Now a start puts `damaged/` back if the copy is still empty and that folder passes every check. `CopiesTest.storesThatWereSetAsideComeBackAtARestartOnceTheyCanBeRead` failed before. On real nodes, with EIO on the tables and then on the logs, a restart brought back every fact. After EIO on the manifest, so did moving the folders back by hand.
 - **A disk that could read no table was rebuilt for ever,** nine times in 70 s, and between those it confirmed writes that it could not have read back. A copy now stays stopped after ten rebuilds in one run of its node (`CopiesTest.aDiskThatIsDamagedAgainAndAgainIsNotRebuiltForEver`).
+
+A second reviewer attacked the putting back on two real nodes, with a flipped bit in `CURRENT` that was later flipped back, and broke nothing. It did not undo step 3 of "Both disks are damaged" or a fresh beginning.
+A copy that was set aside again after a fresh beginning got its new history back, and not the old one. A folder from before a fork was put back and ended in `conflict`, and moving it away settled that.
+Beside a restored older backup, the folder that was put back supplied the later writes. The original case passed.
