@@ -48,6 +48,7 @@ final class MoveRules {
 
   /** A removed peer may begin afresh elsewhere, but its former nodes still have its tokens. */
   private static Register.Move checkReturn(Placement was, Placement next) {
+    checkOffMarksAreCurrent(was, next);
     boolean dropsTokens = dropsTokens(was, next);
     String primary = next.primary().key();
     if (primary.equals(was.primary().key())) {

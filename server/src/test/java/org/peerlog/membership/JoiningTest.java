@@ -257,6 +257,26 @@ class JoiningTest {
   }
 
   @Test
+  void aRemovedPeerDoesNotComeBackCallingANodeOffThatHasHeldItSince() throws IOException {
+    JoinRequest a1 = member("a1").lastRequest();
+    JoinRequest b1 = request("b1", "b1", "acme");
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    var formerIsOff = new OwnerChoices(false, true, List.of());
+    admit(false, b1);
+    admin.place(owner.place("acme", a1, b1, formerIsOff), false);
+    Path file = folder.resolve("acme/placement.txt");
+    String backup = Files.readString(file);
+    place("acme", "a1", "a2");
+    admin.removePeer("acme");
+    Files.writeString(file, backup);
+
+    admit(false, a1, b1);
+    Placement forgetful = sign("acme", "a1", "b1");
+    assertRefused(() -> admin.place(forgetful, false), "has held the peer since");
+    admin.place(owner.place("acme", a1, b1, formerIsOff), false);
+  }
+
+  @Test
   void aRemovedPeerThatComesBackWithAnotherPrimaryBeginsANewTerm() {
     admin.removePeer("acme");
     admit(false, request("b1", "b1", "acme"), request("a2", "a2", "acme"));
