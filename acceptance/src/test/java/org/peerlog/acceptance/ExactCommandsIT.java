@@ -70,6 +70,15 @@ class ExactCommandsIT {
   }
 
   @Test
+  void anImportGivesContentsToAnotherProductsRawPartOnlyWhenToldTo() throws Exception {
+    importProduct("KETTLE", "{'name': 'ROD'}").expect(0);
+    cluster.owner("a").write(new Changes().add("raw", "ROD"));
+    String rod = "{'name': 'ROD', 'components': [{'name': 'PLATING'}]}";
+    assertThat(importProduct("URN", rod).expect(2).err()).contains("ROD", "KETTLE");
+    importProduct("KETTLE", rod).expect(0);
+  }
+
+  @Test
   void buyingANumberThatWeMakeDoesNotQuietlyFailOurOtherProducts() throws Exception {
     importProduct("FAN", "{'name': 'BLADE'}").expect(0);
     String bought = "{'name': 'BLADE', 'supplier': {'name': 'Knives'}}";

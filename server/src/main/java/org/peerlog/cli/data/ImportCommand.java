@@ -161,11 +161,16 @@ public final class ImportCommand implements Callable<Integer> {
     List<String> parts = bill.parts().stream().map(List::getFirst).toList();
     List<String> silent = parts.stream().filter(id -> !bills.containsKey(id)).toList();
     var earlier = stored.startingWith(linkRelation, bills.keySet());
+    boolean hasRaw = isStandard && arity(rules, "raw") == 1;
+    var wasRaw = stored.startingWith("raw", hasRaw ? bills.keySet() : Set.of());
     if (isStandard) {
       var others = new OtherProducts(stored, linkRelation, peer.peer(), isMember);
       Set<String> madeAndBought = new HashSet<>(made.keySet());
       madeAndBought.retainAll(bill.boughtOutside());
       Set<String> changed = new TreeSet<>(OtherProducts.replaced(earlier, bills));
+      wasRaw.keySet().stream()
+          .filter(id -> !bills.getOrDefault(id, List.of()).isEmpty())
+          .forEach(changed::add);
       changed.addAll(others.notYetBought(madeAndBought));
       changed.removeAll(bill.products());
       Set<String> described = new HashSet<>(parts);
@@ -189,12 +194,8 @@ public final class ImportCommand implements Callable<Integer> {
       changes.addAll("outside", bill.outside());
     }
     Set<String> unexplained = new LinkedHashSet<>();
-    boolean hasRaw = isStandard && arity(rules, "raw") == 1;
     if (hasRaw) {
-      stored
-          .startingWith("raw", bills.keySet())
-          .values()
-          .forEach(rows -> changes.removeAll("raw", rows));
+      wasRaw.values().forEach(rows -> changes.removeAll("raw", rows));
       bill.raw().forEach(id -> changes.add("raw", id));
       parts.stream()
           .filter(id -> bills.getOrDefault(id, List.of()).isEmpty())
