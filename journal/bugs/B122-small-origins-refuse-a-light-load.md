@@ -18,3 +18,5 @@ None has been made. The removal stays, since the mechanism let a replica's host 
 ## Test
 
 The six runs of `LoadTest` that are marked `B122`. They keep their bounds and seeds, and are expected to fail. The other seed of each still passes, and runs unmarked.
+
+A reviewer who did not write that split read it: each of the six runs still has both its seeds, with the same setting and bounds.

@@ -19,8 +19,13 @@ A report of any other version still ends the attempt. So the lie now makes the a
 ## Test
 
 `LyingMemberTest.itCannotHaveANewcomerReadAtAnOldVersion` got a complete answer at the old version without the fix.
-`FirstVersionTest.aNewcomersOtherCopyTakesOverAtItsVersionOnceTheOriginKnowsIt` holds that an honest newcomer's version is still kept. Nobody but its author has attacked this fix.
+`FirstVersionTest.aNewcomersOtherCopyTakesOverAtItsVersionOnceTheOriginKnowsIt` holds that an honest newcomer's version is still kept.
 
 ## Cost
 
 If a query fails over between a newcomer's copies after a write, it completes only once the origin has the new directory.
+
+## Attempts to break it
+
+A reviewer who did not write the fix sent the false report from three different nodes, and then gave the origin the new directory in the middle of the query. No answer was complete.
+The incomplete verdict still gives the false version for the newcomer, and blames the origin's own peer for the deadline.

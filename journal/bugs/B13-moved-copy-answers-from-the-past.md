@@ -36,7 +36,7 @@ Writes pause from a move until the former node answers. If it is dead or cut off
 
 ## Attempts to break it
 
-A reviewer who did not write the first fix put the real `Succession` and `MoveRules` behind the simulation's operator. It added lost records, placements that were signed but refused, and owners' folders that were restored. That reviewer also wrote the mends below, and nobody else has attacked them yet.
+A reviewer who did not write the first fix put the real `Succession` and `MoveRules` behind the simulation's operator. It added lost records, placements that were signed but refused, and owners' folders that were restored. That reviewer also wrote the mends below.
 
 | what broke | the mend | seen to fail without it |
 |---|---|---|
@@ -54,3 +54,12 @@ This project's copy of the case is as strict as the original: if a write is take
 On the final code, seeds 7,000,000 to 7,024,999 passed in each search: `Simulation` with its episodes, storm and longer episodes, `LostDisksSimulation`, `ForgettingSimulation`, and `MovesSimulation` with `ASKS` and `VOUCHES_IF_SERVING`. There was no time for the other 75,000 that were planned. Before the last mend, `ASKS` passed 5,000,000 to 5,019,999 without restored folders, and failed only on 6001628 of 6,000,000 to 6,002,499 with them. The original case with no fault passes, as does this project's copy of the other.
 
 Meeting afresh draws other random numbers, so the seeds that `SimulationTest` pins no longer take exactly the steps on which they failed.
+
+A second reviewer attacked those mends after they were merged, and broke one. The authority did not check the marks of a removed peer that came back, so a restored owner's folder could call a node off that had held the peer since, and nothing would wait for that node. It now refuses that too.
+`JoiningTest.aRemovedPeerDoesNotComeBackCallingANodeOffThatHasHeldItSince` failed first. The stale answer itself was not reproduced.
+
+These held, on two simulated copies. While either copy lacked a placement that had been signed again, both served and no write was taken, and writes resumed once it arrived. A replica that had invented 63 holders, in five ways, was replaced with `--former-is-off`, and writes resumed, also under the next placement.
+
+That reviewer read the changes to `MovesSimulation`. The steps, the thousand seeds and the checks remain. The real `MoveRules` now refuse some steps, and the new owners' faults excuse only a wait for the operator, never a stale answer.
+
+It then took two mends out. Without the check on missed moves, only one of the six pinned seeds fails, and two tests of `HoldersTest`. Without the rule that copies meet under the same placement, seed 6001628 passes, and only `HoldersTest` fails. So those seeds guard less than they did.

@@ -37,3 +37,5 @@ A reviewer who did not write the fix broke it twice on real nodes. Both are mend
 
 These held. A node whose new key was published before it had installed it was dismissed, and took writes again afterwards, with and without a rotation. Six placements with `--former-is-off` on seven nodes
 failed none of 9,943 queries between two other peers. A node that lags for long was not tried.
+
+The original cases of B11, B12, B14 and B15 passed again after the last fixes to moves were merged.

@@ -47,3 +47,5 @@ A reviewer who did not write the fix acted as a dishonest supplier with frames, 
 - **Dropped rows.** In the query `source(...), status@Maker(...)`, a supplier that sends a forged row in place of the true one gets a complete answer without that part. That is leaving out a line of its own bill, which it can do by its facts.
 - **Old versions.** Any member could have a newcomer read at an old version, which is [B123](B123-member-pins-a-newcomers-past.md). The host of a maker's replica can do the same to the maker's primary.
   That was left as it is, since one false report of a lost link sends the next attempt to that host's own copy, where it may answer as it likes. Both were seen in the engine's harness, and SECURITY.md now says so.
+
+Another reviewer read the last change to this project's case. Every lie is still told to both audits, with two more for the form, and any forged pass still fails it. A query that is refused with 429 is asked again, and is never counted as a pass.

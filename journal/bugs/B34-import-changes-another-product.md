@@ -38,3 +38,6 @@ A reviewer who did not write the fix changed another product in three more ways.
 
 A stored bill that no line buys is still taken for the peer's own, as it must be for one that was loaded. The checks apply under the standard rules, which say what a line means.
 They cost one lookup for each level above a changed bill.
+
+A second reviewer broke it once more. A document gave contents to a part that was raw in another product, and the import changed that product without `--force`. Such a part now counts as changed.
+`ExactCommandsIT.anImportGivesContentsToAnotherProductsRawPartOnlyWhenToldTo` failed first.

@@ -29,3 +29,5 @@ Each part makes a round trip by way of the origin; see [B26](B26-supplier-hides-
 A reviewer who did not write the fix broke it. A costly rule was contained only when a call first ran it. If it was reached by a tail call, after another peer's answer or a negation, or after a pause, it still ended the attempt.
 An honest chain of 100 parts beside it then had at most 6 rows. Now all of these fail only that peer's calls. `FormsTest.aSuppliersCostlyRuleRemovesNoRowThatIsReachedThroughHonestMembers` failed in each of the four ways without this.
 Rules that use up a node's memory still end the attempt, as the Fix says; that was not tried.
+
+A second reviewer put a costly rule after a remote call and after a remote negation, and asked for it under a negation, a double negation and a count. All six queries ended with `limit` and no row.

@@ -18,3 +18,5 @@ None has been made. The next thing to try: apply that limit to each list, and to
 
 `acceptance/cases/run.py B53` runs `security/token_lists_kill_replicas_host.py`, which CI expects to fail.
 The case now signs its lists, since a replica has refused unsigned ones since B15 was mended. Unsigned, it passed and showed nothing.
+
+A reviewer who did not change the case read it: the heap, the number and size of the lists, the pauses and the verdict are the same.
