@@ -79,7 +79,7 @@ public final class AbuseCommand implements Callable<Integer> {
                 nodeCores)
             .run(Files.createDirectory(scratch));
     System.out.print(result);
-    return !result.findings().faults().isEmpty() || !result.findings().refusals().isEmpty()
+    return !result.findings().faults().isEmpty()
         ? 1
         : result.addedMillis() > MOST_ADDED_MILLIS ? 3 : 0;
   }

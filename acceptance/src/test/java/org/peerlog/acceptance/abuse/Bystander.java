@@ -75,9 +75,7 @@ final class Bystander {
   private static void audit(PeerClient auditor, Findings findings) {
     try {
       Answer answer = auditor.ask(Target.AUDIT);
-      if (answer.outcome() instanceof Outcome.Busy && answer.rows().isEmpty()) {
-        findings.refused("%s: an audit at %s got 429".formatted(Instant.now(), auditor.peer()));
-      } else if (!(answer.outcome() instanceof Outcome.Complete)
+      if (!(answer.outcome() instanceof Outcome.Complete)
           || answer.rows().size() != Target.PARTS - 1) {
         findings.fault(
             "%s: an audit at %s had %d rows, and was %s"

@@ -16,7 +16,6 @@ final class Findings {
   private final Map<String, List<Duration>> auditsDuring = new TreeMap<>();
   private final List<String> underWay = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
-  private final List<String> refusals = new ArrayList<>();
   private final List<String> timeline = new ArrayList<>();
   private int faultCount;
 
@@ -66,16 +65,6 @@ final class Findings {
     }
   }
 
-  /** An audit by the well-behaved client got 429, which is B112. It crowds out no other fault. */
-  synchronized void refused(String what) {
-    note("FAULT " + what);
-    refusals.add("%s (during %s)".formatted(what, underWay));
-  }
-
-  synchronized List<String> refusals() {
-    return List.copyOf(refusals);
-  }
-
   /** What was found at a node after the run, which is never left out. */
   synchronized void faultOfNode(String what) {
     faults.addFirst(what);
@@ -101,7 +90,6 @@ final class Findings {
           }
           text.append('\n');
         });
-    refusals.forEach(refusal -> text.append("FAULT: ").append(refusal).append('\n'));
     faults.forEach(fault -> text.append("FAULT: ").append(fault).append('\n'));
     if (faultCount > MOST_FAULTS) {
       text.append("and %d more faults%n".formatted(faultCount - MOST_FAULTS));
