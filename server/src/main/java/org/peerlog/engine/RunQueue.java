@@ -112,7 +112,35 @@ final class RunQueue {
     slot.openedAt = now;
     slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
     slot.backlog.arrive(now);
+    tokenOf(slot).mayBeInLightBacklog |= slot.backlog == backlog;
+    recountVolley(slot, now);
     return slot.backlog;
+  }
+
+  /**
+   * A volley whose asker has proved heavy will stand aside, so it stops counting as everyone's
+   * backlog at once. Its sites change lanes only as they reach the front, which may be much later.
+   */
+  private void recountVolley(SiteSlot slot, long now) {
+    if (slot.token instanceof TokenSites token
+        && token.mayBeInLightBacklog
+        && token.isVolley()
+        && isHeavy(slot, now)) {
+      token.mayBeInLightBacklog = false;
+      for (SiteSlot waiting : smallSites) {
+        if (waiting.token == token) {
+          countAsHeavy(waiting, now);
+        }
+      }
+    }
+  }
+
+  private void countAsHeavy(SiteSlot slot, long now) {
+    if (slot.backlog == backlog) {
+      slot.leaveBacklog(false, now);
+      slot.backlog = heavyBacklog;
+      heavyBacklog.arrive(now);
+    }
   }
 
   private TokenSites tokenOf(SiteSlot slot) {
@@ -229,10 +257,8 @@ final class RunQueue {
     while (smallSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
       small.size--;
       enqueue(smallSites.remove(), now);
-      if (first.lane == heavy && first.backlog == backlog) {
-        first.leaveBacklog(false, now);
-        first.backlog = heavyBacklog;
-        heavyBacklog.arrive(now);
+      if (first.lane == heavy) {
+        countAsHeavy(first, now);
       }
     }
     while (largeSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
@@ -276,6 +302,7 @@ final class RunQueue {
     slot.add(new Load(0, millis));
     slot.recount(() -> slot.workedMillis += millis);
     usage.add(slot.asker, millis, now);
+    recountVolley(slot, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
     if (slot.lane != null && (slot.lane == heavy || millis < heavyMillis)) {
       boolean isBehind =

@@ -179,6 +179,34 @@ class RunQueueTest {
     assertThat(queue.backlogMillis(now)).isZero();
   }
 
+  @Test
+  void aFloodThatGoesOnIsNotEveryonesBacklogWhileAnOlderSiteIsAheadOfIt() {
+    floodBehindAnOlderSite();
+    open(401, new Asker(1, "flood"));
+    assertThat(queue.backlogMillis(now)).isZero();
+  }
+
+  @Test
+  void aFloodThatProvesCostlyIsNotEveryonesBacklogWhileAnOlderSiteIsAheadOfIt() {
+    queue.countWork(floodBehindAnOlderSite(), 400, now);
+    assertThat(queue.backlogMillis(now)).isZero();
+  }
+
+  /** Returns the flood's last site. */
+  private SiteSlot floodBehindAnOlderSite() {
+    open(0, AUDITOR);
+    for (int query = 1; query < 400; query++) {
+      open(query, new Asker(1, "flood"));
+    }
+    SiteSlot last = open(400, new Asker(1, "flood"));
+    for (int i = 0; i < 100; i++) {
+      now += 10;
+      var _ = queue.backlogMillis(now);
+    }
+    assertThat(queue.backlogMillis(now)).isPositive();
+    return last;
+  }
+
   /** Each of those sites has more to do afterwards. */
   private void work(int turns, long millisEach) {
     for (int i = 0; i < turns; i++) {

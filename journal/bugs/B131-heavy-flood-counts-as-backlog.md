@@ -1,0 +1,31 @@
+# B131: a flood of sites counts as everyone's backlog after its member is known to be heavy
+
+Status: mended
+
+## How it showed
+
+`AbuseIT` failed in 2 of 11 runs, because an audit by the well-behaved client got 429 during `member-sites`. This breaks P54 of [the promises](../../docs/promise-list.md).
+`tools/abuse --seconds 3 --alone 2 --only member-sites,recursion,query-text,download,aggregate,bindings FOLDER` shows it sooner. In runs of 3 to 50 seconds, on 8 cores each, it came in 3 of 18 at 534a749, and in 9 of 18 at f90c84c.
+It is one cause of the fuzzer's refusals in [B112](B112-flood-gets-another-member-refused.md), which stays open.
+
+## Cause
+
+The first hundreds of a flood's sites are queued before their asker proves heavy. `RunQueue` moved each to the heavy askers' backlog only when it reached the front, and older sites of others stood before them.
+So the node forecast a wait of 8 to 35 s for a query that would have passed them all, and refused it.
+
+## Fix
+
+When a token with a volley of new sites is found heavy, at a new site or after work, all its waiting sites leave the common backlog at once. The order of turns is unchanged.
+
+## Test
+
+In `RunQueueTest`, `aFloodThatGoesOnIsNotEveryonesBacklogWhileAnOlderSiteIsAheadOfIt` and `aFloodThatProvesCostlyIsNotEveryonesBacklogWhileAnOlderSiteIsAheadOfIt`.
+With the fix, none of 12 runs of the command above had a refusal. `AbuseIT` is unchanged: one commit let it excuse nine refusals, a review found that less strict, and the next commit undid it.
+
+## What is left
+
+On cores that were shared with other tests, before the fix, the client was also refused because one token's queries made the whole origin count as overloaded. That is B112.
+
+## Cost
+
+One pass over the worker's small sites each time that a token with a volley turns heavy. It was not measured.
