@@ -3,9 +3,11 @@ package org.peerlog.engine;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.peerlog.KnownBug;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.fairness.Asker;
 
@@ -190,6 +192,45 @@ class RunQueueTest {
   void aFloodThatProvesCostlyIsNotEveryonesBacklogWhileAnOlderSiteIsAheadOfIt() {
     queue.countWork(floodBehindAnOlderSite(), 400, now);
     assertThat(queue.backlogMillis(now)).isZero();
+  }
+
+  @Test
+  @KnownBug(id = "B131", cause = "only one token's volley leaves the common backlog")
+  void aFloodThatGoesOnUnderTheSameHundredNamesIsNotEveryonesBacklog() {
+    open(0, AUDITOR);
+    var flood = new ArrayList<SiteSlot>();
+    for (int query = 1; query <= 2000; query++) {
+      flood.add(open(query, new Asker(1, "flood " + query % 100)));
+    }
+    for (int i = 0; i < 100; i++) {
+      now += 10;
+      var _ = queue.backlogMillis(now);
+    }
+    assertThat(flood).allMatch(slot -> queue.isHeavy(slot, now));
+    assertThat(queue.backlogMillis(now)).isZero();
+  }
+
+  @Test
+  @KnownBug(id = "B132", cause = "its sites keep their places, and nothing counts them again")
+  void aVolleyThatIsLightAgainCountsAsBacklog() {
+    for (int query = 1; query <= 160; query++) {
+      open(query, new Asker(100 + query, "older"));
+    }
+    Asker volley = new Asker(1, "volley");
+    SiteSlot last = open(161, volley);
+    for (int query = 162; query <= 500; query++) {
+      last = open(query, volley);
+    }
+    queue.countWork(last, 400, now);
+    serve(160);
+    assertThat(queue.isHeavy(last, now)).isFalse();
+    int forecast = queue.backlogMillis(now);
+    long began = now;
+    open(0, AUDITOR);
+    while (next().query != 0) {
+      now += 10;
+    }
+    assertThat((long) forecast).as("waited %d", now - began).isGreaterThan((now - began) / 2);
   }
 
   /** Returns the flood's last site. */
