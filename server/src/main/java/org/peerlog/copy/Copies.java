@@ -206,6 +206,19 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   }
 
   @Override
+  public Pin addReader(Peer peer, long query) {
+    HostedCopy copy = hosted.get(peer.id());
+    return copy == null ? new Pin.Latest() : copy.readers().add(query);
+  }
+
+  @Override
+  public void removeReader(Peer peer, long query) {
+    if (hosted.get(peer.id()) instanceof HostedCopy copy) {
+      copy.readers().remove(query);
+    }
+  }
+
+  @Override
   public void received(int node, byte[] frame) {
     try {
       Text name = Replicator.peerOf(frame);

@@ -3,6 +3,7 @@ package org.peerlog.copy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,6 +48,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private final CopyResources node;
   private final Mailbox mailbox;
   private final AtomicBoolean wantsTick = new AtomicBoolean();
+  private final Readers readers = new Readers();
 
   private volatile Peer peer;
   private volatile Assignment assignment;
@@ -85,6 +87,10 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     Status now = status;
     Store open = store;
     return open == null ? UNAVAILABLE : Pins.open(now, open, pin);
+  }
+
+  Readers readers() {
+    return readers;
   }
 
   @Override
@@ -297,6 +303,9 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private void publish(Status next) {
     Status previous = status;
     status = next;
+    if (previous.serving() && !next.serving()) {
+      readers.forgetVersions();
+    }
     if (next.paired() && !previous.paired()) {
       node.meters().reconciliations.increment();
       LOG.info("{}: in step with the other copy, at version {}", nameOf(peer), next.version());
@@ -383,6 +392,21 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     @Override
     public void publish(Status next) {
       HostedCopy.this.publish(next);
+    }
+
+    @Override
+    public List<Long> readers() {
+      return readers.list();
+    }
+
+    @Override
+    public void keepVersionFor(List<Long> queries, long version) {
+      readers.keep(queries, version);
+    }
+
+    @Override
+    public Map<Long, Long> keptVersions() {
+      return readers.versions();
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Snapshots;
 import org.peerlog.engine.site.FirstVersions;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
@@ -20,6 +21,7 @@ final class KeptVersions {
   /** An entry, its account and its timer. */
   private static final int ENTRY_BYTES = 512;
 
+  private final Snapshots snapshots;
   private final Accounts accounts;
   private final TimerQueue timers;
   private final Map<Key, Entry> entries = new HashMap<>();
@@ -29,7 +31,7 @@ final class KeptVersions {
 
   static final class Entry {
     private final Key key;
-    final FirstVersions versions = new FirstVersions();
+    final FirstVersions versions;
     private int sites;
     private long lastAttempt;
 
@@ -40,19 +42,21 @@ final class KeptVersions {
     private @Nullable MemoryAccount memory;
     private TimerQueue.@Nullable Timer expiry;
 
-    private Entry(Key key) {
+    private Entry(Key key, Snapshots snapshots) {
       this.key = key;
+      this.versions = new FirstVersions(snapshots, key.query);
     }
   }
 
-  KeptVersions(Accounts accounts, TimerQueue timers) {
+  KeptVersions(Snapshots snapshots, Accounts accounts, TimerQueue timers) {
+    this.snapshots = snapshots;
     this.accounts = accounts;
     this.timers = timers;
   }
 
   /** For a site that is opening, and that pays for the versions until it {@link #leave}s. */
   Entry join(long query, int originNode) {
-    Entry entry = entries.computeIfAbsent(new Key(query, originNode), Entry::new);
+    Entry entry = entries.computeIfAbsent(new Key(query, originNode), key -> new Entry(key, snapshots));
     entry.sites++;
 
     stopWaiting(entry);
@@ -63,10 +67,10 @@ final class KeptVersions {
   void leave(Entry entry, long attempt, Asker asker, long expiresAt, long now) {
     entry.lastAttempt = attempt;
     entry.expiresAt = Math.max(entry.expiresAt, expiresAt);
-    if (--entry.sites > 0 || entries.get(entry.key) != entry) {
+    if (--entry.sites > 0) {
       return;
     }
-    if (entry.versions.memoryBytes() == 0 || entry.expiresAt <= now) {
+    if (entries.get(entry.key) != entry || entry.versions.memoryBytes() == 0 || entry.expiresAt <= now) {
       drop(entry);
       return;
     }
@@ -106,6 +110,9 @@ final class KeptVersions {
   private void drop(Entry entry) {
     entries.remove(entry.key, entry);
     stopWaiting(entry);
+    if (entry.sites == 0) {
+      entry.versions.release();
+    }
   }
 
   private static void stopWaiting(Entry entry) {

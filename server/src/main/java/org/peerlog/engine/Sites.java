@@ -100,7 +100,7 @@ final class Sites {
       Finisher finisher) {
     this.accounts = accounts;
     this.finisher = finisher;
-    this.keptVersions = new KeptVersions(accounts, timers);
+    this.keptVersions = new KeptVersions(context.snapshots(), accounts, timers);
     this.context = context;
     this.host = host;
     this.sink = sink;

@@ -138,6 +138,7 @@ final class Primary extends Replicator {
 
   private void show(long version) {
     secure(version);
+    sendReaders();
     serve(version);
     send(new ReplicationMessage.Show(version));
   }
@@ -201,6 +202,7 @@ final class Primary extends Replicator {
       store.abandonPrepared();
       epochs.open(current.partnersLog.ends());
       current.phase = Phase.OPENING;
+      sendKeptVersions();
       send(new ReplicationMessage.Open(end));
     } else if (confirm != null) {
       send(confirm);

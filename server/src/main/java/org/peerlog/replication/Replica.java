@@ -84,6 +84,7 @@ final class Replica extends Replicator {
     abandonedCatchUps = 0;
     current.partnersEnd = open.end();
     secure(open.end().version());
+    sendKeptVersions();
     send(new ReplicationMessage.Opened());
   }
 
@@ -107,6 +108,7 @@ final class Replica extends Replicator {
     if (current.phase == Phase.OPEN) {
       current.partnersEnd = confirm.end();
       secure(confirm.end().version());
+      sendReaders();
     }
     send(confirm);
   }

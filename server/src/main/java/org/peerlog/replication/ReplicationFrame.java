@@ -1,7 +1,9 @@
 package org.peerlog.replication;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Conflict;
 import org.peerlog.replication.ReplicationMessage.Entries;
@@ -9,11 +11,13 @@ import org.peerlog.replication.ReplicationMessage.Fetch;
 import org.peerlog.replication.ReplicationMessage.Hello;
 import org.peerlog.replication.ReplicationMessage.Install;
 import org.peerlog.replication.ReplicationMessage.Introduction;
+import org.peerlog.replication.ReplicationMessage.KeptVersions;
 import org.peerlog.replication.ReplicationMessage.Knock;
 import org.peerlog.replication.ReplicationMessage.Leave;
 import org.peerlog.replication.ReplicationMessage.Open;
 import org.peerlog.replication.ReplicationMessage.Opened;
 import org.peerlog.replication.ReplicationMessage.Piece;
+import org.peerlog.replication.ReplicationMessage.Readers;
 import org.peerlog.replication.ReplicationMessage.Show;
 import org.peerlog.replication.ReplicationMessage.Shown;
 import org.peerlog.replication.ReplicationMessage.Vacate;
@@ -47,6 +51,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int SHOWN = 14;
   private static final int VACATE = 15;
   private static final int VACATED = 16;
+  private static final int READERS = 17;
+  private static final int KEPT_VERSIONS = 18;
 
   private static final int LONGEST_KEY = 128;
 
@@ -73,6 +79,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
                   from.others());
           case Show(long version) -> out.putByte(SHOW).putVarint(version);
           case Shown(long version) -> out.putByte(SHOWN).putVarint(version);
+          case Readers(List<Long> queries) -> putQueries(out.putByte(READERS), queries);
+          case KeptVersions(Map<Long, Long> versions) -> put(out.putByte(KEPT_VERSIONS), versions);
           case Vacate(long serial) -> out.putByte(VACATE).putVarint(serial);
           case Vacated(Machine machine, List<Machine> others) ->
               put(out.putByte(VACATED), machine, others);
@@ -122,6 +130,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
               summary(in), flag(in), new Introduction(number(in), machine(in), machines(in)));
       case SHOW -> new Show(number(in));
       case SHOWN -> new Shown(number(in));
+      case READERS -> new Readers(queries(in));
+      case KEPT_VERSIONS -> new KeptVersions(versions(in));
       case VACATE -> new Vacate(number(in));
       case VACATED -> new Vacated(machine(in), machines(in));
       case CONFLICT -> new Conflict();
@@ -184,6 +194,34 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           .putLong(entry.mac());
     }
     return out;
+  }
+
+  private static ByteWriter putQueries(ByteWriter out, List<Long> queries) {
+    out.putVarint(queries.size());
+    queries.forEach(out::putLong);
+    return out;
+  }
+
+  private static List<Long> queries(ByteReader in) {
+    var queries = new ArrayList<Long>();
+    for (int left = in.getInt(ReplicationLimits.MOST_READERS); left > 0; left--) {
+      queries.add(in.getLong());
+    }
+    return queries;
+  }
+
+  private static ByteWriter put(ByteWriter out, Map<Long, Long> versions) {
+    out.putVarint(versions.size());
+    versions.forEach((query, version) -> out.putLong(query).putVarint(version));
+    return out;
+  }
+
+  private static Map<Long, Long> versions(ByteReader in) {
+    var versions = new LinkedHashMap<Long, Long>();
+    for (int left = in.getInt(ReplicationLimits.MOST_READERS); left > 0; left--) {
+      versions.put(in.getLong(), number(in));
+    }
+    return versions;
   }
 
   private static boolean flag(ByteReader in) {

@@ -21,6 +21,9 @@ public record ReplicationLimits(
   /** How often the shell calls {@link Replicator#tick}. */
   public static final int TICK_MILLIS = 100;
 
+  /** How many of its partner's queries a copy keeps a version for. */
+  public static final int MOST_READERS = 3000;
+
   public static final ReplicationLimits DEFAULTS =
       new ReplicationLimits(1 << 20, 8, 16 << 20, 10_000, 5, 300);
 }

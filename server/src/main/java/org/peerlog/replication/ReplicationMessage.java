@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import java.util.List;
+import java.util.Map;
 import org.peerlog.store.Entry;
 
 /**
@@ -24,6 +25,8 @@ import org.peerlog.store.Entry;
  *   Show -->                           the replica does too
  *           &lt;-- Shown                  they are acknowledged
  * </pre>
+ *
+ * <p>{@link Readers} goes before each message on which the partner shows a new version, and {@link KeptVersions} before it opens an epoch.
  *
  * <p>After a move, each copy sends {@link Vacate} to the former holder until it answers {@link
  * Vacated}, and then tells its partner. Those two carry a random number in a reconciliation's
@@ -73,6 +76,12 @@ sealed interface ReplicationMessage {
   record Show(long version) implements ReplicationMessage {}
 
   record Shown(long version) implements ReplicationMessage {}
+
+  /** The ids of queries that have read the sender's latest version, and are not over. */
+  record Readers(List<Long> queries) implements ReplicationMessage {}
+
+  /** By query. They are for a copy that has not been serving, and so has forgotten its own. */
+  record KeptVersions(Map<Long, Long> versions) implements ReplicationMessage {}
 
   /** Asks a former holder whether it has stopped serving, as of the directory with this serial. */
   record Vacate(long serial) implements ReplicationMessage {}

@@ -2,6 +2,7 @@ package org.peerlog.replication;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Reconciliation.Phase;
@@ -141,14 +142,29 @@ public abstract sealed class Replicator permits Primary, Replica {
         absentPartner = stopped ? new Status.Partner(CopyState.STOPPED, 0) : null;
       }
     } else if (message instanceof Vacated(Machine former, List<Machine> others)) {
-      if (reconciliation != null && frame.reconciliation() == reconciliation.id) {
+      if (isCurrent(frame)) {
         guard(() -> holders.stopped(former, others));
       } else {
         receivedFromFormer(host.assignment().partnerNode(), bytes);
       }
+    } else if (message instanceof ReplicationMessage.Readers(List<Long> queries)) {
+      if (serving && isCurrent(frame)) {
+        host.keepVersionFor(queries, readable);
+      }
+    } else if (message instanceof ReplicationMessage.KeptVersions(Map<Long, Long> versions)) {
+      // Only a partner that has been answering alone may say which version a query reads here.
+      if (!serving && isCurrent(frame)) {
+        versions.forEach(
+            (query, version) ->
+                host.keepVersionFor(List.of(query), Math.min(version, store.lastVersion())));
+      }
     } else if (!(message instanceof ReplicationMessage.Vacate)) {
       guard(() -> handle(frame.reconciliation(), message));
     }
+  }
+
+  private boolean isCurrent(ReplicationFrame frame) {
+    return reconciliation != null && frame.reconciliation() == reconciliation.id;
   }
 
   /**
@@ -362,6 +378,24 @@ public abstract sealed class Replicator permits Primary, Replica {
     conflict = null;
     readable = version;
     filledUnderMillis = host.assignment().moves().placedAtMillis();
+  }
+
+  /** Goes before either copy shows a new version. */
+  final void sendReaders() {
+    List<Long> queries = host.readers();
+    if (serving && !queries.isEmpty()) {
+      host.keepVersionFor(queries, readable);
+      send(new ReplicationMessage.Readers(queries));
+    }
+  }
+
+  /** Goes once the logs match, and before the partner can begin to serve. */
+  final void sendKeptVersions() {
+    sendReaders();
+    Map<Long, Long> versions = host.keptVersions();
+    if (serving && !versions.isEmpty()) {
+      send(new ReplicationMessage.KeptVersions(versions));
+    }
   }
 
   /**

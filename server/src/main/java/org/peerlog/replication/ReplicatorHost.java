@@ -1,5 +1,7 @@
 package org.peerlog.replication;
 
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** All that a {@link Replicator} asks of the world, besides its store. */
@@ -36,6 +38,15 @@ public interface ReplicatorHost {
 
   /** Queries must see this status before this call returns. */
   void publish(Status status);
+
+  /** The ids of the queries that have read this copy's latest version, and are not over. */
+  List<Long> readers();
+
+  /** If these queries come here, they must get this version, unless one is kept for them already. */
+  void keepVersionFor(List<Long> queries, long version);
+
+  /** What {@link #keepVersionFor} has kept, by query, with the one to give up first in front. */
+  Map<Long, Long> keptVersions();
 
   /** Takes a checkpoint of the store. */
   Transfer checkpoint();

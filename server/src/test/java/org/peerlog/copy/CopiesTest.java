@@ -71,6 +71,38 @@ class CopiesTest {
     assertThat(facts(rack.copy(1, ACME), LATEST)).isEqualTo(range(0, 200));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aQueryThatHasReadOneCopyGetsTheSameVersionAtTheOther(int first) {
+    save(add(0, 1));
+    assertThat(rack.node(first).addReader(ACME, 7)).isEqualTo(LATEST);
+    var _ = rack.node(first).addReader(ACME, 8);
+    rack.node(first).removeReader(ACME, 8);
+    save(add(1, 2));
+    save(add(2, 3));
+    rack.stop(first);
+
+    Copies other = rack.node(1 - first);
+    assertThat(facts(rack.copy(1 - first, ACME), other.addReader(ACME, 7))).containsExactly(0L);
+    assertThat(other.addReader(ACME, 8)).isEqualTo(LATEST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aQueryKeepsItsVersionThoughTheCopiesRestartInTurnAfterAWrite(int first) {
+    save(add(0, 1));
+    var _ = rack.node(first).addReader(ACME, 7);
+    save(add(1, 2));
+
+    for (int node : List.of(1 - first, first, 1 - first)) {
+      rack.stop(node);
+      rack.start(node, folder.resolve("n" + node));
+      rack.awaitPaired();
+      assertThat(facts(rack.copy(node, ACME), rack.node(node).addReader(ACME, 7)))
+          .containsExactly(0L);
+    }
+  }
+
   @Test
   void smallWritesToManyPeersEachHaveTheirOwnOutcome() {
     Peer[] peers =

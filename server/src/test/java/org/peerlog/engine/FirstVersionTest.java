@@ -172,15 +172,37 @@ class FirstVersionTest {
     assertThat(answer.verdict().versions()).containsEntry("d", 1L);
   }
 
-  /** A copy that has died, or is cut off, can't tell the other what it read. */
   @Test
-  @KnownBug(
-      id = "B22",
-      cause = "Only the copy that read a version knows of it until its report arrives.")
   void theOtherCopyTakesOverAtTheVersionThatTheFirstHadRead() {
     Peers.Answer answer = askUnheard();
     peers.write();
     peers.origin().lost(2);
+
+    assertThat(peers.finish(answer).verdict().versions()).containsEntry("b", 1L);
+  }
+
+  @Test
+  void aQueryThatIsOverIsNoLongerAmongACopysReaders() {
+    Peers.Answer answer = askUnheard();
+    assertThat(peers.readers(2).list()).containsExactly(answer.query);
+    peers.origin().suspected(2);
+    peers.release();
+    peers.finish(answer);
+    peers.pass(100);
+
+    for (int node = 0; node < 6; node++) {
+      assertThat(peers.readers(node).list()).isEmpty();
+    }
+  }
+
+  /** No process can tell this run from one in which the query never reached the first copy. */
+  @Test
+  @KnownBug(id = "B22", cause = "A copy that dies before it has said anything takes its version along.")
+  void aVersionOutlivesACopyThatIsKilledBeforeTheNextWrite() {
+    Peers.Answer answer = askUnheard();
+    peers.loseWhatIsHeld();
+    peers.restart(2);
+    peers.write();
 
     assertThat(peers.finish(answer).verdict().versions()).containsEntry("b", 1L);
   }

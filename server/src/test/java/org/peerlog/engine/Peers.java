@@ -9,6 +9,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Objects;
+import org.peerlog.copy.Readers;
+import org.peerlog.engine.api.Snapshots;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +64,7 @@ import org.peerlog.value.Value;
 final class Peers {
   private final List<Program> programs = new ArrayList<>();
   private final List<MemoryBudget> memories = new ArrayList<>();
+  private final Map<Integer, Readers> readers = new HashMap<>();
   private final Map<Integer, Program> newerPrograms = new HashMap<>();
   private final List<Engine> engines = new ArrayList<>();
   private final List<StringBuilder> heard = new ArrayList<>();
@@ -177,11 +181,12 @@ final class Peers {
   }
 
   private Engine newEngine(int node) {
+    readers.put(node, new Readers());
     var context =
         new SiteContext(
             node,
             () -> directoryAt(node),
-            this::open,
+            new Copy(node),
             Planner::new,
             disclosed::add,
             limits,
@@ -396,7 +401,35 @@ final class Peers {
 
   /** Gives every peer a new version, with the same rules. */
   void write() {
+    readers.forEach((node, own) -> readers(node ^ 1).keep(own.list(), latestVersion));
     latestVersion++;
+  }
+
+  Readers readers(int node) {
+    return Objects.requireNonNull(readers.get(node));
+  }
+
+  private final class Copy implements Snapshots {
+    private final int node;
+
+    Copy(int node) {
+      this.node = node;
+    }
+
+    @Override
+    public Reading open(Peer peer, Pin pin) {
+      return Peers.this.open(peer, pin);
+    }
+
+    @Override
+    public Pin addReader(Peer peer, long query) {
+      return readers(node).add(query);
+    }
+
+    @Override
+    public void removeReader(Peer peer, long query) {
+      readers(node).remove(query);
+    }
   }
 
   /** The peer goes back to a backup, and writes these rules under the same version number. */

@@ -53,7 +53,8 @@ class PinningTest {
 
   @Test
   void aVersionPinsThatIsOvertakenCostsAnAttemptAndChangesNoVersion() {
-    // The first copy of f would remember its version, so the next attempt is to use the other.
+    // Either copy of f would remember its version, so the next attempt is to use one that forgot.
+    peers.restart(11);
     peers.origin().suspected(10);
     peers.hold((from, to) -> to == LAST_NODE || (from == 0 && to == 11));
     assertThat(failOver().stats().attempts()).isEqualTo(3);

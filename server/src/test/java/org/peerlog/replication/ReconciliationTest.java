@@ -100,6 +100,33 @@ class ReconciliationTest {
     assertThat(latest(pair.replica)).isEmpty();
   }
 
+  @Test
+  void aQueryThatHasReadOneCopyGetsItsVersionAtTheOtherThoughAWriteIsAdopted() {
+    var _ = pair.strand("a");
+    pair.primary.readers = List.of(7L);
+    pair.replica.readers = List.of(8L);
+    pair.primary.event(Replicator::lost);
+    pair.primary.event(Replicator::restored);
+    pair.primary.flush();
+    pair.settle();
+
+    assertThat(latest(pair.replica)).containsExactly("a");
+    assertThat(pair.replica.keptVersions).containsEntry(7L, 0L);
+    assertThat(pair.primary.keptVersions).containsEntry(8L, 0L);
+  }
+
+  @Test
+  void aReplicaCannotChooseWhichVersionAServingPrimaryReads() {
+    pair.save("a");
+    pair.replica.keptVersions.put(7L, 0L);
+    pair.primary.event(Replicator::lost);
+    pair.primary.event(Replicator::restored);
+    pair.primary.flush();
+    pair.settle();
+
+    assertThat(pair.primary.keptVersions).isEmpty();
+  }
+
   /** A replica that is killed can't note that it never confirmed "b", so neither write may go. */
   @Test
   void anAdoptedWriteIsNotOverruledEvenIfTheReplicaWasKilledMeanwhile() {

@@ -6,6 +6,7 @@ import static org.peerlog.replication.Pair.latest;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.peerlog.store.Entry;
@@ -33,6 +34,8 @@ class ReplicationFrameTest {
           new ReplicationMessage.Welcome(SUMMARY, true, FROM),
           new ReplicationMessage.Show(300),
           new ReplicationMessage.Shown(300),
+          new ReplicationMessage.KeptVersions(Map.of(-7L, 300L)),
+          new ReplicationMessage.Readers(List.of(7L, Long.MIN_VALUE)),
           new ReplicationMessage.Vacate(7),
           new ReplicationMessage.Vacated(MACHINE, List.of(MACHINE)),
           new ReplicationMessage.Conflict(),

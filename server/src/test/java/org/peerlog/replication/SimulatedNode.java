@@ -2,6 +2,9 @@ package org.peerlog.replication;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -41,6 +44,8 @@ final class SimulatedNode implements ReplicatorHost {
 
   CopyRole role;
   boolean congested;
+  List<Long> readers = List.of();
+  final Map<Long, Long> keptVersions = new HashMap<>();
   long windowBytes = Long.MAX_VALUE / 2;
 
   /** A frame of this process was lost, and it has yet to hear so. */
@@ -202,6 +207,21 @@ final class SimulatedNode implements ReplicatorHost {
   @Override
   public void probe() {
     probed = true;
+  }
+
+  @Override
+  public List<Long> readers() {
+    return readers;
+  }
+
+  @Override
+  public void keepVersionFor(List<Long> queries, long version) {
+    queries.forEach(query -> keptVersions.putIfAbsent(query, version));
+  }
+
+  @Override
+  public Map<Long, Long> keptVersions() {
+    return Map.copyOf(keptVersions);
   }
 
   @Override

@@ -7,4 +7,16 @@ import org.peerlog.store.Reading;
 /** The copies on this node, as the engine sees them. Any thread may call; nothing blocks. */
 public interface Snapshots {
   Reading open(Peer peer, Pin pin);
+
+  /**
+   * The query is about to read this peer, whose version its origin does not know. Until {@link
+   * #removeReader}, the other copy is told so before any write.
+   *
+   * @return the latest version, unless the query has reached the other copy before a write
+   */
+  default Pin addReader(Peer peer, long query) {
+    return new Pin.Latest();
+  }
+
+  default void removeReader(Peer peer, long query) {}
 }

@@ -13,35 +13,58 @@ import org.peerlog.store.Snapshot;
  * The version that each copy on this node had when one query first reached it. The origin pins only
  * the versions that it has heard of, and a fault may have kept a report from it.
  *
- * <p>Invariant: a version is noted only when it is the copy's latest. Any member can open a site
+ * <p>Invariant: a version is noted only if it was the copy's latest while the query ran. Any member can open a site
  * under a query's id with pins of its own choosing, and must not so make the query read the past.
  */
 public final class FirstVersions {
   private static final int VERSION_BYTES = 64;
 
+  private final Snapshots snapshots;
+  private final long query;
   private final Int2ObjectMap<First> byPeer = new Int2ObjectOpenHashMap<>(4);
 
-  private record First(long version, long epoch) {}
+  private record First(Peer peer, long version, long epoch) {}
+
+  public FirstVersions(Snapshots snapshots, long query) {
+    this.snapshots = snapshots;
+    this.query = query;
+  }
 
   /**
    * For a peer that the origin has not pinned.
    *
    * @param memory of the site that asks
    */
-  Reading open(Snapshots snapshots, Peer peer, MemoryAccount memory) {
+  Reading open(Peer peer, MemoryAccount memory) {
     First first = byPeer.get(peer.id());
-    Reading reading =
-        snapshots.open(peer, first == null ? new Pin.Latest() : new Pin.Served(first.version));
-    if (reading instanceof Reading.Ready(Snapshot snapshot)) {
-      if (first == null) {
-        byPeer.put(peer.id(), new First(snapshot.version(), snapshot.epoch()));
+    if (first == null) {
+      return openFirst(peer, memory);
+    }
+    Reading reading = snapshots.open(peer, new Pin.Served(first.version));
+    return reading instanceof Reading.Ready(Snapshot snapshot) && snapshot.epoch() != first.epoch
+        ? new Reading.VersionGone("it went back to an older history while the query ran; ask again")
+        : reading;
+  }
+
+  private Reading openFirst(Peer peer, MemoryAccount memory) {
+    try {
+      Reading reading = snapshots.open(peer, snapshots.addReader(peer, query));
+      if (reading instanceof Reading.Ready(Snapshot snapshot)) {
+        byPeer.put(peer.id(), new First(peer, snapshot.version(), snapshot.epoch()));
         memory.reserve(VERSION_BYTES);
-      } else if (snapshot.epoch() != first.epoch) {
-        return new Reading.VersionGone(
-            "it went back to an older history while the query ran; ask again");
+      }
+      return reading;
+    } finally {
+      if (!byPeer.containsKey(peer.id())) {
+        snapshots.removeReader(peer, query);
       }
     }
-    return reading;
+  }
+
+  /** No site will use these again. */
+  public void release() {
+    byPeer.values().forEach(first -> snapshots.removeReader(first.peer, query));
+    byPeer.clear();
   }
 
   /** Zero if no copy has been read. */

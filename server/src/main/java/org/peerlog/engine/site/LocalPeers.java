@@ -104,7 +104,7 @@ final class LocalPeers {
   private Reading read(Peer peer) {
     Pin pin = terms.pinOf(peer);
     return pin instanceof Pin.Latest
-        ? firstVersions.open(context.snapshots(), peer, query.memory())
+        ? firstVersions.open(peer, query.memory())
         : context.snapshots().open(peer, pin);
   }
 
