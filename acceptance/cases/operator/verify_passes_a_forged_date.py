@@ -2,19 +2,20 @@
 """A record that claims a later time than its versions held at should not get exit code 0 from `verify`.
 
 A part passes an audit, and its certificate is then revoked. A forger dates the earlier record after the revocation, and computes its digest again.
-The earlier record itself is honest, and must still be verified.
+The earlier record itself is honest, and must still be verified. The part is the asked peer's own, and then a supplier's. The forgery is tried again once all nodes have been killed.
 """
 
 import hashlib
 import json
 import os
+import signal
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import running
-from common import peerlog
+from common import await_serving, peerlog, stop
 
 
 def digest(record):
@@ -29,16 +30,16 @@ def digest(record):
     return "sha256:" + hashlib.sha256(b"".join(lines)).hexdigest()
 
 
-def main():
-    with running(["acme"], 2) as cluster:
-        cluster.put_rules("acme", peerlog("rules", "standard").stdout)
-        cluster.write("acme", add={"part": [["WIRE"]], "raw": [["WIRE"]], "certificate": [["WIRE", "AS9100", "2099-01-01"]]})
+def main(maker):
+    with running(["acme", "smelt"], 2) as cluster:
+        cluster.put_rules(maker, peerlog("rules", "standard").stdout)
+        cluster.write(maker, add={"part": [["WIRE"]], "raw": [["WIRE"]], "certificate": [["WIRE", "AS9100", "2099-01-01"]]})
         auditor = os.environ | {"PEERLOG_URL": cluster.nodes["n0"]["url"] + "/v1/peers/acme", "PEERLOG_TOKEN": cluster.peers["acme"]["auditor_token"]}
         honest, later, forged = (cluster.folder / f"{name}.json" for name in ("honest", "later", "forged"))
-        peerlog("query", '?- status("WIRE", Status).', "--record", honest, env=auditor)
-        cluster.write("acme", add={"revoked": [["WIRE", "AS9100", "2020-01-01"]]})
+        peerlog("query", f'?- status@{maker}("WIRE", Status).', "--record", honest, env=auditor)
+        cluster.write(maker, add={"revoked": [["WIRE", "AS9100", "2020-01-01"]]})
         time.sleep(3)
-        peerlog("query", '?- status("WIRE", Status).', "--record", later, env=auditor)
+        peerlog("query", f'?- status@{maker}("WIRE", Status).', "--record", later, env=auditor)
         record = json.loads(honest.read_text())
         if digest(record) != record["digest"]:
             raise RuntimeError("the digest is not as docs/console.md describes it")
@@ -48,12 +49,20 @@ def main():
             return "an honest record is no longer verified once its part has been revoked"
         if peerlog("verify", forged, must=False, env=auditor).returncode == 0:
             return "a record in which WIRE is certified after its revocation gets exit code 0"
+        for node in cluster.nodes:
+            stop(cluster, node, signal.SIGKILL)
+        cluster.up()
+        if not await_serving(cluster, 60):
+            raise RuntimeError("the nodes did not come back")
+        codes = [peerlog("verify", each, must=False, env=auditor).returncode for each in (honest, forged)]
+        if codes != [0, 5]:
+            return f"after a restart, the honest and the forged record get the exit codes {codes}"
         return None
 
 
 if __name__ == "__main__":
     try:
-        bug = main()
+        bug = main("acme") or main("smelt")
     except Exception as problem:
         print(f"could not set the case up: {problem!r}")
         sys.exit(2)

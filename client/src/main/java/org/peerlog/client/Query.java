@@ -1,6 +1,7 @@
 package org.peerlog.client;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param form the name of one of the node's forms, or null
  * @param parameters the value of each {@code $name} in the text; see {@link Values}
  * @param versions pins these peers to past versions; the others use their latest
+ * @param notBefore a peer in {@code versions} that served a later one by its time here uses that
  * @param today the value of {@code today} in all rules; null for the peer's date in UTC
  * @param profile asks for the work done at each peer, in the verdict
  */
@@ -23,6 +25,7 @@ public record Query(
     Map<String, Object> parameters,
     Duration deadline,
     Map<String, Long> versions,
+    Map<String, Instant> notBefore,
     @Nullable LocalDate today,
     boolean profile) {
   public static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(30);
@@ -30,15 +33,16 @@ public record Query(
   public Query {
     parameters = Map.copyOf(parameters);
     versions = Map.copyOf(versions);
+    notBefore = Map.copyOf(notBefore);
   }
 
   public static Query of(String text) {
-    return new Query(text, null, Map.of(), DEFAULT_DEADLINE, Map.of(), null, false);
+    return new Query(text, null, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), null, false);
   }
 
   /** One of the node's forms, such as {@code upstream}. Give its parameters {@link #with}. */
   public static Query ofForm(String name) {
-    return new Query("", name, Map.of(), DEFAULT_DEADLINE, Map.of(), null, false);
+    return new Query("", name, Map.of(), DEFAULT_DEADLINE, Map.of(), Map.of(), null, false);
   }
 
   /** Gives {@code $name} a value, which can never change the shape of the query. */
@@ -49,19 +53,23 @@ public record Query(
   public Query with(Map<String, ?> values) {
     var all = new HashMap<>(parameters);
     all.putAll(values);
-    return new Query(text, form, all, deadline, versions, today, profile);
+    return new Query(text, form, all, deadline, versions, notBefore, today, profile);
   }
 
   public Query within(Duration deadline) {
-    return new Query(text, form, parameters, deadline, versions, today, profile);
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile);
   }
 
   public Query asOf(Map<String, Long> versions) {
-    return new Query(text, form, parameters, deadline, versions, today, profile);
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile);
+  }
+
+  public Query notBefore(Map<String, Instant> notBefore) {
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile);
   }
 
   public Query on(@Nullable LocalDate today) {
-    return new Query(text, form, parameters, deadline, versions, today, profile);
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, profile);
   }
 
   /** At the versions and on the date of an earlier answer, so that it gives that answer again. */
@@ -70,7 +78,7 @@ public record Query(
   }
 
   public Query profiled() {
-    return new Query(text, form, parameters, deadline, versions, today, true);
+    return new Query(text, form, parameters, deadline, versions, notBefore, today, true);
   }
 
   /** The body of a request for it, which the caller may add to. */
@@ -83,6 +91,11 @@ public record Query(
     }
     if (!versions.isEmpty()) {
       body.put("as_of", versions);
+    }
+    if (!notBefore.isEmpty()) {
+      var millis = new HashMap<String, Long>();
+      notBefore.forEach((peer, time) -> millis.put(peer, time.toEpochMilli()));
+      body.put("not_before_ms", millis);
     }
     if (today != null) {
       body.put("today", today.toString());

@@ -56,7 +56,8 @@ final class KeptVersions {
 
   /** For a site that is opening, and that pays for the versions until it {@link #leave}s. */
   Entry join(long query, int originNode) {
-    Entry entry = entries.computeIfAbsent(new Key(query, originNode), key -> new Entry(key, snapshots));
+    Entry entry =
+        entries.computeIfAbsent(new Key(query, originNode), key -> new Entry(key, snapshots));
     entry.sites++;
 
     stopWaiting(entry);
@@ -70,7 +71,9 @@ final class KeptVersions {
     if (--entry.sites > 0) {
       return;
     }
-    if (entries.get(entry.key) != entry || entry.versions.memoryBytes() == 0 || entry.expiresAt <= now) {
+    if (entries.get(entry.key) != entry
+        || entry.versions.memoryBytes() == 0
+        || entry.expiresAt <= now) {
       drop(entry);
       return;
     }

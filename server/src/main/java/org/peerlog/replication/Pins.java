@@ -3,6 +3,7 @@ package org.peerlog.replication;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
+import org.peerlog.store.StoreFailedException;
 
 /**
  * Which versions a query may see.
@@ -32,6 +33,14 @@ public final class Pins {
           version <= status.safeVersion()
               ? store.snapshot(version, Math.max(version, readable))
               : UNAVAILABLE;
+      case Pin.NotBefore(long version, long millis) -> {
+        try {
+          long served = Math.min(store.versionServedBy(millis), readable);
+          yield open(status, store, new Pin.AsOf(Math.max(version, served)));
+        } catch (StoreFailedException _) {
+          yield UNAVAILABLE;
+        }
+      }
       // The partner served it, which proves what its lost confirmation would have said.
       case Pin.Served(long version) ->
           version <= stored ? store.snapshot(version, Math.max(version, readable)) : UNAVAILABLE;

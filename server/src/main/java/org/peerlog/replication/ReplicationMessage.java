@@ -26,7 +26,8 @@ import org.peerlog.store.Entry;
  *           &lt;-- Shown                  they are acknowledged
  * </pre>
  *
- * <p>{@link Readers} goes before each message on which the partner shows a new version, and {@link KeptVersions} before it opens an epoch.
+ * <p>{@link Readers} goes before each message on which the partner shows a new version, and {@link
+ * KeptVersions} before it opens an epoch.
  *
  * <p>After a move, each copy sends {@link Vacate} to the former holder until it answers {@link
  * Vacated}, and then tells its partner. Those two carry a random number in a reconciliation's

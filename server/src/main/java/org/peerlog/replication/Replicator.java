@@ -404,6 +404,7 @@ public abstract sealed class Replicator permits Primary, Replica {
    */
   final void servedByBoth(long version) {
     store.keepLogAfter(version);
+    store.noteServed(version);
   }
 
   /**

@@ -42,7 +42,9 @@ public interface ReplicatorHost {
   /** The ids of the queries that have read this copy's latest version, and are not over. */
   List<Long> readers();
 
-  /** If these queries come here, they must get this version, unless one is kept for them already. */
+  /**
+   * If these queries come here, they must get this version, unless one is kept for them already.
+   */
   void keepVersionFor(List<Long> queries, long version);
 
   /** What {@link #keepVersionFor} has kept, by query, with the one to give up first in front. */

@@ -70,6 +70,16 @@ public interface Store extends AutoCloseable {
    */
   void keepLogAfter(long version);
 
+  /** Both copies serve this version as of now, which {@link #versionServedBy} will remember. */
+  void noteServed(long version);
+
+  /**
+   * The newest version that is known to have been served by that time, or 0. Any thread may call.
+   *
+   * @param millis since 1970
+   */
+  long versionServedBy(long millis);
+
   /** What {@link #saveMetadata} last saved; empty at first, and if that was damaged. */
   byte[] metadata();
 

@@ -103,6 +103,18 @@ class CopiesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aVersionThatHadBeenReplacedByAGivenTimeGivesWayToTheLaterOne(int node) {
+    save(add(0, 1));
+    long before = System.currentTimeMillis();
+    save(add(1, 2));
+    long after = System.currentTimeMillis() + 1000;
+
+    assertThat(facts(rack.copy(node, ACME), new Pin.NotBefore(2, before))).containsExactly(0L);
+    assertThat(facts(rack.copy(node, ACME), new Pin.NotBefore(2, after))).containsExactly(0L, 1L);
+  }
+
   @Test
   void smallWritesToManyPeersEachHaveTheirOwnOutcome() {
     Peer[] peers =

@@ -197,7 +197,9 @@ class FirstVersionTest {
 
   /** No process can tell this run from one in which the query never reached the first copy. */
   @Test
-  @KnownBug(id = "B22", cause = "A copy that dies before it has said anything takes its version along.")
+  @KnownBug(
+      id = "B22",
+      cause = "A copy that dies before it has said anything takes its version along.")
   void aVersionOutlivesACopyThatIsKilledBeforeTheNextWrite() {
     Peers.Answer answer = askUnheard();
     peers.loseWhatIsHeld();

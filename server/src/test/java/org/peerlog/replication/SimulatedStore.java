@@ -224,6 +224,14 @@ final class SimulatedStore implements Store {
   public void saveNote(byte[] note) {}
 
   @Override
+  public void noteServed(long version) {}
+
+  @Override
+  public long versionServedBy(long millis) {
+    return 0;
+  }
+
+  @Override
   public byte[] noteAtOpening() {
     return new byte[0];
   }

@@ -51,6 +51,7 @@ final class Copies implements Snapshots {
         switch (pin) {
           case Pin.Latest _ -> history.latest();
           case Pin.AsOf(long asked) -> asked;
+          case Pin.NotBefore(long asked, _) -> asked;
           case Pin.Served(long served) -> served;
         };
     return version > history.latest()

@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Rows;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.cli.output.Verdicts;
@@ -89,6 +91,27 @@ public record AuditRecord(
         .with(parameters)
         .asOf(versions)
         .on(today);
+  }
+
+  /**
+   * The same, but a peer that had replaced its version by the record's date uses the later one,
+   * unless the record admits to having asked for a past version of that peer.
+   */
+  Query repetitionAtItsDate() {
+    Instant date;
+    try {
+      date = Instant.parse(askedAt);
+    } catch (DateTimeParseException _) {
+      throw Failure.badInput("the record's asked_at is not a time: " + Screen.harmless(askedAt));
+    }
+    var dates = new TreeMap<String, Instant>();
+    versions.forEach(
+        (name, version) -> {
+          if (!version.equals(asOf.get(name))) {
+            dates.put(name, date);
+          }
+        });
+    return repetition().notBefore(dates);
   }
 
   /** What was asked, for a person to read. */

@@ -39,6 +39,29 @@ record Finding(int exitCode, String message, Difference difference) {
     return record.isComplete() ? ofComplete(record, difference, verdict) : ofIncomplete(difference);
   }
 
+  /**
+   * This success, unless the record's versions had been replaced by its date, and with them its
+   * rows. Only rows count, so that a clock which is a little off discredits no honest record.
+   */
+  Finding checkDate(AuditRecord record, Answer atItsDate) {
+    Verdict verdict = Verdicts.require(atItsDate.outcome());
+    if (!verdict.isComplete()) {
+      return new Finding(
+          Exit.INCOMPLETE,
+          "NOT VERIFIED: the record's date can't be checked now.\n" + Verdicts.describe(verdict));
+    }
+    Difference since = Difference.between(record.rows(), atItsDate.rows());
+    return since.isEmpty()
+        ? this
+        : new Finding(
+            Exit.DIFFERENT,
+            ("DIFFERENT: the record is dated %s, but by the peers' clocks its versions had been"
+                    + " replaced by then. Rows marked - are only in the record, and + only in the"
+                    + " answer at its date.")
+                .formatted(Screen.harmless(record.askedAt())),
+            since);
+  }
+
   private static Finding ofComplete(AuditRecord record, Difference difference, Verdict verdict) {
     if (!difference.isEmpty()) {
       return new Finding(

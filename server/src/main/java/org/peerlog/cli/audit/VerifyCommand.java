@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:The record is complete, and the peers give exactly its rows.",
-      "5:They don't, or the record does not match its digest.",
+      "5:They don't, or did not at its date, or the record does not match its digest.",
       "3:The record is incomplete, or the peers can't all answer now.",
       "4, 2, 1:As for `query`."
     })
@@ -60,6 +60,10 @@ public final class VerifyCommand implements Callable<Integer> {
     Answer answer =
         new Source("query", record.query()).send(_ -> peer.ask(query, Verdicts::reportWaiting));
     Finding finding = Finding.of(record, answer);
+    if (finding.exitCode() == Exit.OK) {
+      Query dated = record.repetitionAtItsDate().within(deadline);
+      finding = finding.checkDate(record, peer.ask(dated, Verdicts::reportWaiting));
+    }
     Screen.say(finding.message() + record.warningOfDate() + record.warningOfVersions());
     if (finding.exitCode() == Exit.OK) {
       warnIfOutdated(peer, query, record);
@@ -71,8 +75,8 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   /**
-   * Nothing in a record proves that its versions were the latest when it was asked, since a forger
-   * would leave {@code as_of} out. That matters only if the latest versions give other rows.
+   * A record that was true at its date may be so no longer. And a peer does not know when it served
+   * the versions that an earlier release wrote.
    */
   private static void warnIfOutdated(PeerClient peer, Query query, AuditRecord record) {
     String doubt = "the peers' latest versions can't be read in full now";
@@ -89,7 +93,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     Screen.say(
         Screen.harmless(
-            "WARNING: %s. Only the record's author vouches that its versions were the latest when it was asked."
+            "WARNING: %s. The record shows what held then, and not what holds now."
                 .formatted(doubt)));
   }
 }

@@ -15,6 +15,7 @@ import org.peerlog.value.Date;
  * @param isOwner whether the query's own text may read the origin's private relations
  * @param query checked against that peer's rules, at its version in {@code asOf} if it has one
  * @param asOf versions by peer name
+ * @param notBefore by the names of some of those peers; see {@link org.peerlog.store.Pin.NotBefore}
  * @param today the value of {@code today} in every rule, at every peer
  * @param timeLeft until the deadline
  * @param waited since it was asked
@@ -26,6 +27,7 @@ public record Question(
     boolean isOwner,
     Query query,
     Map<String, Long> asOf,
+    Map<String, Long> notBefore,
     Date today,
     Duration timeLeft,
     Duration waited,
@@ -40,7 +42,7 @@ public record Question(
       Date today,
       Duration timeLeft,
       boolean wantsProof) {
-    this(origin, token, isOwner, query, asOf, today, timeLeft, Duration.ZERO, wantsProof);
+    this(origin, token, isOwner, query, asOf, Map.of(), today, timeLeft, Duration.ZERO, wantsProof);
   }
 
   public Question(
@@ -70,6 +72,7 @@ public record Question(
         isOwner,
         query,
         asOf,
+        notBefore,
         today,
         spent.compareTo(timeLeft) < 0 ? timeLeft.minus(spent) : Duration.ZERO,
         waited.plus(spent),
@@ -78,6 +81,7 @@ public record Question(
 
   /** Another question from the same asker. */
   public Question about(Query other, Map<String, Long> versions, boolean proof) {
-    return new Question(origin, token, isOwner, other, versions, today, timeLeft, proof);
+    return new Question(
+        origin, token, isOwner, other, versions, notBefore, today, timeLeft, Duration.ZERO, proof);
   }
 }

@@ -4,9 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Question;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.store.Pin;
@@ -28,23 +28,25 @@ record Pinning(Int2ObjectMap<Pin> inTerms, Int2ObjectMap<List<Message.Version>> 
   private static final int FEW_PEERS = 8;
 
   /**
-   * @param asOf as the client asked. The origin can't check these, so they are always in the terms.
+   * @param question the origin can't check the versions that it names, so they are in the terms
    * @param seen by earlier attempts
    */
   static Pinning of(
-      Map<String, Long> asOf,
+      Question question,
       List<Message.Version> seen,
       boolean maySendApart,
       Route route,
       Directory directory) {
     var pinning =
         new Pinning(new Int2ObjectLinkedOpenHashMap<>(0), new Int2ObjectLinkedOpenHashMap<>(0));
-    asOf.forEach(
-        (name, version) -> {
-          if (directory.peer(Value.of(name)) instanceof Peer peer) {
-            pinning.inTerms.put(peer.id(), new Pin.AsOf(version));
-          }
-        });
+    question
+        .asOf()
+        .forEach(
+            (name, version) -> {
+              if (directory.peer(Value.of(name)) instanceof Peer peer) {
+                pinning.inTerms.put(peer.id(), Pin.named(version, question.notBefore().get(name)));
+              }
+            });
     for (Message.Version each : seen) {
       int node =
           directory.peer(each.peer()) instanceof Peer peer ? route.nodeOf(peer) : Route.NOWHERE;

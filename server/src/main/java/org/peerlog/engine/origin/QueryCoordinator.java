@@ -121,7 +121,7 @@ public final class QueryCoordinator {
     Route route = routePlanner.route(now);
     Directory directory = context.directory();
     List<Message.Version> seen = results.versionsToPin(directory);
-    var pinning = Pinning.of(question.asOf(), seen, !sawInconsistency, route, directory);
+    var pinning = Pinning.of(question, seen, !sawInconsistency, route, directory);
     long allowedMillis = question.waited().plus(question.timeLeft()).toMillis();
     var terms =
         new Terms(

@@ -13,8 +13,9 @@ import org.peerlog.store.Snapshot;
  * The version that each copy on this node had when one query first reached it. The origin pins only
  * the versions that it has heard of, and a fault may have kept a report from it.
  *
- * <p>Invariant: a version is noted only if it was the copy's latest while the query ran. Any member can open a site
- * under a query's id with pins of its own choosing, and must not so make the query read the past.
+ * <p>Invariant: a version is noted only if it was the copy's latest while the query ran. Any member
+ * can open a site under a query's id with pins of its own choosing, and must not so make the query
+ * read the past.
  */
 public final class FirstVersions {
   private static final int VERSION_BYTES = 64;

@@ -88,6 +88,8 @@ public record Terms(
         case Pin.Latest _ -> out.putByte(0);
         case Pin.AsOf(long version) -> out.putByte(1).putVarint(version);
         case Pin.Served(long version) -> out.putByte(2).putVarint(version);
+        case Pin.NotBefore(long version, long millis) ->
+            out.putByte(3).putVarint(version).putVarint(millis);
       }
     }
     return out.toArray();
@@ -117,10 +119,11 @@ public record Terms(
     for (int left = pins; left > 0; left--) {
       terms.pins.put(
           in.getInt(),
-          switch (in.getInt(2)) {
+          switch (in.getInt(3)) {
             case 0 -> LATEST;
             case 1 -> new Pin.AsOf(in.getVarint());
-            default -> new Pin.Served(in.getVarint());
+            case 2 -> new Pin.Served(in.getVarint());
+            default -> new Pin.NotBefore(in.getVarint(), in.getVarint());
           });
     }
     return terms;

@@ -18,6 +18,7 @@ import org.peerlog.value.Value;
  *
  * @param form null unless the body names one in place of a query. The query is then the form's.
  * @param parameters the value of each {@code $name} in the query
+ * @param notBefore a time for some of the peers in {@code asOf}, in milliseconds since 1970
  * @param today the date that the body gives, or else the date in UTC on which it was read
  * @param profile whether the verdict should say what each peer did
  * @param row the one to prove
@@ -28,6 +29,7 @@ public record QueryRequest(
     Map<String, Value> parameters,
     Duration deadline,
     Map<String, Long> asOf,
+    Map<String, Long> notBefore,
     Date today,
     boolean profile,
     Value @Nullable [] row) {
@@ -47,6 +49,7 @@ public record QueryRequest(
     Map<String, Value> parameters = Map.of();
     Duration deadline = DEFAULT_DEADLINE;
     Map<String, Long> asOf = Map.of();
+    Map<String, Long> notBefore = Map.of();
     Date today = Date.of(LocalDate.now(ZoneOffset.UTC));
     boolean profile = false;
     Value[] row = null;
@@ -57,21 +60,27 @@ public record QueryRequest(
         case "parameters" -> parameters = parameters(in);
         case "deadline_ms" -> deadline = Duration.ofMillis(in.number(1, MAX_DEADLINE.toMillis()));
         case "as_of" -> asOf = versions(in);
+        case "not_before_ms" -> notBefore = versions(in);
         case "today" -> today = in.date();
         case "profile" -> profile = in.flag();
         case "row" -> row = in.row();
         default -> throw in.unknownField();
       }
     }
+    if (!asOf.keySet().containsAll(notBefore.keySet())) {
+      throw in.invalid("not_before_ms names a peer that as_of does not");
+    }
     if (formName != null && query == null) {
       Form form = forms.apply(formName, parameters);
-      return new QueryRequest(form.query(), form, Map.of(), deadline, asOf, today, profile, row);
+      return new QueryRequest(
+          form.query(), form, Map.of(), deadline, asOf, notBefore, today, profile, row);
     }
     if (query == null || formName != null) {
       throw in.invalid(
           query == null ? "the body has no query" : "give a query or a form, not both");
     }
-    return new QueryRequest(query, null, parameters, deadline, asOf, today, profile, row);
+    return new QueryRequest(
+        query, null, parameters, deadline, asOf, notBefore, today, profile, row);
   }
 
   private static Map<String, Value> parameters(JsonInput in) throws IOException {
@@ -84,7 +93,7 @@ public record QueryRequest(
   }
 
   private static Map<String, Long> versions(JsonInput in) throws IOException {
-    in.expect(JsonToken.START_OBJECT, "an object of versions by peer");
+    in.expect(JsonToken.START_OBJECT, "an object of numbers by peer");
     var versions = new HashMap<String, Long>();
     for (String peer = in.nextKey(); peer != null; peer = in.nextKey()) {
       versions.put(peer, in.number(0, Long.MAX_VALUE));

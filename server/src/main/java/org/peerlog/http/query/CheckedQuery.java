@@ -43,8 +43,11 @@ sealed interface CheckedQuery {
               call.isOwner(),
               query,
               request.asOf(),
+              request.notBefore(),
               request.today(),
-              request.deadline())
+              request.deadline(),
+              Duration.ZERO,
+              /* wantsProof= */ false)
           .after(call.exchange().sinceArrival());
     }
 

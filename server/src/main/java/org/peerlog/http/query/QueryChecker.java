@@ -103,13 +103,16 @@ public final class QueryChecker {
   }
 
   private static Attempt attempt(Call call, QueryRequest request) {
-    Long version = request.asOf().get(call.peer().name().toString());
+    String origin = call.peer().name().toString();
+    Long version = request.asOf().get(origin);
     // An old program is parsed in one turn, and charged below. If many were parsed by turns, they
     // would fill the memory together before any was refused, and displace queries that are running.
     Reading reading =
         version == null
             ? call.copy().open(new Pin.Latest())
-            : Fuel.paidBy((_, _) -> {}, () -> call.copy().open(new Pin.AsOf(version)));
+            : Fuel.paidBy(
+                (_, _) -> {},
+                () -> call.copy().open(Pin.named(version, request.notBefore().get(origin))));
     return new Attempt(
         request,
         switch (reading) {

@@ -89,7 +89,9 @@ final class RocksStore implements Store {
   private StoreState open(Path path) {
     var database = new Database(path, tuning, health);
     try {
-      return new StoreState(database, reads, folder.hashIndexes(), settings.logBytes());
+      var opened = new StoreState(database, reads, folder.hashIndexes(), settings.logBytes());
+      opened.servedTimes().recover(folder.readServed(), opened.progress().lastVersion());
+      return opened;
     } catch (RuntimeException e) {
       database.close();
       // Damage fails a checksum, and has stopped the store already. These bytes are as written.
@@ -176,6 +178,27 @@ final class RocksStore implements Store {
   @Override
   public void keepLogAfter(long version) {
     state.keepLogAfter(version);
+  }
+
+  @Override
+  public void noteServed(long version) {
+    noteServed(version, System.currentTimeMillis());
+  }
+
+  void noteServed(long version, long nowMillis) {
+    ServedTimes times = state.servedTimes();
+    try {
+      if (!times.has(version)) {
+        folder.writeServed(times.add(version, nowMillis));
+      }
+    } catch (IOException e) {
+      throw health.stop(e);
+    }
+  }
+
+  @Override
+  public long versionServedBy(long millis) {
+    return state.servedTimes().versionServedBy(millis);
   }
 
   @Override

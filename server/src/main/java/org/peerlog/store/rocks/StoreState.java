@@ -48,6 +48,7 @@ final class StoreState {
   private final Database database;
   private final long logBudgetBytes;
   private final Log log;
+  private final ServedTimes servedTimes;
   private final Catalog catalog;
   private final ChangeFeed feed;
   private final HashIndexes hashIndexes;
@@ -68,6 +69,7 @@ final class StoreState {
     this.database = database;
     this.logBudgetBytes = logBudgetBytes;
     this.log = new Log(database);
+    this.servedTimes = new ServedTimes(database, log);
     this.catalog = new Catalog(database);
     this.progress = Progress.read(database);
     this.oldestVersion = progress.oldestVersion();
@@ -148,6 +150,10 @@ final class StoreState {
 
   Log log() {
     return log;
+  }
+
+  ServedTimes servedTimes() {
+    return servedTimes;
   }
 
   Catalog catalog() {
@@ -236,6 +242,7 @@ final class StoreState {
           for (Entry entry : entries) {
             log.append(batch, entry);
           }
+          servedTimes.writeTo(batch);
           record(batch, next);
         });
     return next;

@@ -13,10 +13,13 @@ import static org.peerlog.store.rocks.Fixtures.write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.value.Value;
 
 /** What a sweep may forget, and when. */
 class RetentionTest {
@@ -40,6 +43,22 @@ class RetentionTest {
   private void reopen() {
     store.close();
     store = (RocksStore) stores.open(root.resolve("a"));
+  }
+
+  @Test
+  void whenEachVersionWasServedOutlivesARestartAndGoesWithTheVersion() {
+    for (int version = 2; version <= 4; version++) {
+      write(store, add("e", List.<Value[]>of(row("x", "y" + version))));
+      store.noteServed(version, version * 1000L);
+    }
+    reopen();
+    store.noteServed(4, 9000);
+    assertThat(LongStream.of(2000, 2500, 3500, 4500).map(store::versionServedBy))
+        .containsExactly(0L, 2L, 3L, 4L);
+
+    sweep(store, 0);
+    sweep(store, 100 * DAY);
+    assertThat(LongStream.of(3500, 4500).map(store::versionServedBy)).containsExactly(0L, 4L);
   }
 
   /** The additions stay in their buckets, and the removals, being twice as many at once, spill. */

@@ -18,6 +18,8 @@ public enum MetadataKeys {
   MARK('m'),
   /** The one time, on the marks' clock, of the last pass over them. */
   CLOCK('c'),
+  /** By a time on the wall clock: a version that both copies were serving by then. */
+  SERVED('t'),
   /** The one list of hash index files. */
   HASH_INDEXES('h'),
   /** By version and MAC: an entry. These alone are in the log's column family. */

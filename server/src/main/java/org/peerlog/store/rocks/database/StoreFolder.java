@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * FORMAT     the disk format's number
  * metadata   the copy's own few bytes, with a checksum
  * note       the latest addition to those, which is not synced
+ * served     when the newest version was first served, which is not synced
  * db/        the database
  * next/      a whole database that is about to replace it
  * damaged/   the last database that was found damaged, kept in case it is the only one with a write
@@ -179,6 +180,22 @@ public final class StoreFolder {
   public void writeNote(byte[] note) throws IOException {
     Files.write(
         root.resolve("note"), seal(note), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  /** Empty if it is missing or can't be read, since a store is whole without it. */
+  public byte[] readServed() {
+    try {
+      return readSealed("served");
+    } catch (IOException e) {
+      LOG.warn("{} can't be read, and is ignored: {}", root.resolve("served"), e.getMessage());
+      return new byte[0];
+    }
+  }
+
+  /** In place, like a note. */
+  public void writeServed(byte[] served) throws IOException {
+    Files.write(
+        root.resolve("served"), seal(served), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
   /** Empty if the file is missing or damaged. */

@@ -1,0 +1,93 @@
+package org.peerlog.store.rocks;
+
+import java.nio.ByteBuffer;
+import org.peerlog.store.rocks.database.AtomicWrite;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.MetadataKeys;
+import org.rocksdb.RocksDBException;
+
+/**
+ * By when, on this node's wall clock, each version was being served. An audit record's date is
+ * checked against that. A time is saved with the next entry, so that it costs no write of its own,
+ * and until then it is in a small file.
+ *
+ * <p>Invariant: a time that is lost makes a version seem to have been the latest for longer than it
+ * was, and never for less, so it can't discredit an honest record.
+ */
+final class ServedTimes {
+  /** Times are rounded up to this, so that a busy peer saves few. */
+  private static final long STEP_MILLIS = 100;
+
+  private record Served(long millis, long version) {}
+
+  private final Database database;
+  private final Log log;
+  private volatile Served newest = new Served(0, 0);
+
+  ServedTimes(Database database, Log log) {
+    this.database = database;
+    this.log = log;
+  }
+
+  /** Takes what {@link #add} last returned, unless it is of another history. */
+  void recover(byte[] saved, long lastVersion) {
+    if (saved.length == 3 * Long.BYTES) {
+      ByteBuffer in = ByteBuffer.wrap(saved);
+      var served = new Served(in.getLong(), in.getLong());
+      if (served.version <= lastVersion && log.epochAt(served.version) == in.getLong()) {
+        newest = served;
+      }
+    }
+  }
+
+  boolean has(long version) {
+    return version <= newest.version;
+  }
+
+  /** Returns the bytes for the file. */
+  byte[] add(long version, long nowMillis) {
+    newest = new Served((nowMillis / STEP_MILLIS + 1) * STEP_MILLIS, version);
+    return ByteBuffer.allocate(3 * Long.BYTES)
+        .putLong(newest.millis)
+        .putLong(version)
+        .putLong(log.epochAt(version))
+        .array();
+  }
+
+  void writeTo(AtomicWrite batch) throws RocksDBException {
+    Served last = newest;
+    if (last.version > 0) {
+      batch.put(MetadataKeys.SERVED.at(last.millis), Database.number(last.version));
+    }
+  }
+
+  /** 0 if none is known to have been. */
+  long versionServedBy(long millis) {
+    Served last = newest;
+    if (last.version > 0 && last.millis <= millis) {
+      return last.version;
+    }
+    return database.iterate(
+        iterator -> {
+          iterator.seekForPrev(MetadataKeys.SERVED.at(millis));
+          return Database.isAt(iterator, MetadataKeys.SERVED.prefix())
+              ? ByteBuffer.wrap(iterator.value()).getLong()
+              : 0;
+        });
+  }
+
+  void forgetBefore(long version) {
+    byte[] firstKept =
+        database.iterate(
+            iterator -> {
+              byte[] prefix = MetadataKeys.SERVED.prefix();
+              for (iterator.seek(prefix); Database.isAt(iterator, prefix); iterator.next()) {
+                if (ByteBuffer.wrap(iterator.value()).getLong() >= version) {
+                  return iterator.key();
+                }
+              }
+              return MetadataKeys.SERVED.at(Long.MAX_VALUE);
+            });
+    database.clear(MetadataKeys.SERVED.prefix(), firstKept);
+  }
+}
