@@ -1,6 +1,6 @@
 # B127: an epoch that never opened can cause a needless conflict
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -10,16 +10,20 @@ At 534a749 one did, 2010757, in the same way. No acknowledged write is lost, and
 ## Cause
 
 The primary returns on an old disk with a write that was never confirmed, gives it to the replica, and saves that it may now be read. Its `Open` is lost. It then returns on another disk, with another write at that
-version, which the replica takes instead. When the first disk comes back, nothing proves that its write was never read.
+version. That disk has lost its metadata, so its write may have been read, and the replica takes it instead. When the first disk comes back, nothing proves that its write was never read.
 
 ## Fix
 
-None has been tried. The primary could save the adoption only once the replica has, but the replica must then not offer that version until it has heard so, which takes another message.
+If the matched logs end in a write that neither copy has adopted or known, the primary first asks the replica to adopt it (`Adopt`), and adopts it only on the reply.
+So whatever a primary's disk has adopted, its replica has too.
+
+A first try had the replica adopt as soon as the logs matched, with no new message. The seed passed, but only because the conflict came sooner, where the simulation excuses it. That was undone.
+A disk that has lost its metadata still conflicts with a replica that has adopted another write, since nothing then shows which of the two was read.
 
 ## Test
 
-`SimulationTest.aPrimaryThatReturnsToAnEpochThatNeverOpenedNeedsNoOperator` runs seed 2037544, and is expected to fail.
+`ReconciliationTest.aMeetingThatTheReplicaNeverHeardTheEndOfLeavesAWriteFreeToBeGivenUp` and `SimulationTest.aPrimaryThatReturnsToAnEpochThatNeverOpenedNeedsNoOperator` (seed 2037544) both ended in `conflict` without the fix.
 
 ## Cost
 
-None, since nothing has changed.
+One more round trip and sync, in a meeting whose logs end in an unconfirmed write. **Wire:** two new messages.

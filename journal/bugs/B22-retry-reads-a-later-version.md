@@ -2,7 +2,7 @@
 
 Status: open
 
-Each copy now keeps its first version. What remains is a retry that goes to the peer's *other* copy.
+A query keeps its first version at both copies. What remains is a version that only dead processes knew of.
 
 ## How it showed
 
@@ -17,28 +17,32 @@ The origin pinned only the versions that it had heard of, and a site forgot its 
 The sites of one query on one node share its `FirstVersions`. `KeptVersions` holds them between attempts, until the origin says that the query is over or its deadline passes, and charges them to the asker.
 Only a version that was the copy's latest is noted, or a member could plant an old one under the query's id. A kept version whose history has changed gives `version_gone`.
 
+A retry may go to the peer's other copy. Every write passes through both, so before either shows a new version each sends the other the ids of its open queries (`Readers`), and both keep their present version for those.
+The partner names no version, so a replica's host can't make the primary read the past. A copy that has restarted is given the kept versions by its partner before it serves. It accepts them only then, when that partner has been answering alone anyway.
+
 ## What remains
 
-A copy reads a version, its report never arrives, the peer is written, and the next attempt uses the other copy. That copy reads the later version. The answer is right for the `versions` that it gives, and has every write from before the asking.
+A copy reads a version, its report never arrives, and it dies before the peer's next write. After that write, the next attempt reads the later version. The answer is right for the `versions` that it gives, and has every write from before the asking.
 
 **If the first copy died before it sent anything, no fix is possible.** Take two runs. In one the copy receives the query and is killed at once. In the other it is killed a moment before the query arrives.
 In both it restarts with the same disk, a fact is removed, and the query is tried again. Every process then has the same state in both runs, yet the promise asks for the fact in the first and for its absence in the second.
 Writing the version to disk, or to the other copy, before the read only moves the moment at which the two runs part. The one verdict that is right in both is an incomplete one, and that breaks the promise that a query completes while one copy of each peer is in reach.
 
-**If the first copy is alive, or lived until the write, a fix is left to try.** Every write passes through both copies. So a copy could give the other its open queries' first versions before it confirms a write.
-That ties replication to every worker, and lets a replica's host choose what the primary reads, so it needs a design of its own. It has not been built.
-
-A full node may also take the memory of versions that are kept between attempts, as it takes any other.
+The same happens if *both* copies' processes die after the write, and are not back in turn, or if more than 3,000 queries are open at the copy, or a full node takes the memory of a query that is between attempts.
+Saving the readers with each write would narrow the first of these, but could not remove the case above, and has not been built.
 
 ## Test
 
 `FirstVersionTest.aCopyKeepsItsFirstVersionForALaterAttempt` got version 2 for 1 on the old engine. Its other tests cover the memory, a planted version and a restored peer.
-`theOtherCopyTakesOverAtTheVersionThatTheFirstHadRead` shows what remains, and is expected to fail. `engine/retry_reads_a_later_version.py` passes unchanged.
+`CopiesTest.aQueryThatHasReadOneCopyGetsTheSameVersionAtTheOther` and a test in `ReconciliationTest` failed when no readers were sent. `engine/other_copy_reads_a_later_version.py` shows the same with real nodes, and failed before the readers were handed over.
+`aVersionOutlivesACopyThatIsKilledBeforeTheNextWrite` shows what remains, and is expected to fail. `engine/retry_reads_a_later_version.py` passes unchanged.
+A test in `PinningTest` needs a copy that does not know the version, so it now restarts that copy first.
 
 ## Cost
 
 **Wire:** the end of an attempt that may be followed by another is a frame of its own. A query that started over sends one more frame to each node that only its earlier attempts used.
 Such a node holds one small memory account until then.
+**Wire:** two more messages between copies. While queries are open, each group of writes sends one more frame each way, of 8 bytes for each query. A copy keeps at most 3,000 versions, in about 100 KB.
 
 ## Attempts to break it
 

@@ -1,6 +1,6 @@
 # B38: `verify` passes a record of another peer, and one of old versions that is dated now
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -13,25 +13,28 @@ The address won over the record's peer, and a record did not keep `as_of`.
 
 ## Fix
 
-`verify` refuses to ask another peer than the record's. A record keeps `as_of`, under its digest, and `verify` and the console warn of it. Since a
-forger can leave it out, `verify` also asks at the latest versions, and warns unless they give the same rows. Peers do not say when a version was
-superseded, so this warning can't tell a forged record from an honest one that is out of date. The exit code stays 0, as P98 has it. A forged date on
-rows that were untrue then, but are true again now, gets no warning.
+`verify` refuses to ask another peer than the record's. A record keeps `as_of`, under its digest, and `verify` and the console warn of it.
+
+A forger can leave that out, or give an old record a later date. So each copy now remembers by when it was serving each version (`ServedTimes`), and `verify` asks once more with the record's date.
+A peer that had replaced its version by then uses the later one, unless the record admits to having asked for the earlier. If the rows then differ, the exit code is 5.
+Only rows count, so a clock that is off discredits an honest record only if its rows changed within that error. `verify` still warns if the latest versions give other rows.
+
+A peer knows no times for the versions that 534a749 served, and a power cut or a backup can lose the last one. A record of those is checked against the next time that is known.
+`asked_at` is when a query began, and a query may wait for a day before it reads a peer, so a date that is too *early* is not refuted.
 
 ## Test
 
 `ExactCommandsIT.aRecordIsVerifiedOnlyAtItsOwnPeer` and `aRecordOfPastVersionsDoesNotPassForThePresent`, and
 `ConsoleValuesIT.aRecordOfPastVersionsIsShownAsSuch`, failed without the fix. The case passes.
+`operator/verify_passes_a_forged_date.py` got exit code 0 for the forged date before the times were kept. It now also tries a supplier's part, and a restart of all nodes.
+`RetentionTest` and `CopiesTest` hold the times themselves.
 
 ## Cost
 
-`verify` asks twice. 534a749 calls a record with `as_of` changed; all other records keep their digests.
+`verify` asks three times. Each group of writes costs one more small unsynced file write, and at most ten records a second are kept until their versions expire.
+**Disk:** the file `served` and those records, which 534a749 ignores. **Wire:** a new kind of pin. **API:** `not_before_ms`. 534a749 calls a record with `as_of` changed; all other records keep their digests.
 
 ## Attempts to break it
 
 A reviewer who did not write the fix gave a later date to an honest record, after its part had been revoked, and computed the digest again. `verify` said "Verified" with a warning, and exited with 0.
-A warning is not a fix, so the bug is open for that forgery alone, and `operator/verify_passes_a_forged_date.py` shows it.
-
-The command line can't mend it alone: the forged record differs from the honest one only in its date, and the honest one must still be verified. So failing whenever the latest
-rows differ is no fix. What is left to try is for each peer to report when a pinned version was replaced, and for `verify` to fail if that was before `asked_at`. That changes
-the frames and the verdict, and has not been attempted.
+That reopened the bug, and led to the check of the date.

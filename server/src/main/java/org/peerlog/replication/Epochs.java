@@ -138,6 +138,11 @@ final class Epochs {
     save(store.lastVersion(), partnersEnds, store::saveMetadata);
   }
 
+  /** An epoch is about to begin, so no entry in the log may be given up any more. */
+  void adopt() {
+    save(Math.max(adopted, store.lastVersion()), List.of(), store::saveInterimMetadata);
+  }
+
   /** This copy has been the replica of an epoch, and will confirm no more of its entries. */
   void leave(long epoch) {
     save(adopted, List.of(new End(epoch, Position.endOf(store))), store::saveMetadata);

@@ -54,6 +54,7 @@ final class Primary extends Replicator {
     quietTicks = 0;
     switch (message) {
       case Welcome welcome when current.phase == Phase.CALLING -> compareLogs(current, welcome);
+      case ReplicationMessage.Adopted _ when current.phase == Phase.ADOPTING -> open(current);
       case ReplicationMessage.Opened _ when current.phase == Phase.OPENING -> {
         current.phase = Phase.OPEN;
         failedReconciliations = 0;
@@ -167,7 +168,8 @@ final class Primary extends Replicator {
       return true;
     }
     if (reconciliation == null
-        || (reconciliation.phase != Phase.OPEN && reconciliation.phase != Phase.OPENING)) {
+        || reconciliation.phase == Phase.CALLING
+        || reconciliation.phase == Phase.MATCHING) {
       return false;
     }
     if (pipeline.isEmpty()) {
@@ -200,13 +202,22 @@ final class Primary extends Replicator {
     if (end.equals(current.partnersEnd)) {
       current.close();
       store.abandonPrepared();
-      epochs.open(current.partnersLog.ends());
-      current.phase = Phase.OPENING;
-      sendKeptVersions();
-      send(new ReplicationMessage.Open(end));
+      if (end.version() > Math.max(summary().reached(), current.partnersLog.reached())) {
+        current.phase = Phase.ADOPTING;
+        send(new ReplicationMessage.Adopt(end));
+      } else {
+        open(current);
+      }
     } else if (confirm != null) {
       send(confirm);
     }
+  }
+
+  private void open(Reconciliation current) {
+    epochs.open(current.partnersLog.ends());
+    current.phase = Phase.OPENING;
+    sendKeptVersions();
+    send(new ReplicationMessage.Open(Position.endOf(store)));
   }
 
   @Override

@@ -10,6 +10,8 @@ final class Reconciliation implements AutoCloseable {
     CALLING,
     /** Both have described their logs, and one may be catching up. */
     MATCHING,
+    /** The primary waits for the replica to adopt the log's last write. */
+    ADOPTING,
     /** The primary has begun the epoch. */
     OPENING,
     /** This copy knows that both have begun it. */

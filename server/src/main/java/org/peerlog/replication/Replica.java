@@ -55,6 +55,11 @@ final class Replica extends Replicator {
         feed(current);
       }
       case ReplicationMessage.Conflict _ when current.isReceiving() -> enterConflict(current);
+      case ReplicationMessage.Adopt(Position end) when current.phase == Phase.MATCHING -> {
+        requireMatch(end);
+        epochs.adopt();
+        send(new ReplicationMessage.Adopted());
+      }
       case ReplicationMessage.Open open when current.phase == Phase.MATCHING -> open(current, open);
       case ReplicationMessage.Show(long version) when current.phase == Phase.OPEN ->
           show(current, version);
@@ -74,10 +79,14 @@ final class Replica extends Replicator {
             summary(), epochs.covers(hello.summary()), holders.introduce()));
   }
 
-  private void open(Reconciliation current, ReplicationMessage.Open open) {
-    if (!open.end().equals(Position.endOf(store)) || !epochs.known().isIn(store)) {
+  private void requireMatch(Position end) {
+    if (!end.equals(Position.endOf(store)) || !epochs.known().isIn(store)) {
       throw new MalformedException("the primary opened an epoch before the logs matched");
     }
+  }
+
+  private void open(Reconciliation current, ReplicationMessage.Open open) {
+    requireMatch(open.end());
     current.close();
     epochs.open(current.partnersLog.ends());
     current.phase = Phase.OPEN;

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.peerlog.replication.ReplicationMessage.Adopt;
+import org.peerlog.replication.ReplicationMessage.Adopted;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Conflict;
 import org.peerlog.replication.ReplicationMessage.Entries;
@@ -53,6 +55,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int VACATED = 16;
   private static final int READERS = 17;
   private static final int KEPT_VERSIONS = 18;
+  private static final int ADOPT = 19;
+  private static final int ADOPTED = 20;
 
   private static final int LONGEST_KEY = 128;
 
@@ -91,6 +95,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
               out.putByte(PIECE).putVarint(index).putString(part.file()).putBytes(part.bytes());
           case Install(long pieces) -> out.putByte(INSTALL).putVarint(pieces);
           case Confirm(long taken, Position end) -> put(out.putByte(CONFIRM).putVarint(taken), end);
+          case Adopt(Position end) -> put(out.putByte(ADOPT), end);
+          case Adopted _ -> out.putByte(ADOPTED);
           case Open(Position end) -> put(out.putByte(OPEN), end);
           case Opened _ -> out.putByte(OPENED);
           case Leave(boolean stopped, String reason) ->
@@ -140,6 +146,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case PIECE -> new Piece(number(in), new Transfer.Part(in.getString(), in.getBytes()));
       case INSTALL -> new Install(number(in));
       case CONFIRM -> new Confirm(number(in), position(in));
+      case ADOPT -> new Adopt(position(in));
+      case ADOPTED -> new Adopted();
       case OPEN -> new Open(position(in));
       case OPENED -> new Opened();
       case LEAVE -> new Leave(flag(in), in.getString());

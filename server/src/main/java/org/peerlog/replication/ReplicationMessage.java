@@ -16,6 +16,8 @@ import org.peerlog.store.Entry;
  *  (Fetch -->)                         only if the replica's log is the one to keep
  *  (Conflict -->)                      if neither log may be given up; this ends it
  *   Entries or Pieces, Confirm         in either direction, until the logs match
+ *  (Adopt -->)                         only if the logs end in a write that was never confirmed
+ *          (&lt;-- Adopted)
  *   Open -->                           each begins the new epoch
  *           &lt;-- Opened                 the primary serves
  *   Show -->                           the replica serves
@@ -68,6 +70,14 @@ sealed interface ReplicationMessage {
    * @param end synced at the sender
    */
   record Confirm(long taken, Position end) implements ReplicationMessage {}
+
+  /**
+   * The replica commits itself to an unconfirmed write before the primary does. Otherwise it could
+   * give up a write that the primary's disk no longer can.
+   */
+  record Adopt(Position end) implements ReplicationMessage {}
+
+  record Adopted() implements ReplicationMessage {}
 
   record Open(Position end) implements ReplicationMessage {}
 

@@ -127,6 +127,28 @@ class ReconciliationTest {
     assertThat(pair.primary.keptVersions).isEmpty();
   }
 
+  @Test
+  void aMeetingThatTheReplicaNeverHeardTheEndOfLeavesAWriteFreeToBeGivenUp() {
+    Image empty = pair.primary.disk();
+    Image withA = pair.strand("a");
+    pair.restart(pair.primary, empty);
+    pair.settle();
+    Image withB = pair.strand("b");
+    pair.restart(pair.primary, withA);
+    pair.runUntil(() -> isSending(pair.replica, ReplicationMessage.Confirm.class));
+    pair.deliver(pair.replica);
+    Image afterTheMeeting = pair.primary.disk();
+
+    // A disk that has lost its metadata must take all its writes to have been read.
+    pair.restart(pair.primary, new Image(withB.entries(), withB.firstLogged(), new byte[0], 0));
+    pair.settle();
+    pair.restart(pair.primary, afterTheMeeting);
+    pair.settle();
+
+    assertThat(pair.primary.status().state()).isEqualTo(CopyState.SERVING);
+    assertThat(latest(pair.primary)).containsExactly("b");
+  }
+
   /** A replica that is killed can't note that it never confirmed "b", so neither write may go. */
   @Test
   void anAdoptedWriteIsNotOverruledEvenIfTheReplicaWasKilledMeanwhile() {

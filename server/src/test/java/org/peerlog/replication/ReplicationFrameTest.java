@@ -34,6 +34,8 @@ class ReplicationFrameTest {
           new ReplicationMessage.Welcome(SUMMARY, true, FROM),
           new ReplicationMessage.Show(300),
           new ReplicationMessage.Shown(300),
+          new ReplicationMessage.Adopt(new Position(300, 7)),
+          new ReplicationMessage.Adopted(),
           new ReplicationMessage.KeptVersions(Map.of(-7L, 300L)),
           new ReplicationMessage.Readers(List.of(7L, Long.MIN_VALUE)),
           new ReplicationMessage.Vacate(7),

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.replication.MovesSimulation.Owner;
 
 /**
@@ -85,7 +84,6 @@ class SimulationTest {
   }
 
   @Test
-  @KnownBug(id = "B127", cause = "The primary adopts a write before its replica opens the epoch.")
   void aPrimaryThatReturnsToAnEpochThatNeverOpenedNeedsNoOperator() {
     assertThatCode(() -> new Simulation(2037544).runEpisodesAtThePrimary())
         .doesNotThrowAnyException();
