@@ -237,9 +237,10 @@ public final class NodeFolder implements Supplier<Directory> {
    * @param notice whose signature has been checked
    */
   public synchronized void dismiss(Dismissal notice) {
-    if (isDismissed || !notice.key().equals(ownKey()) || notice.serial() <= signed.serial()) {
+    if (!isNews(notice)) {
       return;
     }
+    isDismissed = false; // Or it would say that it has stopped before its last copy has.
     LOG.error(
         "This node's key is not in directory {}: the node was removed or its key replaced. It no"
             + " longer serves any peer that is still a member.",
@@ -252,6 +253,13 @@ public final class NodeFolder implements Supplier<Directory> {
     }
     directoryListeners.forEach(listener -> listener.accept(inUse));
     isDismissed = true;
+  }
+
+  /** Whether {@link #dismiss} would stop anything. A second notice ends what the first had kept. */
+  public boolean isNews(Dismissal notice) {
+    return notice.key().equals(ownKey())
+        && notice.serial() > signed.serial()
+        && (!isDismissed || (notice.keptPeer().equals(Dismissal.NO_PEER) && !hasStoppedServing()));
   }
 
   /** A dismissed node may go on serving a peer that left with it, and that peer may come back. */

@@ -61,6 +61,14 @@ final class CopyRecords {
     return saved == null || saved.peerId != peer.id() ? null : saved.record;
   }
 
+  /** Nothing stopped those machines when the peer was removed, so they may be serving it still. */
+  List<String> keysFromBeforeRemoval(Peer peer) {
+    Saved saved = byName.get(HostedCopy.nameOf(peer));
+    return saved == null || saved.peerId == peer.id() || saved.record.standing() == Standing.LEFT
+        ? List.of()
+        : saved.record.others().stream().map(Machine::key).toList();
+  }
+
   void save(Peer peer, CopyRecord record) {
     var words = new ArrayList<String>();
     words.addAll(List.of(String.valueOf(peer.id()), record.standing().name(), record.firstKey()));

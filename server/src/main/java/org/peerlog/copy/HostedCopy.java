@@ -1,5 +1,6 @@
 package org.peerlog.copy;
 
+import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -367,6 +368,11 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     @Override
     public @Nullable CopyRecord record() {
       return node.records().get(peer);
+    }
+
+    @Override
+    public List<String> keysFromBeforeRemoval() {
+      return node.records().keysFromBeforeRemoval(peer);
     }
 
     @Override

@@ -269,6 +269,17 @@ public final class AuthorityFolder {
             Dismissal.sign(node.key(), before.serial() + 1, kept, trusted(before.authorities())));
       }
     }
+    // A peer that comes back has successors, so the nodes that left with it must stop after all.
+    for (Dismissal earlier : before.register().dismissals()) {
+      if (after.peer(earlier.keptPeer()).isPresent()) {
+        dismissals.add(
+            Dismissal.sign(
+                earlier.key(),
+                before.serial() + 1,
+                Dismissal.NO_PEER,
+                trusted(before.authorities())));
+      }
+    }
     return dismissals;
   }
 

@@ -1,5 +1,6 @@
 package org.peerlog.membership;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +51,7 @@ final class MoveRules {
   private static Register.Move checkReturn(Placement was, Placement next) {
     checkOffMarksAreCurrent(was, next);
     boolean dropsTokens = dropsTokens(was, next);
+    checkNoHolderIsForgotten(was, next);
     String primary = next.primary().key();
     if (primary.equals(was.primary().key())) {
       return Register.Move.NONE;
@@ -58,6 +60,28 @@ final class MoveRules {
       checkTokensFollow(was, next, primary, Placement.NOBODY);
     }
     return new Register.Move(next.signedAtMillis(), Placement.NOBODY);
+  }
+
+  /** A removed peer's nodes may go on serving it, and its new copies wait only for those named. */
+  private static void checkNoHolderIsForgotten(Placement was, Placement next) {
+    if (next.history().signedOffAtMillis() > was.signedAtMillis()) {
+      return;
+    }
+    var holders = new ArrayList<>(List.of(was.primary(), was.replica()));
+    was.history().formerCopies().stream()
+        .filter(copy -> !copy.isOff())
+        .forEach(copy -> holders.add(copy.host()));
+    for (Placement.Host host : holders) {
+      if (!next.names(host.key())
+          && next.history().formerCopies().stream()
+              .noneMatch(copy -> copy.host().key().equals(host.key()))) {
+        throw new ConfigException(
+            ("%s was held at %s before it was removed, and that node may still answer for it. This"
+                    + " placement, from a new or restored folder, does not know of it. Make sure"
+                    + " that the peer's former nodes are off, and sign with --former-is-off.")
+                .formatted(was.peer(), host.url()));
+      }
+    }
   }
 
   /**

@@ -38,6 +38,11 @@ final class Holders {
     CopyRecord saved = host.record();
     isSaved = saved != null;
     record = saved != null ? saved : inferred(host.assignment(), host.key(), store);
+    if (saved == null) {
+      var others = new ArrayList<>(record.others());
+      include(others, withKeys(host.assignment(), host.keysFromBeforeRemoval()));
+      record = new CopyRecord(record.firstKey(), record.standing(), others, 0);
+    }
   }
 
   /**
@@ -51,14 +56,20 @@ final class Holders {
     }
     var others = new ArrayList<Machine>();
     others.add(new Machine(now.partnerNode(), now.partnerKey(), now.partnerKey()));
-    for (FormerCopy former : now.moves().formerCopies()) {
-      if (!former.isOff()) {
-        others.add(
-            new Machine(now.nodeWithKey().applyAsInt(former.key()), former.key(), former.key()));
-      }
-    }
+    others.addAll(notSignedOff(now));
     boolean isWritten = store.lastVersion() > 0 || store.lostVersion() > 0;
     return new CopyRecord(key, isWritten ? Standing.WRITTEN : Standing.UNWRITTEN, others, 0);
+  }
+
+  private static List<Machine> notSignedOff(Assignment now) {
+    Stream<FormerCopy> formers = now.moves().formerCopies().stream();
+    return withKeys(now, formers.filter(former -> !former.isOff()).map(FormerCopy::key).toList());
+  }
+
+  private static List<Machine> withKeys(Assignment now, List<String> keys) {
+    return keys.stream()
+        .map(key -> new Machine(now.nodeWithKey().applyAsInt(key), key, key))
+        .toList();
   }
 
   Standing standing() {
@@ -81,7 +92,7 @@ final class Holders {
   }
 
   /** Saves the partner, and all that it knows of, before either can serve on the other's word. */
-  void meet(Introduction partner) {
+  void meet(Introduction partner, Standing partnersStanding) {
     Assignment now = host.assignment();
     Machine machine = partner.self();
     if (machine.node() != now.partnerNode() || !machine.key().equals(now.partnerKey())) {
@@ -96,6 +107,13 @@ final class Holders {
     others.replaceAll(other -> other.isSameAs(machine) ? machine : other);
     include(others, List.of(machine));
     include(others, partner.others());
+    // Two newcomers have no list to hand each other, so nothing says that any former copy stopped.
+    if (!isSaved
+        && standing() == Standing.JOINING
+        && partnersStanding == Standing.JOINING
+        && partner.others().isEmpty()) {
+      include(others, notSignedOff(now));
+    }
     replace(others);
   }
 

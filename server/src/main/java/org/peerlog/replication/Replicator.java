@@ -226,7 +226,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** The partner has described itself. */
   final void meet(
       Reconciliation current, LogSummary theirs, ReplicationMessage.Introduction introduction) {
-    holders.meet(introduction);
+    holders.meet(introduction, theirs.standing());
     beginRound();
     current.match(theirs);
   }
@@ -562,7 +562,7 @@ public abstract sealed class Replicator permits Primary, Replica {
       return failure;
     }
     if (conflict != null) {
-      return conflict;
+      return holders.hasFormers() ? conflict + ". Besides, " + waitForFormer() : conflict;
     }
     if (reconciliation == null || reconciliation.phase == Phase.CALLING) {
       return summary().isDamaged()
@@ -572,14 +572,17 @@ public abstract sealed class Replicator permits Primary, Replica {
     if (reconciliation.phase == Phase.MATCHING) {
       return reconciliation.describe();
     }
-    List<Machine> formers = holders.formers();
-    if (!formers.isEmpty()) {
-      return ("writes wait until the former copy, on the node with the key %s, says that it has"
-              + " stopped. If it is off for good, sign that with `peerlog owner place"
-              + " --former-is-off`")
-          .formatted(formers.getFirst().key());
+    if (holders.hasFormers()) {
+      return waitForFormer();
     }
     return reconciliation.isPaired() ? "" : reconciliation.describe();
+  }
+
+  private String waitForFormer() {
+    return ("writes wait until the former copy, on the node with the key %s, says that it has"
+            + " stopped. If it is off for good, sign that with `peerlog owner place"
+            + " --former-is-off`")
+        .formatted(holders.formers().getFirst().key());
   }
 
   /**

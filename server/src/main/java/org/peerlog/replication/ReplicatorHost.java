@@ -20,6 +20,11 @@ public interface ReplicatorHost {
   /** What {@link #save} last saved, if anything. */
   @Nullable CopyRecord record();
 
+  /** The other machines that held the peer when it was removed from this node, if it was. */
+  default List<String> keysFromBeforeRemoval() {
+    return List.of();
+  }
+
   /**
    * Durable when it returns.
    *

@@ -14,7 +14,7 @@ import java.util.List;
  * @param key a fingerprint
  * @param serial of the first directory that lacks the key
  * @param keptPeer the peer that left the consortium with the node, whose copies have no successor
- *     and may go on serving it; or {@link #NO_PEER}
+ *     and may go on serving it until it comes back; or {@link #NO_PEER}
  * @param signatures one from each of the authority's keys that was trusted then, in Base64
  */
 public record Dismissal(String key, long serial, String keptPeer, List<String> signatures) {

@@ -108,10 +108,13 @@ public record Register(
     return dismissals.stream().filter(dismissal -> dismissal.key().equals(key)).findAny();
   }
 
-  /** Adds these, and forgets the oldest and those of keys that are listed again. */
+  /** Adds these, and forgets the oldest, those that these replace, and those of listed keys. */
   public Register withDismissals(List<Dismissal> added) {
+    List<String> renewed = added.stream().map(Dismissal::key).toList();
     List<Dismissal> all =
-        Stream.concat(dismissals.stream(), added.stream())
+        Stream.concat(
+                dismissals.stream().filter(earlier -> !renewed.contains(earlier.key())),
+                added.stream())
             .filter(dismissal -> !listsKey(dismissal.key()))
             .toList();
     List<Dismissal> latest = all.subList(Math.max(0, all.size() - MOST_DISMISSALS), all.size());

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.error.InvalidException;
@@ -219,7 +218,6 @@ class CopiesTest {
   }
 
   @Test
-  @KnownBug(id = "B128", cause = "A new owner's folder names no former copy, so none is awaited.")
   void aRemovedPeerWaitsForTheCopyThatItLeftBehindEvenIfItsPlacementNamesNone() {
     rack.cutOff.add(1);
     rack.stop(0);
@@ -248,6 +246,22 @@ class CopiesTest {
     rack.move(back, 1, /* isOff= */ true);
     await(() -> primary.status().paired() && primary.status().reason().isEmpty());
     assertThat(primary.write(add(0, 1)).join()).isEqualTo(2);
+  }
+
+  @Test
+  void aRemovedPeerThatBeginsAfreshOnTwoNewNodesWaitsForItsFormerCopies() {
+    rack.cutOff.addAll(List.of(0, 1));
+    var back = new Peer(ACME.id() + 1, ACME.name(), 2, 3);
+    rack.move(back, 0, /* isOff= */ false);
+    rack.start(2, folder.resolve("n2"));
+    rack.start(3, folder.resolve("n3"));
+    Copy primary = rack.copy(2, back);
+    await(() -> primary.status().state() == CopyState.CONFLICT);
+    assertThatThrownBy(() -> primary.write(RULES).join()).hasMessageContaining("--former-is-off");
+
+    rack.reconnect(0);
+    await(() -> !primary.status().reason().contains("--former-is-off"));
+    assertThat(primary.write(RULES).join()).isOne();
   }
 
   @Test

@@ -277,6 +277,33 @@ class JoiningTest {
   }
 
   @Test
+  void aRemovedPeerDoesNotComeBackForgettingANodeThatMayStillServeIt() throws IOException {
+    admin.removePeer("acme");
+    JoinRequest b1 = request("b1", "b1", "acme");
+    JoinRequest b2 = request("b2", "b2", "acme");
+    admit(false, b1, b2);
+    var owner = new OwnerFolder(folder.resolve("other"));
+    Placement forgetful = owner.place("acme", b1, b2, true);
+    assertRefused(() -> admin.place(forgetful, true), "may still answer for it");
+    admin.place(owner.place("acme", b1, b2, new OwnerChoices(false, true, List.of())), true);
+  }
+
+  @Test
+  void aNodeThatLeftWithItsPeerStopsServingItWhenThePeerComesBack() {
+    install(admin.directoryFile());
+    NodeFolder left = NodeFolder.open(folder.resolve("a1"));
+    admin.removePeer("acme");
+    left.dismiss(admin.directory().register().dismissal(key("a1")).orElseThrow());
+    assertThat(left.get().peers()).hasSize(1);
+
+    admit(false, request("b1", "b1", "acme"), request("b2", "b2", "acme"));
+    place("acme", "b1", "b2");
+    left.dismiss(admin.directory().register().dismissal(key("a1")).orElseThrow());
+    assertThat(left.hasStoppedServing()).isTrue();
+    assertThat(NodeFolder.open(folder.resolve("a1")).get().peers()).isEmpty();
+  }
+
+  @Test
   void aRemovedPeerThatComesBackWithAnotherPrimaryBeginsANewTerm() {
     admin.removePeer("acme");
     admit(false, request("b1", "b1", "acme"), request("a2", "a2", "acme"));

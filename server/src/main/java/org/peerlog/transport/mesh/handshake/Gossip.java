@@ -53,7 +53,7 @@ public final class Gossip {
   /** Checks the notice here, so that only the authority can queue work. */
   void takeDismissal(String line) {
     Dismissal notice = Dismissal.verify(line, folder.credentials().authorities());
-    if (!folder.isDismissed() && isDismissing.compareAndSet(false, true)) {
+    if (folder.isNews(notice) && isDismissing.compareAndSet(false, true)) {
       housekeeper.execute(
           () -> {
             isDismissing.set(false);
