@@ -22,7 +22,7 @@ public final class Keyring {
   private volatile Map<String, Token> byHash = Map.of();
   private volatile boolean isDropped;
   private boolean unsaved;
-  private @Nullable SignedTokens primarysList;
+  private volatile @Nullable SignedTokens primarysList;
 
   /**
    * @param granted the tokens that `cluster init` made, which outlive the data folder

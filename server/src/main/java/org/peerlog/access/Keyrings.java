@@ -1,5 +1,6 @@
 package org.peerlog.access;
 
+import org.peerlog.trust.Keys;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -75,7 +76,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    * @param sinceMillis when the primary's term began
    */
   private record Term(
-      boolean isPrimary, String primaryKey, long sinceMillis, long droppedAtMillis) {}
+      boolean isPrimary, String primaryKey, long sinceMillis, long droppedAtMillis, boolean trustsEarlierPrimaries) {}
 
   private static final class Exchange {
     final Text peer;
@@ -97,7 +98,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     @Nullable SignedTokens signed;
 
     /** In this term. */
-    boolean heardFromPartner;
+    volatile boolean heardFromPartner;
+
+    /** Whether the replica's list waits for the owner's word; see {@link Takeover}. */
+    boolean isInDoubt;
 
     /** Whether it has heard from a partner since this node started, or the peer came to it. */
     volatile boolean isCurrent;
@@ -170,8 +174,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return new Term(
         peer.primary() == node,
         placement.primary().key(),
-        Math.min(ownersWord, signers.primarySince().applyAsLong(peer)),
-        history.tokensDroppedAtMillis());
+        Math.min(ownersWord, signers.moves().apply(peer).primarySinceMillis()),
+        history.tokensDroppedAtMillis(),
+        history.trustsEarlierPrimaries());
   }
 
   private void begin(Peer peer, Placement placement, Term term, @Nullable Exchange last)
@@ -189,7 +194,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             peer.name(),
             term,
             kept != null ? kept : new Keyring(granted, saved),
-            term.isPrimary ? new Takeover(placement, term.sinceMillis, saved, granted) : null);
+            term.isPrimary ? new Takeover(placement, term.sinceMillis, signers.moves().apply(peer).formerPrimary(), saved, granted) : null);
     exchange.isCurrent = last != null && last.isCurrent && hosted.contains(peer.name());
     byPeer.put(peer.name(), exchange);
     hosted.add(peer.name());
@@ -221,6 +226,16 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     return byPeer.get(peer.name()) instanceof Exchange exchange
         && exchange.isCurrent
         && (exchange.takeover == null || exchange.takeover.isFinished());
+  }
+
+  /** Whether this is a replica whose list was signed by another key than its primary's. */
+  public boolean awaitsTakeover(Peer peer) {
+    return byPeer.get(peer.name()) instanceof Exchange exchange
+        && !exchange.term.isPrimary
+        && !exchange.heardFromPartner
+        && (exchange.keyring.primarysList() instanceof SignedTokens list
+            ? !Keys.sha256(list.signer()).equals(exchange.term.primaryKey)
+            : !exchange.keyring.tokens().isEmpty());
   }
 
   /** When the placement that this copy's tokens last followed was signed. */
@@ -359,6 +374,12 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       throws IOException {
     List<Token> before = exchange.keyring.tokens();
     boolean isFirst = !exchange.heardFromPartner;
+    if (list != null
+        && (before.isEmpty() || !exchange.isCurrent)
+        && takeover.isInDoubt(list, exchange.subject())) {
+      awaitOwnersWord(exchange);
+      return;
+    }
     if (list != null && !Set.copyOf(before).containsAll(list.tokens())) {
       var trusted = new ArrayList<>(takeover.formerPrimaries());
       trusted.add(exchange.term.primaryKey);
@@ -383,6 +404,22 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     if (isFirst || !before.equals(exchange.keyring.tokens())) {
       offerAfresh(exchange);
     }
+  }
+
+  /**
+   * This primary sends no list meanwhile, so the replica keeps its own. With no token it can let
+   * nobody in wrongly, and the owner may begin afresh by making one.
+   */
+  private static void awaitOwnersWord(Exchange exchange) {
+    if (!exchange.isInDoubt) {
+      LOG.error(
+          "{}: the replica's tokens were signed by an earlier primary than the last, and are not"
+              + " taken over. If the last one never ran, sign with `peerlog owner place"
+              + " --trust-earlier-primaries`. If it did, the list may be forged: say --drop-tokens.",
+          exchange.peer);
+    }
+    exchange.isInDoubt = true;
+    exchange.isCurrent = exchange.keyring.tokens().isEmpty();
   }
 
   private void offerAfresh(Exchange exchange) {

@@ -1,9 +1,9 @@
 package org.peerlog.access;
 
+import org.peerlog.trust.Register;
 import java.security.KeyPair;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.peerlog.directory.Peer;
 import org.peerlog.trust.Placement;
 
@@ -12,10 +12,9 @@ import org.peerlog.trust.Placement;
  *
  * @param node this node's own
  * @param placements what each peer's owner has signed
- * @param primarySince when the placement that made each peer's primary one was signed, as the
- *     authority has it
+ * @param moves how each peer's primary came to be one, as the authority has it
  */
 public record Signers(
     Supplier<KeyPair> node,
     Function<Peer, Placement> placements,
-    ToLongFunction<Peer> primarySince) {}
+    Function<Peer, Register.Move> moves) {}

@@ -13,19 +13,25 @@ import org.peerlog.trust.Placement;
  * once. It is marked outside that folder only when the replica has this primary's own list, since
  * until then a lost disk can be made good only from the former primary's. An exchange that leaves
  * this primary with no token, and shows it no former primary's list, does not count.
+ *
+ * <p>Only the primary that was last in force is believed. If that one never took over, the replica
+ * has an earlier one's list. But a replica's host that kept an earlier key could say the same, so
+ * such a list waits for the owner's word.
  */
 final class Takeover {
   private final TokenFile inData;
   private final TokenFile inNodeFolder;
   private final long placementMillis;
   private List<String> formerPrimaries;
+  private final List<String> earlierPrimaries;
   private boolean isMarked;
   private volatile boolean isFinished;
 
   /**
    * @param sinceMillis when this primary's term began, or 0 if before terms were recorded
+   * @param predecessor as the authority has it, or {@link Placement#NOBODY}
    */
-  Takeover(Placement placement, long sinceMillis, TokenFile inData, TokenFile inNodeFolder)
+  Takeover(Placement placement, long sinceMillis, String predecessor, TokenFile inData, TokenFile inNodeFolder)
       throws IOException {
     this.inData = inData;
     this.inNodeFolder = inNodeFolder;
@@ -36,7 +42,17 @@ final class Takeover {
             || inNodeFolder.readTakeover() >= sinceMillis;
     isMarked =
         isFinished || inData.readTakeover() >= sinceMillis || (sinceMillis == 0 && inData.exists());
-    formerPrimaries = isMarked ? List.of() : history.formerPrimaries();
+    List<String> named = isMarked ? List.of() : history.formerPrimaries();
+    String last =
+        predecessor.equals(Placement.NOBODY) && !named.isEmpty() ? named.getLast() : predecessor;
+    formerPrimaries =
+        named.stream().filter(key -> key.equals(last) || history.trustsEarlierPrimaries()).toList();
+    earlierPrimaries = named.stream().filter(key -> !formerPrimaries.contains(key)).toList();
+  }
+
+  /** Whether only the owner can say if this list is the peer's last one, or a forgery. */
+  boolean isInDoubt(SignedTokens list, String subject) {
+    return !isMarked && list.isSignedByOneOf(earlierPrimaries, subject);
   }
 
   /** The keys that are believed just now, besides this node's own. */

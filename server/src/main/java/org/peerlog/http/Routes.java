@@ -194,6 +194,12 @@ final class Routes {
               "placed_at_ms",
               Math.min(keyrings.placedAtMillis(peer), copy.status().filledUnderMillis()));
     }
+    if (name != null
+        && directory.peer(Value.of(name)) instanceof Peer peer
+        && peer.livesOn(services.node().id())
+        && keyrings.awaitsTakeover(peer)) {
+      reply.put("awaits_takeover", true);
+    }
     return exchange.reply(reply);
   }
 

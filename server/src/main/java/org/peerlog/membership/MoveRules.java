@@ -59,7 +59,7 @@ final class MoveRules {
     if (!dropsTokens && !was.names(primary) && was.names(next.replica().key())) {
       checkTokensFollow(was, next, primary, Placement.NOBODY);
     }
-    return new Register.Move(next.signedAtMillis(), Placement.NOBODY);
+    return new Register.Move(next.signedAtMillis(), Placement.NOBODY, was.primary().key());
   }
 
   /** A removed peer's nodes may go on serving it, and its new copies wait only for those named. */
@@ -104,9 +104,11 @@ final class MoveRules {
     if (!dropsTokens(was, next) && !complete.contains(primary)) {
       checkTokensFollow(was, next, primary, unfilled);
     }
+    boolean primaryStays = primary.equals(was.primary().key());
     return new Register.Move(
-        primary.equals(was.primary().key()) ? last.primarySinceMillis() : next.signedAtMillis(),
-        keys.stream().filter(key -> !complete.contains(key)).findAny().orElse(Placement.NOBODY));
+        primaryStays ? last.primarySinceMillis() : next.signedAtMillis(),
+        keys.stream().filter(key -> !complete.contains(key)).findAny().orElse(Placement.NOBODY),
+        primaryStays ? last.formerPrimary() : was.primary().key());
   }
 
   /** The survivor would write without waiting for a node that may be serving. */

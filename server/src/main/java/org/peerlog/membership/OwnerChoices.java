@@ -9,12 +9,15 @@ import org.peerlog.trust.History;
  * @param dropsTokens whether every token that has been made so far is to be refused
  * @param formerIsOff whether the owner vouches that no copy that the peer has left is serving
  * @param survivorIsComplete whether the owner vouches that the copy which stays has everything
+ * @param trustsEarlierPrimaries whether the owner vouches that the last primary never took the
+ *     tokens over, so that those before it must be believed
  * @param completeCopies the nodes that were found to have the peer's facts and tokens
  */
 public record OwnerChoices(
     boolean dropsTokens,
     boolean formerIsOff,
     boolean survivorIsComplete,
+    boolean trustsEarlierPrimaries,
     List<History.CompleteCopy> completeCopies) {
   public static final OwnerChoices NONE = new OwnerChoices(false, false, false, List.of());
 
@@ -22,6 +25,15 @@ public record OwnerChoices(
   public OwnerChoices(
       boolean dropsTokens, boolean formerIsOff, List<History.CompleteCopy> completeCopies) {
     this(dropsTokens, formerIsOff, false, completeCopies);
+  }
+
+  /** With no trust in earlier primaries. */
+  public OwnerChoices(
+      boolean dropsTokens,
+      boolean formerIsOff,
+      boolean survivorIsComplete,
+      List<History.CompleteCopy> completeCopies) {
+    this(dropsTokens, formerIsOff, survivorIsComplete, false, completeCopies);
   }
 
   public OwnerChoices {

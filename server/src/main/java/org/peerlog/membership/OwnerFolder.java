@@ -57,6 +57,26 @@ public record OwnerFolder(Path root) {
     return placement;
   }
 
+  /**
+   * Refuses a primary that would find only an earlier primary's list, and so have no tokens.
+   *
+   * @param awaitingTakeover the keys of the nodes that say that their primary has not taken over
+   */
+  public void checkTokensCanFollow(JoinRequest primary, List<String> awaitingTakeover) {
+    String key = Keys.fingerprint(primary.key());
+    if (lastPlacement().orElse(null) instanceof Placement last
+        && !last.names(key)
+        && awaitingTakeover.contains(last.replica().key())
+        && last.history().formerPrimaries().stream().anyMatch(former -> !former.equals(key))) {
+      throw new ConfigException(
+          ("the replica of %s says that the primary at %s has not taken the tokens over, so the"
+                  + " next one would have none. If that primary never ran, say"
+                  + " --trust-earlier-primaries. If it did, the replica's host is lying or has an"
+                  + " old disk: say --drop-tokens.")
+              .formatted(last.peer(), last.primary().url()));
+    }
+  }
+
   /** Stands in for an owner's token at the primary, for a few minutes. */
   public String proof() {
     return OwnerProof.sign(keys().getPrivate(), placement(), Instant.now());

@@ -34,7 +34,8 @@ final class Succession {
                 new CompleteCopy(primary.key(), nowMillis),
                 new CompleteCopy(replica.key(), nowMillis))
             : choices.completeCopies(),
-        choices.formerIsOff() ? nowMillis : before.signedOffAtMillis());
+        choices.formerIsOff() ? nowMillis : before.signedOffAtMillis(),
+        choices.trustsEarlierPrimaries());
   }
 
   /**

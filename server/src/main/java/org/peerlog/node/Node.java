@@ -136,8 +136,7 @@ public final class Node implements AutoCloseable {
                 folder
                     .signedDirectory()
                     .register()
-                    .move(peer.name().toString())
-                    .primarySinceMillis());
+                    .move(peer.name().toString()));
     Keyrings keyrings =
         own(new Keyrings(id, folder, signers, mesh.links(Lane.ACCESS), folder.root(), data));
     var secret = new ByteWriter(64).putBytes(folder.credentials().secret().getEncoded());

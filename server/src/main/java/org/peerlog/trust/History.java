@@ -14,12 +14,14 @@ import java.util.stream.Stream;
  * earlier ones. Keys are fingerprints, and times are those at which placements were signed.
  *
  * @param primarySinceMillis when the owner first signed for the present primary, in this term
- * @param formerPrimaries the keys whose list of tokens the present primary may take over, once
+ * @param formerPrimaries the keys that may have signed the peer's last list of tokens, oldest first
  * @param tokensDroppedAtMillis no token from before this placement is believed; 0 if there is none
  * @param formerCopies the latest nodes that the peer has left, oldest first
  * @param completeCopies the nodes that the owner found to have the peer's facts and tokens
  * @param signedOffAtMillis the last placement that vouched that every other copy was off, even one
  *     that it did not list; 0 if there is none
+ * @param trustsEarlierPrimaries whether the present primary may take over a list from any of the
+ *     former ones, and not only from the last that was in force
  */
 public record History(
     long primarySinceMillis,
@@ -27,12 +29,14 @@ public record History(
     long tokensDroppedAtMillis,
     List<FormerCopy> formerCopies,
     List<CompleteCopy> completeCopies,
-    long signedOffAtMillis) {
+    long signedOffAtMillis,
+    boolean trustsEarlierPrimaries) {
   public static final History NONE = new History(0, List.of(), 0, List.of(), List.of(), 0);
 
   /** The longest that any of the lists may be, since every member keeps them. */
   public static final int LONGEST_LIST = 16;
 
+  private static final String TRUSTS_EARLIER = ";earlier-primaries=trusted";
   private static final Pattern KEY = Pattern.compile("[0-9a-f]{64}");
 
   /**
@@ -52,6 +56,17 @@ public record History(
     completeCopies = List.copyOf(completeCopies);
   }
 
+  /** With no trust in earlier primaries. */
+  public History(
+      long primarySinceMillis,
+      List<String> formerPrimaries,
+      long tokensDroppedAtMillis,
+      List<FormerCopy> formerCopies,
+      List<CompleteCopy> completeCopies,
+      long signedOffAtMillis) {
+    this(primarySinceMillis, formerPrimaries, tokensDroppedAtMillis, formerCopies, completeCopies, signedOffAtMillis, false);
+  }
+
   /** One word, with no space in it. */
   public String text() {
     return String.join(
@@ -61,7 +76,7 @@ public record History(
         "tokens-dropped-at=" + tokensDroppedAtMillis,
         "former-copies=" + join(formerCopies, History::text),
         "complete=" + join(completeCopies, copy -> copy.key + "@" + copy.placementMillis),
-        "signed-off-at=" + signedOffAtMillis);
+        "signed-off-at=" + signedOffAtMillis + (trustsEarlierPrimaries ? TRUSTS_EARLIER : ""));
   }
 
   /** Whether the word is from a placement in format 1, which has only a former primary's key. */
@@ -88,7 +103,8 @@ public record History(
               items(values.get(4))
                   .map(item -> new CompleteCopy(key(item[0]), Long.parseLong(item[1])))
                   .toList(),
-              Long.parseUnsignedLong(values.get(5)));
+              Long.parseUnsignedLong(values.get(5)),
+              word.endsWith(TRUSTS_EARLIER));
       if (!history.text().equals(word)) {
         throw damaged();
       }

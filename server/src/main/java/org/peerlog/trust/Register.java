@@ -59,9 +59,11 @@ public record Register(
    * @param primarySinceMillis the time of the placement that made the present primary one, or 0
    * @param newcomer the key of the node that has not been seen to have the peer's facts and tokens
    *     since it came, or {@link Placement#NOBODY}
+   * @param formerPrimary the key of the primary that was in force before the present one, or {@link
+   *     Placement#NOBODY} if that is not known
    */
-  public record Move(long primarySinceMillis, String newcomer) {
-    public static final Move NONE = new Move(0, Placement.NOBODY);
+  public record Move(long primarySinceMillis, String newcomer, String formerPrimary) {
+    public static final Move NONE = new Move(0, Placement.NOBODY, Placement.NOBODY);
   }
 
   public Register {
@@ -243,7 +245,7 @@ public record Register(
       text.append(" " + signed.historyText() + " " + signed.signature());
       Move move = move(peer.name().toString());
       if (!move.equals(Move.NONE)) {
-        text.append(" " + move.primarySinceMillis + " " + move.newcomer);
+        text.append(" " + move.primarySinceMillis + " " + move.newcomer + " " + move.formerPrimary);
       }
       text.append("\n");
     }
@@ -296,7 +298,8 @@ public record Register(
             new Placement(
                 name, words[5], signedAt, primary.host(), replica.host(), words[7], words[8]));
         if (words.length > 9) {
-          moves.put(name, new Move(Long.parseLong(words[9]), words[10]));
+          String formerPrimary = words.length > 11 ? words[11] : Placement.NOBODY;
+          moves.put(name, new Move(Long.parseLong(words[9]), words[10], formerPrimary));
         }
       }
     }

@@ -1,5 +1,6 @@
 package org.peerlog.access;
 
+import org.peerlog.membership.OwnerChoices;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.directory.Peer;
 import org.peerlog.membership.OwnerFolder;
 import org.peerlog.trust.Keys;
@@ -284,9 +284,6 @@ class KeyringsTest {
 
   /** The replica was the primary long ago. Its successor took over, and has now been lost. */
   @Test
-  @KnownBug(
-      id = "B73",
-      cause = "A lost primary can't say that it took over, so those before it are named again.")
   void aReplicaThatWasOnceThePrimaryMakesNoTokenWhenALaterPrimaryIsLost() throws IOException {
     var owner = new OwnerFolder(folder.resolve("owner"));
     var _ = owner.place("acme", copies.requestOf(1), copies.requestOf(0), true);
@@ -294,6 +291,48 @@ class KeyringsTest {
     copies.cut(true);
     copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), true), 2, 1);
     assertPlantsNoToken(2, "data", 1);
+  }
+
+  @Test
+  void aPrimaryThatWasSignedForButNeverInForceChoosesNoTokens() throws IOException {
+    var owner = new OwnerFolder(folder.resolve("owner"));
+    var _ = owner.place("acme", copies.requestOf(0), copies.requestOf(1), true);
+    var _ = owner.place("acme", copies.requestOf(1), copies.requestOf(2), true);
+    copies.cut(true);
+    copies.predecessor = Keys.fingerprint(copies.keysOf(0).getPublic());
+    copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), true), 2, 1);
+    assertPlantsNoToken(2, "data", 1);
+
+    copies.cut(false);
+    awaitComplete(2);
+    assertThat(keyring(2).tokens()).contains(dana.token());
+  }
+
+  @Test
+  void tokensThatTheLastPrimaryNeverTookOverWaitForTheOwnersWord() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    var owner = new OwnerFolder(folder.resolve("owner"));
+    var _ = owner.place("acme", copies.requestOf(0), copies.requestOf(1), true);
+    assertThat(copies.at(1).awaitsTakeover(ACME)).isFalse();
+    copies.follow(owner.place("acme", copies.requestOf(3), copies.requestOf(1), true), 3, 1);
+    assertThat(copies.at(1).awaitsTakeover(ACME)).isTrue();
+    List<String> replica = List.of(Keys.fingerprint(copies.keysOf(1).getPublic()));
+    assertThatThrownBy(() -> owner.checkTokensCanFollow(copies.requestOf(2), replica))
+        .hasMessageContaining("--trust-earlier-primaries");
+    owner.checkTokensCanFollow(copies.requestOf(0), replica); // It believes its own list.
+
+    copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), true), 2, 1);
+    copies.restart(2, "data");
+    TwoCopies.eventually(() -> copies.at(2).isCurrent(ACME));
+    copies.restart(2, "data");
+    copies.restart(1, "data");
+    assertThat(keyring(2).tokens()).isEmpty();
+    assertThat(keyring(1).tokens()).contains(dana.token());
+
+    var vouching = new OwnerChoices(false, false, false, true, List.of());
+    copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), vouching), 2, 1);
+    awaitComplete(2);
+    assertThat(keyring(2).tokens()).contains(dana.token());
   }
 
   @Test

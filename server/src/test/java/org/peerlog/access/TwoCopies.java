@@ -1,5 +1,6 @@
 package org.peerlog.access;
 
+import org.peerlog.trust.Register;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,9 @@ public final class TwoCopies implements AutoCloseable {
   private volatile long placedAtMillis;
   private volatile long primarySinceMillis;
   private long droppedAtMillis;
+
+  /** The former primary, as the authority has it. */
+  volatile String predecessor = Placement.NOBODY;
 
   public TwoCopies(Path folder) throws IOException {
     this.folder = folder;
@@ -164,7 +168,7 @@ public final class TwoCopies implements AutoCloseable {
   }
 
   private Signers signers(int node) {
-    return new Signers(() -> keysOf(node), this::placementOf, _ -> primarySinceMillis);
+    return new Signers(() -> keysOf(node), this::placementOf, _ -> new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor));
   }
 
   public void awaitCurrent(int node) {

@@ -168,6 +168,15 @@ class JoiningTest {
   }
 
   @Test
+  void theDirectorySaysWhichPrimaryWasLastInForce() {
+    admit(false, request("b1", "b1", "acme"));
+    var _ = sign("acme", "a2", "b1");
+    place("acme", "b1", "a2");
+    place("acme", "b1", "a2");
+    assertThat(admin.directory().register().move("acme").formerPrimary()).isEqualTo(key("a1"));
+  }
+
+  @Test
   void theDirectorySaysWhichFormerCopiesTheOwnerHasSignedOff() {
     JoinRequest b1 = request("b1", "b1", "acme");
     admit(false, b1);

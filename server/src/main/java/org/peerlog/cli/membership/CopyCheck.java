@@ -1,5 +1,8 @@
 package org.peerlog.cli.membership;
 
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -16,7 +19,6 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -37,13 +39,32 @@ final class CopyCheck {
 
   private CopyCheck() {}
 
+  /**
+   * @param awaitingTakeover the keys of the replicas whose primary has not taken the tokens over
+   */
+  record Findings(List<CompleteCopy> complete, List<String> awaitingTakeover) {}
+
   /** Leaves out the nodes that do not answer. */
-  static List<CompleteCopy> ask(String peer, Collection<Placement.Host> hosts) {
-    var replies = hosts.stream().distinct().map(host -> ask(peer, host)).toList();
-    return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+  static Findings ask(String peer, Collection<Placement.Host> hosts) {
+    var replies = new LinkedHashMap<Placement.Host, CompletableFuture<JsonNode>>();
+    hosts.forEach(host -> replies.computeIfAbsent(host, _ -> ask(peer, host)));
+    var complete = new ArrayList<CompleteCopy>();
+    var awaiting = new ArrayList<String>();
+    replies.forEach(
+        (host, reply) -> {
+          // The key is in the reply too, since plain HTTP does not show who has answered.
+          JsonNode copy = reply.join().path("complete_copy");
+          if (copy.path("key").asText().equals(host.key())) {
+            complete.add(new CompleteCopy(host.key(), copy.path("placed_at_ms").asLong()));
+          }
+          if (reply.join().path("awaits_takeover").asBoolean()) {
+            awaiting.add(host.key());
+          }
+        });
+    return new Findings(complete, awaiting);
   }
 
-  private static CompletableFuture<Optional<CompleteCopy>> ask(String peer, Placement.Host host) {
+  private static CompletableFuture<JsonNode> ask(String peer, Placement.Host host) {
     HttpClient http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -54,21 +75,17 @@ final class CopyCheck {
                     URI.create(host.url() + "/healthz?peer=" + URLEncoder.encode(peer, UTF_8)))
                 .build(),
             BodyHandlers.limiting(BodyHandlers.ofString(UTF_8), MOST_BYTES))
-        .thenApply(reply -> read(reply.body(), host.key()))
+        .thenApply(reply -> read(reply.body()))
         .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-        .exceptionally(_ -> Optional.empty())
+        .exceptionally(_ -> MissingNode.getInstance())
         .whenComplete((_, _) -> http.shutdownNow());
   }
 
-  /** The key is in the reply too, since plain HTTP does not show who has answered. */
-  private static Optional<CompleteCopy> read(String reply, String key) {
+  private static JsonNode read(String reply) {
     try {
-      JsonNode copy = new JsonMapper().readTree(reply).path("complete_copy");
-      return copy.path("key").asText().equals(key)
-          ? Optional.of(new CompleteCopy(key, copy.path("placed_at_ms").asLong()))
-          : Optional.empty();
+      return new JsonMapper().readTree(reply);
     } catch (JsonProcessingException _) {
-      return Optional.empty();
+      return MissingNode.getInstance();
     }
   }
 

@@ -71,14 +71,26 @@ public final class OwnerCommand {
               description =
                   "Vouch that the copy which stays has the peer's facts and tokens. This is needed"
                       + " only if that copy can't be asked from here, and a step is refused.")
-          boolean survivorIsComplete) {
+          boolean survivorIsComplete,
+      @Option(
+              names = "--trust-earlier-primaries",
+              description =
+                  "Vouch that the last primary never ran, so that the new one takes over the tokens"
+                      + " of one before it. Whoever kept such a key, and runs the replica, can then"
+                      + " choose them.")
+          boolean trustEarlierPrimaries) {
     var owner = new OwnerFolder(folder);
     JoinRequest first = request(primary);
     JoinRequest second = request(replica);
     var hosts = new ArrayList<>(List.of(Placement.Host.of(first), Placement.Host.of(second)));
     owner.lastPlacement().ifPresent(last -> hosts.addAll(List.of(last.primary(), last.replica())));
+    CopyCheck.Findings found = CopyCheck.ask(peer, hosts);
+    if (!dropTokens && !trustEarlierPrimaries) {
+      owner.checkTokensCanFollow(first, found.awaitingTakeover());
+    }
     var choices =
-        new OwnerChoices(dropTokens, formerIsOff, survivorIsComplete, CopyCheck.ask(peer, hosts));
+        new OwnerChoices(
+            dropTokens, formerIsOff, survivorIsComplete, trustEarlierPrimaries, found.complete());
     Placement placement = owner.place(peer, first, second, choices);
     Screen.say("Primary  " + placement.primary().url() + "  " + placement.primary().key());
     Screen.say("Replica  " + placement.replica().url() + "  " + placement.replica().key());
@@ -87,8 +99,13 @@ public final class OwnerCommand {
         Screen.say("Off      " + copy.host().url() + "  " + copy.host().key());
       }
     }
-    for (String key : placement.history().formerPrimaries()) {
-      Screen.say("A new primary may take over, once, the tokens of " + key);
+    List<String> formers = placement.history().formerPrimaries();
+    if (!formers.isEmpty()) {
+      Screen.say(
+          "A new primary may take over, once, the tokens of %s: %s"
+              .formatted(
+                  trustEarlierPrimaries ? "any of these" : "the last of these that was in force",
+                  String.join(", ", formers)));
     }
     if (placement.history().tokensDroppedAtMillis() > 0) {
       var dropped = Instant.ofEpochMilli(placement.history().tokensDroppedAtMillis());
