@@ -1,5 +1,7 @@
 package org.peerlog.client;
 
+import javax.net.ssl.X509ExtendedTrustManager;
+import javax.net.ssl.TrustManager;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -37,7 +39,8 @@ public final class Http {
       var trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(new CertPathTrustManagerParameters(TrustFile.read(authorities)));
       SSLContext tls = SSLContext.getInstance("TLS");
-      tls.init(null, trust.getTrustManagers(), null);
+      var standard = (X509ExtendedTrustManager) trust.getTrustManagers()[0];
+      tls.init(null, new TrustManager[] {new NamedHostsOnly(standard)}, null);
       return builder().sslContext(tls).build();
     } catch (GeneralSecurityException e) {
       throw new IOException(authorities + " is not a certificate in PEM form", e);

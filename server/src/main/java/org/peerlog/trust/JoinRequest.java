@@ -71,8 +71,9 @@ public record JoinRequest(Claims claims, Endpoint endpoint, PublicKey key) {
     }
   }
 
+  /** With no common name, since clients would take that for a host's. */
   static X500Name subject(Claims claims) {
-    return new X500Name("CN=" + claims.node());
+    return new X500Name("O=Peerlog node,OU=" + claims.node());
   }
 
   static GeneralName uri(String text) {

@@ -1,5 +1,23 @@
 package org.peerlog.http;
 
+import org.peerlog.trust.Pem;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.Authority;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x500.X500Name;
+import java.util.function.Function;
+import java.time.Instant;
+import java.time.Duration;
+import java.security.cert.X509Certificate;
+import java.security.KeyPair;
+import java.nio.file.Files;
+import java.math.BigInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,15 +83,59 @@ class HttpsTest {
     }
   }
 
+  @Test
+  void aNodesNameDoesNotPassForAHostsEvenInACertificateFromAnEarlierRelease(@TempDir Path folder)
+      throws Exception {
+    int port = TestMesh.freePorts(1);
+    Instant now = Instant.now();
+    var authority = Authority.create(now);
+    Files.writeString(folder.resolve("ca.pem"), Pem.of(authority.certificate()));
+    KeyPair keys = Keys.generate();
+    Function<String, X509Certificate> issuedAt =
+        host ->
+            authority.issue(
+                new JoinRequest(
+                    Claims.of("localhost", List.of()), new Endpoint(host, 1, 2), keys.getPublic()),
+                now,
+                Duration.ofDays(1));
+    X509Certificate impostor = issuedAt.apply("192.0.2.7");
+    assertThat(impostor.getSubjectX500Principal().getName()).doesNotContain("CN=");
+
+    var earlier =
+        new JcaX509v3CertificateBuilder(
+                authority.certificate(),
+                BigInteger.ONE,
+                impostor.getNotBefore(),
+                impostor.getNotAfter(),
+                new X500Name("CN=localhost"),
+                keys.getPublic())
+            .copyAndAddExtension(Extension.subjectAlternativeName, false, impostor)
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(authority.keys().getPrivate()));
+    List<X509Certificate> trusted = List.of(authority.certificate());
+    try (var api = new TestApi(folder.resolve("api"), TestApi.ROOMY);
+        var server = new ApiServer(api.services, TestApi.ROOMY)) {
+      X509Certificate named = new JcaX509CertificateConverter().getCertificate(earlier);
+      server.listen("127.0.0.1", port, new Credentials(keys.getPrivate(), named, trusted));
+      URI url = URI.create("https://localhost:" + port + "/healthz");
+      assertThatThrownBy(() -> health(url, folder)).hasStackTraceContaining("lists no host name");
+
+      server.renew(new Credentials(keys.getPrivate(), issuedAt.apply("localhost"), trusted));
+      assertThat(health(url, folder)).isEqualTo(200);
+    }
+  }
+
   private static Credentials credentials(Path consortium) {
     new ClusterInit(consortium, List.of("acme"), ClusterInit.loopback(2), 7400).run();
     return NodeFolder.open(consortium.resolve("nodes/n0")).credentials();
   }
 
   private static int health(String scheme, int port, Path consortium) throws Exception {
+    return health(URI.create(scheme + "://127.0.0.1:" + port + "/healthz"), consortium);
+  }
+
+  private static int health(URI url, Path consortium) throws Exception {
     try (HttpClient client = Http.trusting(consortium.resolve("ca.pem"))) {
-      var request =
-          HttpRequest.newBuilder(URI.create(scheme + "://127.0.0.1:" + port + "/healthz"));
+      var request = HttpRequest.newBuilder(url);
       return client.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
     }
   }
