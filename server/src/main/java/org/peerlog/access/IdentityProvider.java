@@ -1,5 +1,7 @@
 package org.peerlog.access;
 
+import com.nimbusds.jwt.JWTParser;
+import com.nimbusds.jwt.JWT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -90,6 +92,23 @@ public final class IdentityProvider {
   }
 
   /**
+   * For a request under way, whose JWT has been verified.
+   *
+   * @throws UnauthenticatedException once it has expired
+   */
+  public void checkUnexpired(String jwt, long nowMillis) {
+    try {
+      if (recognise(jwt, nowMillis) == null
+          && nowMillis
+              >= JWTParser.parse(jwt).getJWTClaimsSet().getExpirationTime().toInstant().toEpochMilli()) {
+        throw new UnauthenticatedException("the JWT has expired; sign in again");
+      }
+    } catch (ParseException e) {
+      throw forged();
+    }
+  }
+
+  /**
    * Blocks, also to fetch keys. One at a time, so that a flood of forgeries takes at most one core.
    *
    * @throws UnauthenticatedException if the JWT is forged, expired or meant for someone else
@@ -97,7 +116,7 @@ public final class IdentityProvider {
    */
   public synchronized Caller verify(String jwt) throws IOException {
     try {
-      JWTClaimsSet claims = processor.process(jwt, null);
+      JWTClaimsSet claims = processor.process(parse(jwt), null);
       String name = claims.getStringClaim(nameClaim);
       Date expires = claims.getExpirationTime();
       if (name == null || name.getBytes(UTF_8).length > MAX_NAME_BYTES || expires == null) {
@@ -120,6 +139,14 @@ public final class IdentityProvider {
       throw new IOException("the identity provider's keys are out of reach", e);
     } catch (ParseException | BadJOSEException | JOSEException e) {
       throw forged();
+    }
+  }
+
+  private static JWT parse(String jwt) throws ParseException {
+    try {
+      return JWTParser.parse(jwt);
+    } catch (RuntimeException _) {
+      throw forged(); // The library fails in this way on some texts, such as a header that is null.
     }
   }
 

@@ -42,6 +42,27 @@ public final class OwnerProof {
    * @throws UnauthenticatedException unless the placement's owner has just signed it
    */
   static Caller verify(String secret, Placement placement, long nowMillis) {
+    Matcher parts = freshParts(secret, nowMillis);
+    long seconds = Long.parseLong(parts.group(1));
+    byte[] signature = Base64.getUrlDecoder().decode(parts.group(2));
+    if (!Keys.verify(placement.owner(), statement(placement, seconds), signature)) {
+      throw new UnauthenticatedException(
+          "that is not this peer's owner's key, or the directory has another primary than the"
+              + " owner's latest placement");
+    }
+    return new Caller("the owner's key", Role.OWNER);
+  }
+
+  /**
+   * For a request under way, whose proof has been verified.
+   *
+   * @throws UnauthenticatedException once its minutes are over
+   */
+  public static void checkUnexpired(String secret, long nowMillis) {
+    var _ = freshParts(secret, nowMillis);
+  }
+
+  private static Matcher freshParts(String secret, long nowMillis) {
     Matcher parts = FORM.matcher(secret);
     if (!parts.matches() || parts.group(2).length() % 4 == 1) {
       throw new UnauthenticatedException("that is not a proof made by `peerlog owner token`");
@@ -51,13 +72,7 @@ public final class OwnerProof {
       throw new UnauthenticatedException(
           "the owner's proof was not made in the last few minutes; check both clocks");
     }
-    byte[] signature = Base64.getUrlDecoder().decode(parts.group(2));
-    if (!Keys.verify(placement.owner(), statement(placement, seconds), signature)) {
-      throw new UnauthenticatedException(
-          "that is not this peer's owner's key, or the directory has another primary than the"
-              + " owner's latest placement");
-    }
-    return new Caller("the owner's key", Role.OWNER);
+    return parts;
   }
 
   private static byte[] statement(Placement placement, long seconds) {

@@ -1,5 +1,6 @@
 package org.peerlog.http;
 
+import org.jspecify.annotations.Nullable;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static java.util.Objects.requireNonNull;
 
@@ -56,11 +57,7 @@ final class Gate {
           "this copy of %s is waiting for its partner; ask the other copy, or try again shortly"
               .formatted(peer.name()));
     }
-    // A JWT or an owner's proof can't be revoked, and the request that it began may outlast it.
-    Runnable tokenCheck =
-        IdentityProvider.looksLikeJwt(secret) || OwnerProof.looksLikeOne(secret)
-            ? () -> {}
-            : () -> keyring.identify(secret, access.clock().millis());
+    Runnable tokenCheck = () -> checkStillGood(peer, keyring, secret);
     return identify(exchange, peer, keyring, secret)
         .map(
             caller -> {
@@ -76,10 +73,7 @@ final class Gate {
       return checkSlowly(
           exchange, ownerProofs, () -> access.keyrings().identifyOwner(peer, secret, now));
     }
-    IdentityProvider provider =
-        IdentityProvider.looksLikeJwt(secret)
-            ? access.identityProviders().get(peer.name().toString())
-            : null;
+    IdentityProvider provider = providerOf(peer, secret);
     Caller known =
         provider == null ? keyring.identify(secret, now) : provider.recognise(secret, now);
     if (known != null) {
@@ -87,6 +81,23 @@ final class Gate {
     }
     FairSemaphore turns = jwts.computeIfAbsent(peer.name(), _ -> new FairSemaphore(1));
     return checkSlowly(exchange, turns, () -> verify(requireNonNull(provider), secret));
+  }
+
+  private void checkStillGood(Peer peer, Keyring keyring, String secret) {
+    long now = access.clock().millis();
+    if (OwnerProof.looksLikeOne(secret)) {
+      OwnerProof.checkUnexpired(secret, now);
+    } else if (providerOf(peer, secret) instanceof IdentityProvider provider) {
+      provider.checkUnexpired(secret, now);
+    } else {
+      keyring.identify(secret, now);
+    }
+  }
+
+  private @Nullable IdentityProvider providerOf(Peer peer, String secret) {
+    return IdentityProvider.looksLikeJwt(secret)
+        ? access.identityProviders().get(peer.name().toString())
+        : null;
   }
 
   private static Future<Caller> checkSlowly(

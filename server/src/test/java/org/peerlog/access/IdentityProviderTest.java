@@ -54,6 +54,8 @@ class IdentityProviderTest {
             () -> provider.verify(issuer.sign(goodClaims().subject("dana\nINFO forged"))))
         .isInstanceOf(UnauthenticatedException.class)
         .hasMessageNotContaining("forged");
+    assertThatThrownBy(() -> provider.verify("bnVsbA.e30.c2ln"), "a header that is null")
+        .isInstanceOf(UnauthenticatedException.class);
     refused.forEach(
         (why, jwt) -> {
           assertThatThrownBy(() -> provider.verify(jwt), why)

@@ -149,7 +149,7 @@ public final class TwoCopies implements AutoCloseable {
   }
 
   /** What {@code peerlog owner token} would send to acme's primary. */
-  String ownersProof(Instant now) {
+  public String ownersProof(Instant now) {
     return OwnerProof.sign(ownersKey.getPrivate(), placementOf(ACME), now);
   }
 

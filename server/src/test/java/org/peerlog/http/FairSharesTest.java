@@ -1,5 +1,9 @@
 package org.peerlog.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.peerlog.access.Issuer;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -119,6 +123,28 @@ class FairSharesTest {
       assertThat(danas.cancelled()).isTrue();
       others.listener().verdict(COMPLETE);
       assertThat(last(other.get()).path("status").asText()).isEqualTo("complete");
+    }
+  }
+
+  @ParameterizedTest(name = "a JWT, and not an owner''s proof: {0}")
+  @ValueSource(booleans = {true, false})
+  void aQueryEndsWhenItsSignedTokenExpires(boolean isJwt) throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      String token =
+          isJwt ? api.issuer.sign(Issuer.goodClaims()) : api.tokens.ownersProof(Instant.now());
+      Socket begun =
+          api.connect(
+              api.head("/query", "Content-Length: " + QUERY.length())
+                      .replace(api.tokens.owner, token)
+                  + QUERY);
+      held.add(begun);
+      TestApi.Asked asked = api.asked();
+      assertThat(new String(begun.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+
+      api.skewMillis.set(601_000);
+      assertThat(new String(begun.getInputStream().readAllBytes(), UTF_8))
+          .contains("\"reason\":\"denied\"");
+      assertThat(asked.cancelled()).isTrue();
     }
   }
 
