@@ -1,5 +1,9 @@
 package org.peerlog.config;
 
+import org.peerlog.trust.Claims;
+import org.peerlog.directory.Peer;
+import java.util.function.Predicate;
+import java.util.Set;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -120,6 +124,22 @@ public final class NodeFolder implements Supplier<Directory> {
   @Override
   public Directory get() {
     return inUse;
+  }
+
+  /**
+   * The current directory, less the peers on this node that its certificate does not name. Its
+   * operator agrees to hold a peer by installing one that does.
+   */
+  public Directory agreedDirectory() {
+    Directory now = inUse;
+    Set<String> named = Claims.of(credentials.certificate()).peers();
+    Predicate<Peer> isUnnamed =
+        peer -> peer.livesOn(id()) && !named.contains(peer.name().toString());
+    List<Peer> unnamed = now.peers().stream().filter(isUnnamed).toList();
+    for (Peer peer : unnamed) {
+      LOG.warn("This node holds {} only once it has installed a certificate that names it", peer.name());
+    }
+    return unnamed.isEmpty() ? now : now.without(isUnnamed);
   }
 
   public SignedDirectory signedDirectory() {
@@ -265,6 +285,11 @@ public final class NodeFolder implements Supplier<Directory> {
   /** A dismissed node may go on serving a peer that left with it, and that peer may come back. */
   public boolean hasStoppedServing() {
     return isDismissed && inUse.peers().stream().noneMatch(peer -> peer.livesOn(id()));
+  }
+
+  /** Whether the directory in use gives this node's number to the key that it has now. */
+  public boolean isListed() {
+    return inUse.serial() == signed.serial() && inUse.keyOf(id()).equals(ownKey());
   }
 
   /** Whether this node has learned that its key is out. */

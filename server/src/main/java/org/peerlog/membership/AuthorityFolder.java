@@ -286,7 +286,8 @@ public final class AuthorityFolder {
   private void publish(Register register, AuthorityChain chain) {
     List<Authority> authorities = trusted(chain);
     String forClients = issued.trustFile(authorities, register, Instant.now());
-    TextFiles.replace(directoryFile(), authorities.getFirst().publish(register, chain).text());
+    Register noted = issued.withAddedPeers(register);
+    TextFiles.replace(directoryFile(), authorities.getFirst().publish(noted, chain).text());
     TextFiles.replace(certificateFile(), forClients);
   }
 

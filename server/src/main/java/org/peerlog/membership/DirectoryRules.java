@@ -151,7 +151,7 @@ record DirectoryRules(IssuedCertificates issued, RemovedPeers removed) {
     }
   }
 
-  /** Other nodes would refuse one whose certificate does not name all its peers. */
+  /** A node holds only the peers that its certificate names. */
   private int willingNode(
       Register register, Placement.Host host, String peer, List<JoinRequest> admitted) {
     NodeAddress node =

@@ -1,5 +1,7 @@
 package org.peerlog.membership;
 
+import static java.util.stream.Collectors.groupingBy;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +60,20 @@ record IssuedCertificates(Path folder) {
       authorities.forEach(authority -> text.append(authority.revocationList(revoked, now)));
     }
     return text.toString();
+  }
+
+  /** Notes for each node which of its peers it may not have installed a certificate for. */
+  Register withAddedPeers(Register register) {
+    Map<String, List<X509Certificate>> byKey =
+        all().stream().collect(groupingBy(issued -> Keys.fingerprint(issued.getPublicKey())));
+    return register.withAddedPeers(
+        node -> {
+          List<Claims> claims =
+              byKey.getOrDefault(node.key(), List.of()).stream().map(Claims::of).toList();
+          return register.peersOn(node.address().id()).stream()
+              .filter(peer -> claims.stream().anyMatch(each -> !each.peers().contains(peer)))
+              .toList();
+        });
   }
 
   private static boolean isBorneOut(X509Certificate issued, Register register) {

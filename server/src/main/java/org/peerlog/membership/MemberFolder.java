@@ -102,6 +102,13 @@ public record MemberFolder(Path root) {
             directory.authorities().trusted());
     int node = directory.identify(credentials.certificate(), Instant.now()).id();
     var _ = KnownOwners.check(root, directory.register(), node);
+    for (String peer : directory.register().peersOn(node)) {
+      if (!certificates.isEmpty() && !Claims.of(certificate).peers().contains(peer)) {
+        throw new ConfigException(
+            "%s does not name the peer %s, which this node is to hold; install the latest one"
+                .formatted(certificateFile, peer));
+      }
+    }
 
     // The key before its certificate, whose change is what a running node watches for.
     TextFiles.rename(key, root.resolve(NodeFolder.KEY));

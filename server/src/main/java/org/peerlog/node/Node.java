@@ -173,10 +173,13 @@ public final class Node implements AutoCloseable {
     mesh.listen(Lane.ACCESS, keyrings);
     mesh.listen(Lane.QUERY, workers);
     folder.onDirectoryChange(directory -> follow(directory, keyrings, copies));
+    folder.onCredentialsChange(() -> hostAddedPeers(keyrings, copies));
     folder.onDeparture(copies::departed);
     mesh.start();
     keyrings.start();
-    copies.follow(folder.get());
+    synchronized (folder) {
+      copies.follow(folder.agreedDirectory());
+    }
     claim.announce();
     listen(api);
     parts.push(() -> api.drain(folder.get(Settings.SHUTDOWN_GRACE)));
@@ -188,14 +191,21 @@ public final class Node implements AutoCloseable {
         copies.all().size());
   }
 
-  private static void follow(Directory directory, Keyrings keyrings, Copies copies) {
+  private void hostAddedPeers(Keyrings keyrings, Copies copies) {
+    // With a new key, the directory that lists it is still to come, and will be followed then.
+    if (folder.isListed()) {
+      follow(folder.get(), keyrings, copies);
+    }
+  }
+
+  private void follow(Directory directory, Keyrings keyrings, Copies copies) {
     try {
       keyrings.follow(directory);
     } catch (IOException e) {
       LOG.error(
           "a new peer's clients are refused until its tokens can be read: {}", e.getMessage());
     }
-    copies.follow(directory);
+    copies.follow(folder.agreedDirectory());
   }
 
   private void listen(ApiServer api) {

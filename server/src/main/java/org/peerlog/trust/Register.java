@@ -1,5 +1,6 @@
 package org.peerlog.trust;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
@@ -38,6 +39,7 @@ public record Register(
 
   private static final int MOST_DISMISSALS = 2048;
 
+  private static final String ADDED_PEERS = "added-peers";
   private static final String HEADING = "peerlog-directory 3";
 
   /** The same, but with no {@link Move}, {@link History} or {@link Dismissal}. */
@@ -45,8 +47,14 @@ public record Register(
 
   /**
    * @param key the fingerprint of the one key that may speak as this node
+   * @param addedPeers those of its peers that its latest certificate names and an earlier one does
+   *     not. The authority is offline, and can't see which of the two the node has installed.
    */
-  public record Node(NodeAddress address, String key) {
+  public record Node(NodeAddress address, String key, List<String> addedPeers) {
+    public Node {
+      addedPeers = List.copyOf(addedPeers);
+    }
+
     public Placement.Host host() {
       return new Placement.Host(address.url(), key);
     }
@@ -130,7 +138,8 @@ public record Register(
   /** Adds the node, or changes the address and key of the one with that name. */
   public Register withNode(String name, Endpoint at, String key) {
     int id = node(name).map(known -> known.address().id()).orElse(nextNode);
-    var node = new Node(new NodeAddress(id, name, at.host(), at.linkPort(), at.url()), key);
+    List<String> added = node(name).map(Node::addedPeers).orElse(List.of());
+    var node = new Node(new NodeAddress(id, name, at.host(), at.linkPort(), at.url()), key, added);
     List<Node> changed =
         id == nextNode
             ? Stream.concat(nodes.stream(), Stream.of(node)).toList()
@@ -144,6 +153,13 @@ public record Register(
         placements,
         moves,
         dismissals);
+  }
+
+  /** See {@link Node#addedPeers}. */
+  public Register withAddedPeers(Function<Node, List<String>> added) {
+    List<Node> changed =
+        nodes.stream().map(node -> new Node(node.address, node.key, added.apply(node))).toList();
+    return new Register(serial, nextNode, nextPeer, changed, peers, placements, moves, dismissals);
   }
 
   /** Adds the peer, or changes the nodes of the one with that name. */
@@ -236,6 +252,9 @@ public record Register(
       NodeAddress at = node.address();
       text.append("node " + at.id() + " " + at.name() + " " + at.host() + " " + at.linkPort());
       text.append(" " + at.url() + " " + node.key() + "\n");
+      if (!node.addedPeers.isEmpty()) {
+        text.append(ADDED_PEERS + " " + at.id() + " " + String.join(",", node.addedPeers) + "\n");
+      }
     }
     for (Peer peer : peers) {
       text.append("peer " + peer.id() + " " + peer.name());
@@ -278,11 +297,16 @@ public record Register(
         continue;
       }
       int id = Integer.parseInt(words[1]);
+      if (words[0].equals(ADDED_PEERS)) {
+        List<String> added = List.of(words[2].split(",", -1));
+        nodes.computeIfPresent(id, (_, node) -> new Node(node.address, node.key, added));
+        continue;
+      }
       String name = words[2];
       Claims.checkName("node or peer", name);
       if (words[0].equals("node")) {
         var at = new NodeAddress(id, name, words[3], Integer.parseInt(words[4]), words[5]);
-        putOnce(nodes, id, new Node(at, words[6]));
+        putOnce(nodes, id, new Node(at, words[6], List.of()));
       } else {
         Node primary = nodes.get(Integer.parseInt(words[3]));
         Node replica = nodes.get(Integer.parseInt(words[4]));

@@ -24,14 +24,14 @@ public final class SignedDirectory {
   private final Register register;
   private final AuthorityChain authorities;
   private final Directory directory;
-  private final Map<String, NodeAddress> nodesByKey = new HashMap<>();
+  private final Map<String, Register.Node> nodesByKey = new HashMap<>();
 
   private SignedDirectory(String text, Register register, AuthorityChain authorities) {
     this.authorities = authorities;
     this.text = text;
     this.register = register;
     this.directory = register.directory();
-    register.nodes().forEach(node -> nodesByKey.put(node.key(), node.address()));
+    register.nodes().forEach(node -> nodesByKey.put(node.key(), node));
   }
 
   static SignedDirectory sign(Register register, AuthorityChain chain, PrivateKey authority) {
@@ -78,7 +78,8 @@ public final class SignedDirectory {
 
   /**
    * The node that holds this certificate, whose issuer the caller has checked. The certificate must
-   * agree with the directory: the same key, the same name, and every peer that lives there. So the
+   * agree with the directory: the same key, the same name, and every peer that lives there, unless
+   * the directory says that a later certificate for that key has added it. So the
    * rest of the system may believe the directory about whom a proven node speaks for.
    */
   public NodeAddress identify(X509Certificate certificate, Instant now) {
@@ -92,17 +93,18 @@ public final class SignedDirectory {
     if (now.isBefore(from)) {
       throw new TrustException(whose + " is not valid before " + from + "; check the clock");
     }
-    NodeAddress node = nodesByKey.get(Keys.fingerprint(certificate.getPublicKey()));
-    if (node == null) {
+    Register.Node listed = nodesByKey.get(Keys.fingerprint(certificate.getPublicKey()));
+    if (listed == null) {
       throw new TrustException(
           "%s has a key that is not in directory %d: the node was removed or its key replaced"
               .formatted(whose, serial()));
     }
+    NodeAddress node = listed.address();
     if (!node.name().equals(claims.node())) {
       throw new TrustException(whose + " has the key of node " + node.name());
     }
     for (String peer : register.peersOn(node.id())) {
-      if (!claims.peers().contains(peer)) {
+      if (!claims.peers().contains(peer) && !listed.addedPeers().contains(peer)) {
         throw new TrustException(
             "%s does not name the peer %s, which directory %d puts there; install the new one"
                 .formatted(whose, peer, serial()));

@@ -1,5 +1,11 @@
 package org.peerlog.node;
 
+import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Claims;
+import org.peerlog.membership.OwnerFolder;
+import org.peerlog.membership.MemberFolder;
+import org.peerlog.membership.AuthorityFolder;
+import java.util.concurrent.Callable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -154,6 +160,44 @@ class NodeTest {
     Files.delete(home(0).resolve("saved-queries.json"));
     assertThat(home(0).resolve("pid")).doesNotExist();
     start(0, "data");
+  }
+
+  @Test
+  void aPeerThatIsPlacedBeforeItsCertificateIsInstalledWaitsAndHarmsNoOther() throws IOException {
+    start(0, "data");
+    start(1, "data");
+    awaitServing();
+    var admin = AuthorityFolder.open(folder.resolve("authority"));
+    List<JoinRequest> requests = List.of(request(0, "bolt"), request(1, "bolt"));
+    admin.admit(requests, List.of(), Set.of(), Duration.ofDays(1));
+    var owner = new OwnerFolder(folder.resolve("bolt"));
+    admin.place(owner.place("bolt", requests.get(0), requests.get(1), true), false);
+    new MemberFolder(home(0)).install(List.of(admin.directoryFile(), admin.issuedFile("n0")));
+    PeerClient acme = cluster.owner("acme");
+    eventually(() -> succeeds(() -> acme.eachCopy().getLast().members().contains("bolt")));
+
+    acme.write(new Changes());
+    var bolt = cluster.client("bolt", owner.proof(), List.of(cluster.node("n1")));
+    assertThatThrownBy(bolt::status).hasMessageContaining(PeerClient.NO_COPY);
+    new MemberFolder(home(1)).install(List.of(admin.issuedFile("n1")));
+    eventually(() -> isReady(cluster.client("bolt", owner.proof(), List.of(cluster.node("n0")))));
+  }
+
+  private JoinRequest request(int node, String... morePeers) {
+    var member = new MemberFolder(home(node));
+    JoinRequest now = member.standing().orElseThrow();
+    var peers = new ArrayList<>(now.claims().peers());
+    peers.addAll(List.of(morePeers));
+    member.request(Claims.of(now.claims().node(), peers), now.endpoint(), false);
+    return member.lastRequest();
+  }
+
+  private static boolean succeeds(Callable<Boolean> step) {
+    try {
+      return step.call();
+    } catch (Exception notYet) {
+      return false;
+    }
   }
 
   private static void assertRefused(Runnable start, String reason) {
