@@ -17,7 +17,7 @@ public record Credentials(
     PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities) {
   /** Checks that the three belong together. */
   public Credentials {
-    if (authorities.stream().noneMatch(authority -> isIssuer(authority, certificate))) {
+    if (!isIssuedByOneOf(authorities, certificate)) {
       throw new TrustException(
           "the certificate was not signed by this consortium's authority, or its key has been"
               + " retired; install the latest certificate and directory");
@@ -25,6 +25,11 @@ public record Credentials(
     if (!Keys.match(key, certificate.getPublicKey())) {
       throw new TrustException("the certificate was issued for another key than this node's");
     }
+  }
+
+  public static boolean isIssuedByOneOf(
+      List<X509Certificate> authorities, X509Certificate certificate) {
+    return authorities.stream().anyMatch(authority -> isIssuer(authority, certificate));
   }
 
   private static boolean isIssuer(X509Certificate authority, X509Certificate certificate) {

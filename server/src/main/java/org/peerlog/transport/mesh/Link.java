@@ -111,6 +111,16 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     thread.execute(this::checkAgainstDirectory);
   }
 
+  /** From any thread, when this node's certificate has changed. */
+  void showRenewal() {
+    thread.execute(
+        () -> {
+          if (session instanceof Session current) {
+            current.showRenewal();
+          }
+        });
+  }
+
   /** Does what senders have asked for since the last time. */
   void attend() {
     sendQueue.attend();
@@ -233,7 +243,7 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
       return;
     }
     try {
-      NodeIdentity.check(folder, current.nodeIdentity().certificate(), lane());
+      NodeIdentity.check(folder, current.certificate(), lane());
       if (lane() == Lane.QUERY) {
         current.announceDirectory();
       }

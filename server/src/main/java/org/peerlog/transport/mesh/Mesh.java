@@ -87,6 +87,8 @@ public final class Mesh implements Jobs, AutoCloseable {
         "Links on {} port {}, with {}", folder.listenHost(), folder.linkPort(), handshaker.tls());
     var predialler = new Predialler(folder, lane(Lane.QUERY), handshaker.thread());
     folder.onCredentialsChange(handshaker::renewCredentials);
+    folder.onCredentialsChange(
+        () -> lanes.values().forEach(lane -> lane.all().forEach(Link::showRenewal)));
     folder.onDirectoryChange(
         _ -> {
           reviewLinks();

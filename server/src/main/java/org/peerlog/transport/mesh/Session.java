@@ -1,5 +1,6 @@
 package org.peerlog.transport.mesh;
 
+import java.security.cert.X509Certificate;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -7,7 +8,6 @@ import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.mesh.handshake.Candidate;
 import org.peerlog.transport.mesh.handshake.Gossip;
-import org.peerlog.transport.mesh.handshake.NodeIdentity;
 import org.peerlog.transport.mesh.socket.Connection;
 import org.peerlog.transport.mesh.socket.Frame;
 import org.peerlog.transport.mesh.socket.IoThread;
@@ -23,7 +23,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
   private final Link link;
   private final FrameQuota.Share share;
   private final LaneLinks lane;
-  private final Candidate chosen;
+  private final Renewals renewals;
   private final Connection connection;
   private final SendQueue sendQueue;
   private final AtomicBoolean probed;
@@ -36,7 +36,8 @@ final class Session implements Connection.Owner, IoThread.Watched {
     this.link = link;
     this.lane = lane;
     this.share = lane.quota().of(link.node());
-    this.chosen = chosen;
+    this.renewals =
+        new Renewals(chosen.connection().ownCertificate(), chosen.nodeIdentity().certificate());
     this.connection = chosen.connection();
     this.sendQueue = sendQueue;
     this.probed = probed;
@@ -55,6 +56,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
     if (lane.lane() == Lane.QUERY) {
       send(link.sealKeys().issue());
     }
+    showRenewal();
   }
 
   void end(String why) {
@@ -66,8 +68,13 @@ final class Session implements Connection.Owner, IoThread.Watched {
     return connection;
   }
 
-  NodeIdentity nodeIdentity() {
-    return chosen.nodeIdentity();
+  /** The latest that the other end has shown. */
+  X509Certificate certificate() {
+    return renewals.theirs(lane.handshaker().folder().credentials().authorities());
+  }
+
+  void showRenewal() {
+    renewals.show(lane.handshaker().folder().credentials().certificate(), this::send);
   }
 
   void announceDirectory() {
@@ -143,6 +150,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
         liveness.unheard();
         link.probe();
       }
+      case CERTIFICATE -> renewals.received(frame);
       case SERIAL -> gossip.receivedSerial(frame);
       case DIRECTORY -> gossip.receivedDirectory(frame);
       case HELLO, REFUSAL, OFFER, ACCEPT, DISMISSAL ->

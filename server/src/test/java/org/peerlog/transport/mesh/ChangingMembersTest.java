@@ -1,5 +1,6 @@
 package org.peerlog.transport.mesh;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -162,6 +163,29 @@ class ChangingMembersTest {
     nodes.get(1).send(0, (byte) 2);
     assertThat(nodes.get(0).nextFrame()).containsExactly(2);
     assertThat(admin.directory().serial()).isOne();
+  }
+
+  @Test
+  void aLinkOutlastsTheCertificateThatItBeganUnderIfThatWasRenewed() throws Exception {
+    nodes.get(1).mesh.close();
+    assertThat(nodes.get(0).next()).isEqualTo(new Lost(1));
+    var member = new MemberFolder(cluster.home(1));
+    List<JoinRequest> same = List.of(member.standing().orElseThrow());
+    Path lasting = Files.copy(admin.issuedFile("n1"), folder.resolve("lasting.pem"));
+    admin.admit(same, List.of(), Set.of(), Duration.ofSeconds(8));
+    member.install(List.of(admin.issuedFile("n1")));
+    Running renewing = cluster.start(1);
+    assertThat(nodes.get(0).next()).isEqualTo(new Restored(1));
+
+    member.install(List.of(lasting));
+    renewing.folder.refresh();
+    Instant expiry = admin.issued("n1").getNotAfter().toInstant();
+    TestMesh.await("the first to expire", () -> Instant.now().isAfter(expiry));
+    admin.rotateKey();
+    nodes.get(0).folder.offer(admin.directory().text()); // Each link is reviewed now.
+    TestMesh.await("the directory", () -> renewing.folder.get().serial() == 2);
+    renewing.send(0, (byte) 2);
+    assertThat(nodes.get(0).next()).isInstanceOf(TestMesh.Received.class);
   }
 
   @Test

@@ -75,6 +75,11 @@ public final class Connection {
     return (X509Certificate) engine.getSession().getPeerCertificates()[0];
   }
 
+  /** The one that this end showed. */
+  public X509Certificate ownCertificate() {
+    return (X509Certificate) engine.getSession().getLocalCertificates()[0];
+  }
+
   /** See {@link TcpOptions#roundTripNanos}. */
   public long roundTripNanos() {
     return TcpOptions.roundTripNanos(socket.channel());

@@ -46,7 +46,9 @@ public record Frame(Kind kind, byte[] payload) {
     /** The sender hears nothing from us, though we may hear it well. */
     UNHEARD(11),
     /** Comes before a refusal: the authority's word that the receiver's key is out. */
-    DISMISSAL(12);
+    DISMISSAL(12),
+    /** The sender's renewed certificate, by which the link is judged from now on. */
+    CERTIFICATE(13);
 
     public final int code;
 
