@@ -292,6 +292,11 @@ public final class NodeFolder implements Supplier<Directory> {
     return inUse.serial() == signed.serial() && inUse.keyOf(id()).equals(ownKey());
   }
 
+  /** Whether this node was removed, and has been admitted again since it started. */
+  public boolean hasAnotherNumber() {
+    return signed.directory().nodeWithKey(ownKey()).orElse(id()) != id();
+  }
+
   /** Whether this node has learned that its key is out. */
   public boolean isDismissed() {
     return isDismissed;

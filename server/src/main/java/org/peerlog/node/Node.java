@@ -17,7 +17,6 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.access.IdentityProvider;
 import org.peerlog.access.Keyrings;
@@ -58,7 +57,6 @@ public final class Node implements AutoCloseable {
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
-  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
   private Node(NodeFolder folder, Path data) {
     this.folder = folder;
@@ -88,15 +86,20 @@ public final class Node implements AutoCloseable {
 
   /** Starts a node as this process's whole job, and returns when a signal has stopped it. */
   public static void run(Path folder, @Nullable Path data) {
-    Node node = start(folder, data);
+    var running = new RunningNode(folder, data);
     Runnable stop =
         () -> {
           LOG.info("stopping");
-          node.close();
+          running.close();
           LOG.info("stopped");
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
-    var _ = node.stopped.join();
+    running.keepUntilClosed();
+  }
+
+  /** Every part of a node is made for one number, so this one must give way to another. */
+  boolean hasAnotherNumber() {
+    return folder.hasAnotherNumber();
   }
 
   public String url() {
@@ -262,6 +265,5 @@ public final class Node implements AutoCloseable {
         LOG.error("a part did not close cleanly", e);
       }
     }
-    stopped.complete(true);
   }
 }

@@ -183,6 +183,33 @@ class NodeTest {
     eventually(() -> isReady(cluster.client("bolt", owner.proof(), List.of(cluster.node("n0")))));
   }
 
+  @Test
+  void nodesThatAreAdmittedAgainWhileTheyRunServeTheirCopies() throws IOException {
+    try (var first = new RunningNode(home(0), null);
+        var second = new RunningNode(home(1), null)) {
+      awaitServing();
+      long version = cluster.owner("acme").write(new Changes());
+      var admin = AuthorityFolder.open(folder.resolve("authority"));
+      admin.removePeer("smelt");
+      admin.removePeer("acme");
+      var placement = new OwnerFolder(folder.resolve("owners/acme")).placement();
+      admin.admit(
+          List.of(request(0), request(1)), List.of(placement), Set.of(), Duration.ofDays(1));
+      for (int node = 0; node < 2; node++) {
+        new MemberFolder(home(node))
+            .install(List.of(admin.directoryFile(), admin.issuedFile("n" + node)));
+      }
+      PeerClient acme = cluster.owner("acme");
+      eventually(
+          () ->
+              first.keep()
+                  && second.keep()
+                  && succeeds(() -> acme.members().size() == 1)
+                  && acme.eachCopy().stream().allMatch(NodeTest::isReady));
+      assertThat(acme.write(new Changes())).isEqualTo(version + 1);
+    }
+  }
+
   private JoinRequest request(int node, String... morePeers) {
     var member = new MemberFolder(home(node));
     JoinRequest now = member.standing().orElseThrow();
