@@ -1,6 +1,5 @@
 package org.peerlog.transport.mesh;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -165,27 +164,27 @@ class ChangingMembersTest {
     assertThat(admin.directory().serial()).isOne();
   }
 
+  /** The first certificate fails here for lack of a peer, which needs no clock as an expiry would. */
   @Test
-  void aLinkOutlastsTheCertificateThatItBeganUnderIfThatWasRenewed() throws Exception {
-    nodes.get(1).mesh.close();
-    assertThat(nodes.get(0).next()).isEqualTo(new Lost(1));
-    var member = new MemberFolder(cluster.home(1));
-    List<JoinRequest> same = List.of(member.standing().orElseThrow());
-    Path lasting = Files.copy(admin.issuedFile("n1"), folder.resolve("lasting.pem"));
-    admin.admit(same, List.of(), Set.of(), Duration.ofSeconds(8));
-    member.install(List.of(admin.issuedFile("n1")));
-    Running renewing = cluster.start(1);
-    assertThat(nodes.get(0).next()).isEqualTo(new Restored(1));
+  void aLinkIsJudgedByTheLatestCertificateAndNotTheOneThatItBeganUnder() throws Exception {
+    JoinRequest before = requestOf(1);
+    enrol(cluster.home(1), Claims.of("n1", List.of("p0", "p1", "new")), before.endpoint(), false);
+    nodes.get(1).folder.refresh();
+    for (int from : List.of(1, 0, 1)) { // The certificate has arrived before the last of these.
+      nodes.get(from).send(1 - from, (byte) 2);
+      assertThat(nodes.get(1 - from).nextFrame()).containsExactly(2);
+    }
 
-    member.install(List.of(lasting));
-    renewing.folder.refresh();
-    Instant expiry = admin.issued("n1").getNotAfter().toInstant();
-    TestMesh.await("the first to expire", () -> Instant.now().isAfter(expiry));
-    admin.rotateKey();
-    nodes.get(0).folder.offer(admin.directory().text()); // Each link is reviewed now.
-    TestMesh.await("the directory", () -> renewing.folder.get().serial() == 2);
-    renewing.send(0, (byte) 2);
-    assertThat(nodes.get(0).next()).isInstanceOf(TestMesh.Received.class);
+    var signer =
+        new Authority(
+            TextFiles.parse(cluster.authority().resolve("authority.key"), Pem::keys),
+            admin.certificate());
+    Placement placement = sign("new", requestOf(1), requestOf(2));
+    Register later = admin.directory().register().withPeer(placement, 1, 2);
+    nodes.get(0).folder.offer(signer.publish(later, admin.directory().authorities()).text());
+    nodes.get(0).send(1, (byte) 3);
+    assertThat(nextFrameAmongEvents(nodes.get(1))).containsExactly(3);
+    assertThat(nodes.get(0).events).doesNotContain(new Lost(1));
   }
 
   @Test
