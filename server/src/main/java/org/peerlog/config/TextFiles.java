@@ -1,5 +1,6 @@
 package org.peerlog.config;
 
+import org.peerlog.file.Ownership;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
@@ -63,6 +64,32 @@ public final class TextFiles {
 
   /** A reader, or a restart after a crash, finds all of the old text or all of the new. */
   public static void replace(Path file, String text) {
+    rename(draft(file, text), file);
+  }
+
+  /** As {@link #replace}, and the file belongs to the owner of another when it appears. */
+  public static void replaceForOwnerOf(Path model, Path file, String text) {
+    Path draft = draft(file, text);
+    giveToOwnerOf(model, draft);
+    rename(draft, file);
+  }
+
+  /** A new file that can't be handed over is deleted, since its node could not use it. */
+  public static void giveToOwnerOf(Path model, Path made) {
+    try {
+      try {
+        Ownership.match(made, model);
+      } catch (IOException e) {
+        Files.delete(made);
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot give %s to the owner of %s; run this as that user".formatted(made, model), e);
+    }
+  }
+
+  private static Path draft(Path file, String text) {
     Path draft = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid());
     try {
       Files.writeString(
@@ -74,7 +101,7 @@ public final class TextFiles {
     } catch (IOException e) {
       throw failure("write", file, e);
     }
-    rename(draft, file);
+    return draft;
   }
 
   /** Durable when it returns, or a power cut could make the authority use a serial twice. */

@@ -1,5 +1,7 @@
 package org.peerlog.membership;
 
+import org.peerlog.file.Ownership;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -26,7 +28,7 @@ import org.peerlog.trust.SignedDirectory;
  * A member's side: one node's folder, before and after it has joined. The node may be running.
  *
  * <p>Invariant: the private key is made here and never leaves, and nothing is installed unless the
- * node could start with it.
+ * node could start with it. So every file belongs to the owner of that key, whoever runs the step.
  */
 public record MemberFolder(Path root) {
   private static final String REQUEST = "request.pem";
@@ -46,12 +48,14 @@ public record MemberFolder(Path root) {
     }
     if (!Files.exists(key)) {
       TextFiles.createSecret(key, Pem.of(Keys.generate()));
+      TextFiles.giveToOwnerOf(presentKey(), key);
     }
     if (!Files.exists(root.resolve(NodeFolder.CONFIGURATION))) {
       TextFiles.create(root.resolve(NodeFolder.CONFIGURATION), Configuration.template());
+      TextFiles.giveToOwnerOf(presentKey(), root.resolve(NodeFolder.CONFIGURATION));
     }
     KeyPair keys = TextFiles.parse(key, Pem::keys);
-    TextFiles.replace(root.resolve(REQUEST), JoinRequest.write(claims, endpoint, keys));
+    save(REQUEST, JoinRequest.write(claims, endpoint, keys));
     return root.resolve(REQUEST);
   }
 
@@ -108,6 +112,13 @@ public record MemberFolder(Path root) {
             "%s does not name the peer %s, which this node is to hold; install the latest one"
                 .formatted(certificateFile, peer));
       }
+    }
+
+    try {
+      Ownership.match(key, presentKey()); // An earlier release did not, when it made the key.
+    } catch (IOException e) {
+      throw new ConfigException(
+          "cannot give %s to the owner of %s; run this as root".formatted(key, presentKey()), e);
     }
 
     // The key before its certificate, whose change is what a running node watches for.
@@ -192,8 +203,12 @@ public record MemberFolder(Path root) {
   private void save(String name, String text) {
     Path file = root.resolve(name);
     if (!Files.exists(file) || !TextFiles.read(file).equals(text)) {
-      TextFiles.replace(file, text);
+      TextFiles.replaceForOwnerOf(presentKey(), file, text);
     }
+  }
+
+  private Path presentKey() {
+    return root.resolve(NodeFolder.KEY);
   }
 
   private <T> Optional<T> present(String name, Function<String, T> parser) {

@@ -1,5 +1,6 @@
 package org.peerlog.membership;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +50,29 @@ class JoiningTest {
         .filteredOn(file -> file.getValue().contains(secondLineOfKey))
         .extracting(Map.Entry::getKey)
         .containsExactly(folder.resolve("a1/node.key"));
+  }
+
+  @Test
+  void whatRootInstallsBelongsToTheUserThatTheNodeRunsAs() throws IOException {
+    assumeTrue(System.getProperty("user.name").equals("root"));
+    Path home = folder.resolve("a1");
+    var service = home.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("4242");
+    try (var files = Files.list(home)) {
+      for (Path file : files.toList()) {
+        Files.setOwner(file, service);
+      }
+    }
+    JoinRequest same = member("a1").lastRequest();
+    member("a1").request(same.claims(), same.endpoint(), true);
+    admin.admit(
+        List.of(member("a1").lastRequest()),
+        List.of(sign("acme", "a1", "a2")),
+        Set.of(Allowance.NEW_KEY),
+        Duration.ofDays(1));
+    member("a1").install(List.of(admin.issuedFile("a1"), admin.directoryFile()));
+    try (var files = Files.list(home)) {
+      assertThat(files).allSatisfy(file -> assertThat(Files.getOwner(file)).isEqualTo(service));
+    }
   }
 
   @Test

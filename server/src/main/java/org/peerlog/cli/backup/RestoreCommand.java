@@ -1,5 +1,8 @@
 package org.peerlog.cli.backup;
 
+import org.peerlog.config.KnownOwners;
+import org.peerlog.file.Ownership;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +63,12 @@ public final class RestoreCommand implements Callable<Integer> {
     try {
       Backup.Label label = Backup.inspect(file);
       checkHosted(label.peer());
-      restore(Copies.folderOf(dataFolder(), label.peer()), label.version());
+      Path folder = dataFolder();
+      try {
+        restore(Copies.folderOf(folder, label.peer()), label.version());
+      } finally {
+        handOver(folder, label.peer());
+      }
       Screen.say(
           "Restored %s at version %d. Start both its nodes; it serves once they have met."
               .formatted(label.peer(), label.version()));
@@ -69,6 +77,27 @@ public final class RestoreCommand implements Callable<Integer> {
       throw Failure.badInput("nothing was restored from " + file + ": " + e.getMessage());
     } catch (StoreFailedException e) {
       throw new Failure(Exit.FAILED, "nothing was restored: " + e.getMessage());
+    }
+  }
+
+  /** The node may run as a user of its own. Even a restore that is refused has written files. */
+  private void handOver(Path dataFolder, String peer) {
+    Path key = node.resolve(NodeFolder.KEY);
+    Path copy = Copies.folderOf(dataFolder, peer);
+    try {
+      for (Path above : List.of(dataFolder, copy.resolveSibling(""), node.resolve(KnownOwners.FILE))) {
+        if (Files.exists(above)) {
+          Ownership.match(above, key);
+        }
+      }
+      if (Files.exists(copy)) {
+        Ownership.matchAllIn(copy, key);
+      }
+    } catch (IOException e) {
+      throw new Failure(
+          Exit.FAILED,
+          "the node can't use %s until all of it belongs to the owner of %s: %s"
+              .formatted(dataFolder, key, e.getMessage()));
     }
   }
 
