@@ -1,5 +1,10 @@
 package org.peerlog.node;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.FileSystemException;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -16,6 +21,8 @@ import org.peerlog.file.Durable;
  * frees the lock however the process ends, so a stale file never keeps a node from starting.
  */
 final class DataFolderLock implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolderLock.class);
+
   private final FileChannel lock;
   private final Path pidFile;
   private boolean isAnnounced;
@@ -27,10 +34,8 @@ final class DataFolderLock implements AutoCloseable {
 
   static DataFolderLock take(Path data, Path pidFile) {
     try {
-      if (!Files.isDirectory(data)) {
-        Durable.createFolder(data);
-        Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwx------"));
-      }
+      Durable.createFolder(data);
+      closeToOthers(data);
       var lock =
           FileChannel.open(
               data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -46,6 +51,18 @@ final class DataFolderLock implements AutoCloseable {
           "cannot keep data in %s (%s). Check its permissions, or choose another folder with --data."
               .formatted(data, e),
           e);
+    }
+  }
+
+  /** The files in it are made as the umask says, so only the folder keeps other users out. */
+  private static void closeToOthers(Path data) throws IOException {
+    Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(data);
+    try {
+      if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+        Files.setPosixFilePermissions(data, permissions);
+      }
+    } catch (FileSystemException e) {
+      LOG.warn("Other users may be able to read {}, which only its owner can change: {}", data, e.toString());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.peerlog.node;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Claims;
 import org.peerlog.membership.OwnerFolder;
@@ -137,6 +138,15 @@ class NodeTest {
                   .filter(line -> line.contains("acme")))
           .containsExactly("peerlog_copy_paired{peer=\"acme\"} 1.0");
     }
+  }
+
+  @Test
+  void aDataFolderThatWasThereAlreadyIsClosedToOtherUsers() throws IOException {
+    Path data = Files.createDirectory(home(0).resolve("data"));
+    Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
+    start(0, "data");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(data)))
+        .isEqualTo("rwx------");
   }
 
   @Test
