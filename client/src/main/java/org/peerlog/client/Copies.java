@@ -1,5 +1,8 @@
 package org.peerlog.client;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -34,6 +37,9 @@ final class Copies {
   private final String token;
   private final String readOnlyToken;
   private final boolean asAuditor;
+
+  /** The node that has been shown the whole token, and has not since said that it is the replica. */
+  private volatile @Nullable URI primary;
 
   Copies(HttpClient http, List<URI> nodes, String prefix, String token, boolean asAuditor) {
     if (nodes.isEmpty()) {
@@ -138,15 +144,92 @@ final class Copies {
 
   /** Sends once, with the whole token, and once more only if a replica names the primary. */
   byte[] write(Call call) throws IOException {
-    HttpResponse<byte[]> response = watch(nodes.getFirst().resolve(prefix + call.path()), call);
+    URI node = primary instanceof URI known ? known : findPrimary();
+    primary = node;
+    try {
+      return writeAt(node, call);
+    } catch (IOException e) {
+      primary = null;
+      throw e;
+    }
+  }
+
+  /**
+   * @param node null if the replica must first be asked where the primary is
+   */
+  private byte[] writeAt(@Nullable URI node, Call call) throws IOException {
+    HttpResponse<byte[]> response =
+        node == null
+            ? watch(nodes.getFirst().resolve(prefix + call.path()), call, readOnlyToken)
+            : watch(node.resolve(prefix + call.path()), call, token);
     if (response.statusCode() == 307) {
-      URI primary = response.uri().resolve(response.headers().firstValue("Location").orElse(""));
-      if (!Http.isPrivate(primary)) {
-        throw new IOException("redirected to " + primary + ", where the token would be exposed");
+      URI named = response.uri().resolve(response.headers().firstValue("Location").orElse(""));
+      if (!Http.isPrivate(named)) {
+        throw new IOException("redirected to " + named + ", where the token would be exposed");
       }
-      response = watch(primary, call);
+      primary = null;
+      response = watch(named, call, token);
     }
     return bodyOf(response);
+  }
+
+  /**
+   * Asks the copies for their roles, with the read-only form. A replica's host may lie, so a node's
+   * word that it is the primary counts only if it made the token, or if every other address agrees.
+   *
+   * @return null if the only address is the replica's
+   */
+  private @Nullable URI findPrimary() throws IOException {
+    if (token.equals(readOnlyToken)) {
+      return nodes.getFirst(); // Such a token has no whole form to keep back.
+    }
+    var claimants = new ArrayList<URI>();
+    var failures = new ArrayList<IOException>();
+    Comparator<URI> makerFirst = Comparator.comparing(node -> !Tokens.wasMadeAt(token, node));
+    for (URI node : nodes.stream().distinct().sorted(makerFirst).toList()) {
+      try {
+        if (claimsToBePrimary(node)) {
+          if (Tokens.wasMadeAt(token, node)) {
+            return node;
+          }
+          claimants.add(node);
+        }
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        failures.add(e);
+      }
+    }
+    if (claimants.size() == 1 && failures.isEmpty()) {
+      return claimants.getFirst();
+    }
+    if (claimants.isEmpty() && !failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+    if (nodes.size() == 1) {
+      return null;
+    }
+    throw new IOException(
+        ("nothing was sent, since the copies do not agree on which is the primary, and a replica's"
+                + " host must not see the whole token (%s). Give the primary's address alone")
+            .formatted(
+                failures.isEmpty()
+                    ? claimants.size() + " of them claim to be"
+                    : failures.getFirst().getMessage()));
+  }
+
+  private boolean claimsToBePrimary(URI node) throws IOException {
+    Copies one = only(node);
+    try {
+      byte[] status = one.read(Call.get("/status", LONGEST_SILENCE));
+      return !Json.MAPPER.readTree(status).path("role").asText().equals("replica");
+    } catch (RefusedException e) {
+      if (e.status() == 401) {
+        // A copy that is still waiting for its tokens says so here, but not when asked its status.
+        var _ = one.read(Call.get("/members", LONGEST_SILENCE));
+      }
+      throw e;
+    }
   }
 
   Future<HttpResponse<InputStream>> open(URI node, Call call) {
@@ -168,8 +251,8 @@ final class Copies {
    * A write may rightly take hours, and a machine that loses power closes no connection. So while
    * the reply is awaited, the node is asked each second whether it is still there.
    */
-  private HttpResponse<byte[]> watch(URI url, Call call) throws IOException {
-    var reply = http.sendAsync(request(url, call, token), BodyHandlers.ofByteArray());
+  private HttpResponse<byte[]> watch(URI url, Call call, String bearer) throws IOException {
+    var reply = http.sendAsync(request(url, call, bearer), BodyHandlers.ofByteArray());
     try {
       for (long heardAt = System.nanoTime(); ; ) {
         try {

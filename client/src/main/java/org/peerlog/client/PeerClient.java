@@ -59,8 +59,9 @@ public final class PeerClient {
   private final Copies copies;
 
   /**
-   * @param nodes the addresses of the peer's copies, in the order to try them. Put the primary
-   *     first: writes go to the first, and show its host the whole token (see {@link Tokens}).
+   * @param nodes the addresses of the peer's copies, in the order to try them. Only the primary is
+   *     shown the whole token (see {@link Tokens}). An address that is given alone is believed if it
+   *     says that it is the primary, or where that is.
    */
   public PeerClient(HttpClient http, List<URI> nodes, String peer, String token) {
     this.peer = peer;
@@ -212,15 +213,26 @@ public final class PeerClient {
           || (e instanceof RefusedException refused && refused.status() != 503)) {
         throw e;
       }
-      try {
-        // The first node has seen the whole token, so its word that it is the replica risks
-        // nothing.
-        Copies other = copies.only(copies.nodes().getLast());
-        boolean isPrimary = String.valueOf(e.getMessage()).contains(REVOKED_AT_REPLICA);
-        return parse(isPrimary ? other.write(call) : other.read(call));
-      } catch (IOException second) {
-        throw new IOException(e.getMessage() + "; at the other copy, " + second.getMessage(), e);
+      if (String.valueOf(e.getMessage()).contains(REVOKED_AT_REPLICA)) {
+        return parse(copies.write(call)); // The roles have been swapped, and are asked for anew.
       }
+      boolean isRevokedAtReplica = copies.nodes().reversed().stream().anyMatch(node -> tellReplica(node, call));
+      throw new IOException(
+          e.getMessage()
+              + (isRevokedAtReplica
+                  ? "; the replica has been told, and refuses the token"
+                  : "; the replica could not be told"),
+          e);
+    }
+  }
+
+  /** The read-only form is enough there, and changes nothing at the primary. */
+  private boolean tellReplica(URI node, Call revocation) {
+    try {
+      var _ = copies.only(node).read(revocation);
+      return false; // No honest copy confirms this for both.
+    } catch (IOException e) {
+      return String.valueOf(e.getMessage()).contains(REVOKED_AT_REPLICA);
     }
   }
 

@@ -1,5 +1,8 @@
 package org.peerlog.client;
 
+import java.util.HexFormat;
+import java.util.Locale;
+import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
@@ -16,6 +19,7 @@ public final class Tokens {
   public static final String PREFIX = "plg_";
 
   private static final String READ_ONLY_PREFIX = "plr_";
+  private static final int MARK_BYTES = 8;
 
   /** Finding the algorithm costs twice as much as hashing a secret. */
   private static final ThreadLocal<MessageDigest> DIGEST =
@@ -28,6 +32,17 @@ public final class Tokens {
     return token.startsWith(PREFIX)
         ? READ_ONLY_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(sha256(token))
         : token;
+  }
+
+  /** How a token ends that was made at the primary with this address. */
+  public static String markOf(URI primary) {
+    String address = String.valueOf(primary.getAuthority()).toLowerCase(Locale.ROOT);
+    return "_" + HexFormat.of().formatHex(sha256(address), 0, MARK_BYTES);
+  }
+
+  /** Whether that node made the token, and so can learn nothing from being shown it. */
+  static boolean wasMadeAt(String token, URI node) {
+    return token.endsWith(markOf(node));
   }
 
   public static boolean isReadOnly(String token) {

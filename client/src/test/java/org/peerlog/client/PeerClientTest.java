@@ -34,6 +34,7 @@ class PeerClientTest {
       List.of(List.of("both", 2L), List.of("new", 9007199254740993L));
 
   private final List<HttpServer> servers = new ArrayList<>();
+  private final List<URI> shownTheWholeToken = new CopyOnWriteArrayList<>();
   private final List<String> requests = new CopyOnWriteArrayList<>();
 
   @AfterEach
@@ -226,7 +227,7 @@ class PeerClientTest {
   }
 
   @Test
-  void theWholeTokenGoesOnlyWithAChangeAndOnlyToTheFirstNode() throws IOException {
+  void theWholeTokenGoesWithNoRead() throws IOException {
     String token = Tokens.PREFIX + "whole";
     var client =
         new PeerClient(Http.standard(), List.of(node(503, "{}"), healthy()), "acme", token);
@@ -234,10 +235,46 @@ class PeerClientTest {
     client.status();
     assertThat(requests).hasSize(4).allMatch(request -> request.contains(Tokens.readOnly(token)));
     assertThat(Tokens.readOnly(token)).doesNotContain("whole");
+  }
 
-    requests.clear();
-    client.revokeToken("43c0");
-    assertThat(requests).map(request -> request.contains(token)).containsExactly(true, false);
+  @Test
+  void theWholeTokenGoesOnlyToThePrimaryWhicheverIsListedFirst() throws IOException {
+    URI primary = copy("primary", 200, "{\"version\":8}");
+    URI replica = copy("replica", 200, "{}");
+    for (String mark : List.of("", Tokens.markOf(primary), Tokens.markOf(replica))) {
+      assertThat(owner(mark, replica, primary).installRules("")).isEqualTo(8);
+    }
+    assertThat(shownTheWholeToken).containsExactly(primary, primary, primary);
+  }
+
+  @Test
+  void aReplicaThatSaysThatItIsThePrimaryIsNotShownTheWholeToken() throws IOException {
+    URI primary = copy("primary", 200, "{\"version\":8}");
+    URI liar = copy("primary", 200, "{\"version\":9}");
+    URI down = node(503, "{}");
+    assertThat(owner(Tokens.markOf(primary), liar, primary).installRules("")).isEqualTo(8);
+    for (PeerClient client :
+        List.of(
+            owner("", liar, primary), owner("", liar, down), owner(Tokens.markOf(down), liar, down))) {
+      assertThatThrownBy(() -> client.installRules("")).hasMessageContaining("nothing was sent");
+    }
+    assertThat(shownTheWholeToken).containsExactly(primary);
+  }
+
+  @Test
+  void aReplicaThatIsGivenAloneIsAskedWhereThePrimaryIs() throws IOException {
+    URI primary = copy("primary", 200, "{\"version\":8}");
+    assertThat(owner("", copy("replica", 307, primary + "/rules")).installRules("")).isEqualTo(8);
+    assertThat(shownTheWholeToken).containsExactly(primary);
+  }
+
+  @Test
+  void aRevocationThatThePrimaryDoesNotConfirmGoesToTheReplicaAndStillFails() throws IOException {
+    URI primary = copy("primary", 503, "{}");
+    PeerClient client = owner(Tokens.markOf(primary), primary, node(200, "{}"));
+    assertThatThrownBy(() -> client.revokeToken("43c0")).isInstanceOf(IOException.class);
+    assertThat(shownTheWholeToken).containsExactly(primary);
+    assertThat(requests).singleElement().asString().contains("/tokens/43c0 Bearer plr_");
   }
 
   @Test
@@ -253,11 +290,32 @@ class PeerClientTest {
 
   @Test
   void aRevocationReachesThePrimaryThoughTheRolesHaveBeenSwapped() throws IOException {
-    String token = Tokens.PREFIX + "whole";
-    URI replica = node(503, "{\"error\":{\"message\":\"" + PeerClient.REVOKED_AT_REPLICA + "\"}}");
-    new PeerClient(Http.standard(), List.of(replica, node(200, "{}")), "acme", token)
-        .revokeToken("43c0");
-    assertThat(requests).hasSize(2).allMatch(request -> request.contains(token));
+    URI replica = copy("replica", 503, "{}");
+    URI primary = copy("primary", 200, "{}");
+    owner(Tokens.markOf(replica), replica, primary).revokeToken("43c0");
+    assertThat(shownTheWholeToken).containsExactly(primary);
+  }
+
+  private static PeerClient owner(String mark, URI... nodes) {
+    return new PeerClient(Http.standard(), List.of(nodes), "acme", Tokens.PREFIX + "whole" + mark);
+  }
+
+  /** It says that it has this role, and gives every other request that status and body. */
+  private URI copy(String role, int status, String body) throws IOException {
+    return node(
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          if (exchange.getRequestHeaders().getFirst("Authorization").contains(Tokens.PREFIX)) {
+            shownTheWholeToken.add(
+                URI.create("http://127.0.0.1:" + exchange.getLocalAddress().getPort()));
+          }
+          if (exchange.getRequestURI().getPath().endsWith("/status")) {
+            reply(exchange, 200, "{\"role\":\"" + role + "\"}");
+          } else {
+            exchange.getResponseHeaders().add("Location", body);
+            reply(exchange, status, body);
+          }
+        });
   }
 
   private static PeerClient client(URI... nodes) {

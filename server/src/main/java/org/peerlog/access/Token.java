@@ -1,5 +1,6 @@
 package org.peerlog.access;
 
+import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Base64;
@@ -38,10 +39,19 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
     }
   }
 
+  /** One that tells clients which address its primary has. */
+  public static Minted mint(String name, Role role, @Nullable Instant expires, URI primary) {
+    return mint(name, role, expires, Tokens.markOf(primary));
+  }
+
   public static Minted mint(String name, Role role, @Nullable Instant expires) {
+    return mint(name, role, expires, "");
+  }
+
+  private static Minted mint(String name, Role role, @Nullable Instant expires, String mark) {
     byte[] bits = new byte[SECRET_BYTES];
     RANDOM.nextBytes(bits);
-    String secret = Tokens.PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
+    String secret = Tokens.PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bits) + mark;
     long expiresAtMillis = expires == null ? NEVER : expires.toEpochMilli();
     return new Minted(new Token(hash(secret), name, role, expiresAtMillis, false), secret);
   }

@@ -73,7 +73,7 @@ final class Routes {
     var rules = new RulesRoutes(bodies);
     Keyrings keyrings = services.access().keyrings();
     var status = new StatusRoutes(services.node().id(), services.directory(), keyrings);
-    var tokens = new TokenRoutes(services.node().id(), keyrings, services.access().clock(), bodies);
+    var tokens = new TokenRoutes(services.node(), keyrings, services.access().clock(), bodies);
     var disclosures = new DisclosureRoute(services.access().disclosures());
     this.table =
         List.of(

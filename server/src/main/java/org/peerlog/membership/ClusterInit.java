@@ -1,5 +1,6 @@
 package org.peerlog.membership;
 
+import java.net.URI;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -202,7 +203,8 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
   }
 
   private ObjectNode mintTokens(Peer peer) {
-    Token.Minted owner = Token.mint("owner", Role.OWNER, null);
+    URI primary = URI.create(endpoints().get(peer.primary()).url());
+    Token.Minted owner = Token.mint("owner", Role.OWNER, null, primary);
     Token.Minted auditor = Token.mint("auditor", Role.AUDITOR, null);
     for (Path home : Stream.of(peer.primary(), peer.replica()).map(n -> home(name(n))).toList()) {
       try {

@@ -1,5 +1,7 @@
 package org.peerlog.http.owner;
 
+import org.peerlog.directory.NodeAddress;
+import java.net.URI;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -29,12 +31,12 @@ public final class TokenRoutes {
   /** Revoked and expired ones included. The whole list goes to the other copy as one frame. */
   private static final int MOST_TOKENS = 20_000;
 
-  private final int thisNode;
+  private final NodeAddress thisNode;
   private final Keyrings keyrings;
   private final InstantSource clock;
   private final Bodies bodies;
 
-  public TokenRoutes(int thisNode, Keyrings keyrings, InstantSource clock, Bodies bodies) {
+  public TokenRoutes(NodeAddress thisNode, Keyrings keyrings, InstantSource clock, Bodies bodies) {
     this.thisNode = thisNode;
     this.keyrings = keyrings;
     this.clock = clock;
@@ -58,7 +60,7 @@ public final class TokenRoutes {
           "a peer may make " + MOST_TOKENS + " tokens; use an identity provider");
     }
     Instant expires = clock.instant().plus(request.lifetime());
-    Token.Minted minted = Token.mint(request.name(), request.role(), expires);
+    Token.Minted minted = Token.mint(request.name(), request.role(), expires, URI.create(thisNode.url()));
     log(call, "made", minted.token());
     call.exchange().response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     return replyOnceAtBothCopies(
@@ -89,7 +91,7 @@ public final class TokenRoutes {
         call,
         keyrings.revoke(call.peer(), token),
         describe(token).put("revoked", true),
-        call.peer().primary() == thisNode
+        call.peer().primary() == thisNode.id()
             ? "the token is revoked at the primary, but the replica is out of reach and will learn"
                 + " of it when they meet; if it is running, revoke the token there too"
             : PeerClient.REVOKED_AT_REPLICA
