@@ -1,8 +1,5 @@
 package org.peerlog.client;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -13,12 +10,15 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the nodes that hold one peer, and chooses among them. */
 final class Copies {
@@ -38,7 +38,9 @@ final class Copies {
   private final String readOnlyToken;
   private final boolean asAuditor;
 
-  /** The node that has been shown the whole token, and has not since said that it is the replica. */
+  /**
+   * The node that has been shown the whole token, and has not since said that it is the replica.
+   */
   private volatile @Nullable URI primary;
 
   Copies(HttpClient http, List<URI> nodes, String prefix, String token, boolean asAuditor) {

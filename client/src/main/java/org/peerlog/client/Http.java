@@ -1,7 +1,5 @@
 package org.peerlog.client;
 
-import javax.net.ssl.X509ExtendedTrustManager;
-import javax.net.ssl.TrustManager;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -17,7 +15,9 @@ import java.time.Duration;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 
 /** HTTP clients set up for Peerlog. One can be shared by any number of {@link PeerClient}s. */
 public final class Http {

@@ -60,8 +60,8 @@ public final class PeerClient {
 
   /**
    * @param nodes the addresses of the peer's copies, in the order to try them. Only the primary is
-   *     shown the whole token (see {@link Tokens}). An address that is given alone is believed if it
-   *     says that it is the primary, or where that is.
+   *     shown the whole token (see {@link Tokens}). An address that is given alone is believed if
+   *     it says that it is the primary, or where that is.
    */
   public PeerClient(HttpClient http, List<URI> nodes, String peer, String token) {
     this.peer = peer;
@@ -216,7 +216,8 @@ public final class PeerClient {
       if (String.valueOf(e.getMessage()).contains(REVOKED_AT_REPLICA)) {
         return parse(copies.write(call)); // The roles have been swapped, and are asked for anew.
       }
-      boolean isRevokedAtReplica = copies.nodes().reversed().stream().anyMatch(node -> tellReplica(node, call));
+      boolean isRevokedAtReplica =
+          copies.nodes().reversed().stream().anyMatch(node -> tellReplica(node, call));
       throw new IOException(
           e.getMessage()
               + (isRevokedAtReplica

@@ -1,13 +1,13 @@
 package org.peerlog.client;
 
-import java.util.HexFormat;
-import java.util.Locale;
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.URI;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Locale;
 
 /**
  * The two forms of a token. Whoever runs a node sees the tokens that are sent there, and the

@@ -255,7 +255,9 @@ class PeerClientTest {
     assertThat(owner(Tokens.markOf(primary), liar, primary).installRules("")).isEqualTo(8);
     for (PeerClient client :
         List.of(
-            owner("", liar, primary), owner("", liar, down), owner(Tokens.markOf(down), liar, down))) {
+            owner("", liar, primary),
+            owner("", liar, down),
+            owner(Tokens.markOf(down), liar, down))) {
       assertThatThrownBy(() -> client.installRules("")).hasMessageContaining("nothing was sent");
     }
     assertThat(shownTheWholeToken).containsExactly(primary);

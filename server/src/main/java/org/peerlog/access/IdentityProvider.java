@@ -1,7 +1,5 @@
 package org.peerlog.access;
 
-import com.nimbusds.jwt.JWTParser;
-import com.nimbusds.jwt.JWT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -20,7 +18,9 @@ import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.JWTParser;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
@@ -100,7 +100,11 @@ public final class IdentityProvider {
     try {
       if (recognise(jwt, nowMillis) == null
           && nowMillis
-              >= JWTParser.parse(jwt).getJWTClaimsSet().getExpirationTime().toInstant().toEpochMilli()) {
+              >= JWTParser.parse(jwt)
+                  .getJWTClaimsSet()
+                  .getExpirationTime()
+                  .toInstant()
+                  .toEpochMilli()) {
         throw new UnauthenticatedException("the JWT has expired; sign in again");
       }
     } catch (ParseException e) {

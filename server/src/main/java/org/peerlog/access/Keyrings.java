@@ -1,6 +1,5 @@
 package org.peerlog.access;
 
-import org.peerlog.trust.Keys;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -27,6 +26,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.transport.Links;
 import org.peerlog.trust.History;
+import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Text;
@@ -76,7 +76,11 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    * @param sinceMillis when the primary's term began
    */
   private record Term(
-      boolean isPrimary, String primaryKey, long sinceMillis, long droppedAtMillis, boolean trustsEarlierPrimaries) {}
+      boolean isPrimary,
+      String primaryKey,
+      long sinceMillis,
+      long droppedAtMillis,
+      boolean trustsEarlierPrimaries) {}
 
   private static final class Exchange {
     final Text peer;
@@ -194,7 +198,14 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             peer.name(),
             term,
             kept != null ? kept : new Keyring(granted, saved),
-            term.isPrimary ? new Takeover(placement, term.sinceMillis, signers.moves().apply(peer).formerPrimary(), saved, granted) : null);
+            term.isPrimary
+                ? new Takeover(
+                    placement,
+                    term.sinceMillis,
+                    signers.moves().apply(peer).formerPrimary(),
+                    saved,
+                    granted)
+                : null);
     exchange.isCurrent = last != null && last.isCurrent && hosted.contains(peer.name());
     byPeer.put(peer.name(), exchange);
     hosted.add(peer.name());
@@ -415,7 +426,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       LOG.error(
           "{}: the replica's tokens were signed by an earlier primary than the last, and are not"
               + " taken over. If the last one never ran, sign with `peerlog owner place"
-              + " --trust-earlier-primaries`. If it did, the list may be forged: say --drop-tokens.",
+              + " --trust-earlier-primaries`. If it did, the list may be forged: say"
+              + " --drop-tokens.",
           exchange.peer);
     }
     exchange.isInDoubt = true;

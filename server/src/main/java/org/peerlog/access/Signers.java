@@ -1,11 +1,11 @@
 package org.peerlog.access;
 
-import org.peerlog.trust.Register;
 import java.security.KeyPair;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.peerlog.directory.Peer;
 import org.peerlog.trust.Placement;
+import org.peerlog.trust.Register;
 
 /**
  * The keys that tokens rest on, as they are now.

@@ -31,7 +31,12 @@ final class Takeover {
    * @param sinceMillis when this primary's term began, or 0 if before terms were recorded
    * @param predecessor as the authority has it, or {@link Placement#NOBODY}
    */
-  Takeover(Placement placement, long sinceMillis, String predecessor, TokenFile inData, TokenFile inNodeFolder)
+  Takeover(
+      Placement placement,
+      long sinceMillis,
+      String predecessor,
+      TokenFile inData,
+      TokenFile inNodeFolder)
       throws IOException {
     this.inData = inData;
     this.inNodeFolder = inNodeFolder;

@@ -51,7 +51,8 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
   private static Minted mint(String name, Role role, @Nullable Instant expires, String mark) {
     byte[] bits = new byte[SECRET_BYTES];
     RANDOM.nextBytes(bits);
-    String secret = Tokens.PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bits) + mark;
+    String secret =
+        Tokens.PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bits) + mark;
     long expiresAtMillis = expires == null ? NEVER : expires.toEpochMilli();
     return new Minted(new Token(hash(secret), name, role, expiresAtMillis, false), secret);
   }

@@ -1,19 +1,19 @@
 package org.peerlog.config;
 
-import org.peerlog.trust.Claims;
-import org.peerlog.directory.Peer;
-import java.util.function.Predicate;
-import java.util.Set;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
+import org.peerlog.trust.Claims;
 import org.peerlog.trust.Credentials;
 import org.peerlog.trust.Dismissal;
 import org.peerlog.trust.Endpoint;
@@ -137,7 +137,8 @@ public final class NodeFolder implements Supplier<Directory> {
         peer -> peer.livesOn(id()) && !named.contains(peer.name().toString());
     List<Peer> unnamed = now.peers().stream().filter(isUnnamed).toList();
     for (Peer peer : unnamed) {
-      LOG.warn("This node holds {} only once it has installed a certificate that names it", peer.name());
+      LOG.warn(
+          "This node holds {} only once it has installed a certificate that names it", peer.name());
     }
     return unnamed.isEmpty() ? now : now.without(isUnnamed);
   }

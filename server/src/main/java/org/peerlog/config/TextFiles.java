@@ -1,6 +1,5 @@
 package org.peerlog.config;
 
-import org.peerlog.file.Ownership;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
@@ -12,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.function.Function;
 import org.peerlog.file.Durable;
+import org.peerlog.file.Ownership;
 import org.peerlog.trust.TrustException;
 
 /** Small files, read and written whole, with errors that name the file. */

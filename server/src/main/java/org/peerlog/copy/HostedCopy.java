@@ -1,6 +1,5 @@
 package org.peerlog.copy;
 
-import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;

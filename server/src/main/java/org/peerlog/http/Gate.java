@@ -1,6 +1,5 @@
 package org.peerlog.http;
 
-import org.jspecify.annotations.Nullable;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.access.Caller;
 import org.peerlog.access.IdentityProvider;
 import org.peerlog.access.Keyring;

@@ -1,13 +1,14 @@
 package org.peerlog.membership;
 
 import static java.util.stream.Collectors.groupingBy;
-import java.util.Map;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;

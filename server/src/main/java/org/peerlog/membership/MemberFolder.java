@@ -1,6 +1,5 @@
 package org.peerlog.membership;
 
-import org.peerlog.file.Ownership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.peerlog.config.Configuration;
 import org.peerlog.config.KnownOwners;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.TextFiles;
+import org.peerlog.file.Ownership;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Credentials;
 import org.peerlog.trust.Endpoint;

@@ -1,20 +1,20 @@
 package org.peerlog.node;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.FileSystemException;
-import java.util.Set;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
 import org.peerlog.file.Durable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One process's hold on a data folder, and the {@code pid} file that says whose it is. The system
@@ -62,7 +62,10 @@ final class DataFolderLock implements AutoCloseable {
         Files.setPosixFilePermissions(data, permissions);
       }
     } catch (FileSystemException e) {
-      LOG.warn("Other users may be able to read {}, which only its owner can change: {}", data, e.toString());
+      LOG.warn(
+          "Other users may be able to read {}, which only its owner can change: {}",
+          data,
+          e.toString());
     }
   }
 

@@ -64,7 +64,14 @@ public record History(
       List<FormerCopy> formerCopies,
       List<CompleteCopy> completeCopies,
       long signedOffAtMillis) {
-    this(primarySinceMillis, formerPrimaries, tokensDroppedAtMillis, formerCopies, completeCopies, signedOffAtMillis, false);
+    this(
+        primarySinceMillis,
+        formerPrimaries,
+        tokensDroppedAtMillis,
+        formerCopies,
+        completeCopies,
+        signedOffAtMillis,
+        false);
   }
 
   /** One word, with no space in it. */

@@ -79,8 +79,8 @@ public final class SignedDirectory {
   /**
    * The node that holds this certificate, whose issuer the caller has checked. The certificate must
    * agree with the directory: the same key, the same name, and every peer that lives there, unless
-   * the directory says that a later certificate for that key has added it. So the
-   * rest of the system may believe the directory about whom a proven node speaks for.
+   * the directory says that a later certificate for that key has added it. So the rest of the
+   * system may believe the directory about whom a proven node speaks for.
    */
   public NodeAddress identify(X509Certificate certificate, Instant now) {
     Claims claims = Claims.of(certificate);

@@ -1,6 +1,5 @@
 package org.peerlog.access;
 
-import org.peerlog.membership.OwnerChoices;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Peer;
+import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;

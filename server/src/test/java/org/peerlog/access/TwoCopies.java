@@ -1,6 +1,5 @@
 package org.peerlog.access;
 
-import org.peerlog.trust.Register;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import org.peerlog.trust.History;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
+import org.peerlog.trust.Register;
 import org.peerlog.value.Value;
 
 /** The keyrings of one peer's two copies, joined by a wire that a test can cut. */
@@ -168,7 +168,10 @@ public final class TwoCopies implements AutoCloseable {
   }
 
   private Signers signers(int node) {
-    return new Signers(() -> keysOf(node), this::placementOf, _ -> new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor));
+    return new Signers(
+        () -> keysOf(node),
+        this::placementOf,
+        _ -> new Register.Move(primarySinceMillis, Placement.NOBODY, predecessor));
   }
 
   public void awaitCurrent(int node) {

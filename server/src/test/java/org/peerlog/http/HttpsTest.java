@@ -1,33 +1,27 @@
 package org.peerlog.http;
 
-import org.peerlog.trust.Pem;
-import org.peerlog.trust.Keys;
-import org.peerlog.trust.JoinRequest;
-import org.peerlog.trust.Endpoint;
-import org.peerlog.trust.Claims;
-import org.peerlog.trust.Authority;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x500.X500Name;
-import java.util.function.Function;
-import java.time.Instant;
-import java.time.Duration;
-import java.security.cert.X509Certificate;
-import java.security.KeyPair;
-import java.nio.file.Files;
-import java.math.BigInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.client.Http;
@@ -35,7 +29,13 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.membership.ClusterInit;
 import org.peerlog.transport.mesh.TestMesh;
+import org.peerlog.trust.Authority;
+import org.peerlog.trust.Claims;
 import org.peerlog.trust.Credentials;
+import org.peerlog.trust.Endpoint;
+import org.peerlog.trust.JoinRequest;
+import org.peerlog.trust.Keys;
+import org.peerlog.trust.Pem;
 
 class HttpsTest {
   @Test
@@ -110,7 +110,9 @@ class HttpsTest {
                 new X500Name("CN=localhost"),
                 keys.getPublic())
             .copyAndAddExtension(Extension.subjectAlternativeName, false, impostor)
-            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(authority.keys().getPrivate()));
+            .build(
+                new JcaContentSignerBuilder("SHA256withECDSA")
+                    .build(authority.keys().getPrivate()));
     List<X509Certificate> trusted = List.of(authority.certificate());
     try (var api = new TestApi(folder.resolve("api"), TestApi.ROOMY);
         var server = new ApiServer(api.services, TestApi.ROOMY)) {

@@ -1,8 +1,8 @@
 package org.peerlog.membership;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -56,7 +56,8 @@ class JoiningTest {
   void whatRootInstallsBelongsToTheUserThatTheNodeRunsAs() throws IOException {
     assumeTrue(System.getProperty("user.name").equals("root"));
     Path home = folder.resolve("a1");
-    var service = home.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("4242");
+    var service =
+        home.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("4242");
     try (var files = Files.list(home)) {
       for (Path file : files.toList()) {
         Files.setOwner(file, service);

@@ -1,12 +1,5 @@
 package org.peerlog.node;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import org.peerlog.trust.JoinRequest;
-import org.peerlog.trust.Claims;
-import org.peerlog.membership.OwnerFolder;
-import org.peerlog.membership.MemberFolder;
-import org.peerlog.membership.AuthorityFolder;
-import java.util.concurrent.Callable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,11 +14,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -39,8 +34,13 @@ import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
 import org.peerlog.client.RefusedException;
 import org.peerlog.config.ConfigException;
+import org.peerlog.membership.AuthorityFolder;
 import org.peerlog.membership.ClusterInit;
+import org.peerlog.membership.MemberFolder;
+import org.peerlog.membership.OwnerFolder;
 import org.peerlog.transport.mesh.TestMesh;
+import org.peerlog.trust.Claims;
+import org.peerlog.trust.JoinRequest;
 
 /** Two whole nodes in this process. */
 class NodeTest {

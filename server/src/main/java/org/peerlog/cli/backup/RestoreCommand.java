@@ -1,22 +1,22 @@
 package org.peerlog.cli.backup;
 
-import org.peerlog.config.KnownOwners;
-import org.peerlog.file.Ownership;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Exit;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
+import org.peerlog.config.KnownOwners;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.copy.Backup;
 import org.peerlog.copy.Copies;
 import org.peerlog.directory.Peer;
 import org.peerlog.file.Durable;
+import org.peerlog.file.Ownership;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.StoreSettings;
@@ -85,7 +85,8 @@ public final class RestoreCommand implements Callable<Integer> {
     Path key = node.resolve(NodeFolder.KEY);
     Path copy = Copies.folderOf(dataFolder, peer);
     try {
-      for (Path above : List.of(dataFolder, copy.resolveSibling(""), node.resolve(KnownOwners.FILE))) {
+      for (Path above :
+          List.of(dataFolder, copy.resolveSibling(""), node.resolve(KnownOwners.FILE))) {
         if (Files.exists(above)) {
           Ownership.match(above, key);
         }

@@ -1,13 +1,12 @@
 package org.peerlog.http.owner;
 
-import org.peerlog.directory.NodeAddress;
-import java.net.URI;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
+import java.net.URI;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.peerlog.access.Keyrings;
 import org.peerlog.access.Role;
 import org.peerlog.access.Token;
 import org.peerlog.client.PeerClient;
+import org.peerlog.directory.NodeAddress;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Json;
@@ -60,7 +60,8 @@ public final class TokenRoutes {
           "a peer may make " + MOST_TOKENS + " tokens; use an identity provider");
     }
     Instant expires = clock.instant().plus(request.lifetime());
-    Token.Minted minted = Token.mint(request.name(), request.role(), expires, URI.create(thisNode.url()));
+    Token.Minted minted =
+        Token.mint(request.name(), request.role(), expires, URI.create(thisNode.url()));
     log(call, "made", minted.token());
     call.exchange().response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     return replyOnceAtBothCopies(

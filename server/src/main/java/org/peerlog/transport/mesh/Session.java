@@ -1,7 +1,7 @@
 package org.peerlog.transport.mesh;
 
-import java.security.cert.X509Certificate;
 import java.nio.ByteBuffer;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.peerlog.transport.FrameQuota;

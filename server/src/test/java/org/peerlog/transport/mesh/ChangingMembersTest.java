@@ -164,7 +164,9 @@ class ChangingMembersTest {
     assertThat(admin.directory().serial()).isOne();
   }
 
-  /** The first certificate fails here for lack of a peer, which needs no clock as an expiry would. */
+  /**
+   * The first certificate fails here for lack of a peer, which needs no clock as an expiry would.
+   */
   @Test
   void aLinkIsJudgedByTheLatestCertificateAndNotTheOneThatItBeganUnder() throws Exception {
     JoinRequest before = requestOf(1);
