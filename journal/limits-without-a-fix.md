@@ -13,6 +13,11 @@ Either copy answers while the other is down, so the host holds the data and a ke
 majority to outvote it. Once the primary has lost its disk, the replica is also the only source of the peer's past, and so can forge that.
 A history that the owner signs would narrow this, but it is a new design, and would not show that the newest writes are missing.
 
+## The host of a primary keeps a way in, if the tokens outlive a move (P89)
+
+A primary's host makes the tokens' secrets and is sent them, so it has an owner's token for as long as those tokens work, whether or not it then runs the replica.
+[B73](bugs/B73-former-primary-makes-an-owners-token.md) has the argument. `owner place --drop-tokens` ends it.
+
 ## Two old disks can't be told from current ones (P1)
 
 All that the two copies know is on their disks. If both go back to the same moment, they are in a state that was once correct, and nothing

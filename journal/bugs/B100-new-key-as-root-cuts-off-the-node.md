@@ -1,6 +1,6 @@
 # B100: changing a service's key as root cuts the node off
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,12 @@ Every command exited with 0. The node took the new directory but could not read 
 
 ## Fix
 
-None has been made. The next thing to try: give new files the folder's owner, or refuse to run as another user.
+`member request` and `member install` give each file to the owner of `node.key` before the node can see it, and fail if they may not. `restore` had the same fault, and hands over the copy's folder.
 
 ## Test
 
-`acceptance/cases/run.py B100` runs `operator/new_key_as_root_cuts_off_the_service.py`, which CI expects to fail.
+`JoiningTest.whatRootInstallsBelongsToTheUserThatTheNodeRunsAs` failed without the fix. It runs only as root, as in CI. `BackupIT` looks at a restored folder in the same way. The case `operator/new_key_as_root_cuts_off_the_service` passes.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # B101: a renewal loses links when the old certificate expires
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,12 @@ The next review closed all the links that had begun under the old certificate, a
 
 ## Fix
 
-None has been made. The next thing to try: send the new one over the link.
+A node sends its renewed certificate over each link. At the next review the other end takes it in place of the first, if the authority issued it for the key that the handshake proved (`Renewals`).
 
 ## Test
 
-`acceptance/cases/run.py B101` runs `operator/renewal_loses_links_later.py`, which CI expects to fail.
+`ChangingMembersTest.aLinkIsJudgedByTheLatestCertificateAndNotTheOneThatItBeganUnder` failed with the frame ignored, and `RenewalsTest` offers false certificates. The case `operator/renewal_loses_links_later` passes.
+
+## Cost
+
+A new kind of frame, sent once on each link after a renewal.

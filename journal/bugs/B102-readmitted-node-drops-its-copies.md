@@ -1,6 +1,6 @@
 # B102: nodes that are admitted again while running drop their copies
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,12 @@ After a removal and a new admission, both nodes answered 404 until they were res
 
 ## Fix
 
-None has been made. The next thing to try: have the node take its new number, or at least say that it needs a restart.
+A node that finds its key under another number closes all its parts and starts them again, in the same process (`RunningNode`). It does so only once its folder is fit to start from, and until then logs why not.
 
 ## Test
 
-`acceptance/cases/run.py B102` runs `operator/readmitted_node_drops_its_copy.py`, which CI expects to fail.
+`NodeTest.nodesThatAreAdmittedAgainWhileTheyRunServeTheirCopies` timed out without the fix. The case `operator/readmitted_node_drops_its_copy` passes.
+
+## Cost
+
+The node does not answer for the moment that this takes. It was serving no member before.

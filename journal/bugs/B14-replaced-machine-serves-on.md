@@ -33,7 +33,7 @@ A reviewer who did not write the fix broke it twice on real nodes. Both are mend
 - A node that was removed with its peer said that it had stopped, while it went on serving that peer. When the peer came back without it, writes resumed, and it stayed at the old version.
   It now says so only if it serves nothing (`aNodeThatGoesOnServingARemovedPeerDoesNotSayThatItHasStopped`). That was not enough, since the copy that came back had also forgotten its former partner.
   It now remembers those that the owner's placement names, so such writes wait for `--former-is-off` (`CopiesTest.aRemovedPeerThatComesBackWithItsFactsWaitsForTheCopyThatItLeftBehind`).
-  A peer that comes back on two new nodes, or from a new owner's folder, is taken for a new one, and waits for nobody. That is B128.
+  A peer that came back on two new nodes, or from a new owner's folder, was still taken for a new one. That was B128.
 
 These held. A node whose new key was published before it had installed it was dismissed, and took writes again afterwards, with and without a rotation. Six placements with `--former-is-off` on seven nodes
 failed none of 9,943 queries between two other peers. A node that lags for long was not tried.

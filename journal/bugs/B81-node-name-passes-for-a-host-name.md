@@ -1,6 +1,6 @@
 # B81: a node's name passes for another node's host name
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,12 @@ Java falls back on the certificate's common name, which `JoinRequest` sets to th
 
 ## Fix
 
-None has been made. The next thing to try: use a common name that is no host name.
+A node's certificate has no common name now. Those from 534a749 last for up to two years, so the client also refuses, for a host name, a certificate that lists no host name (`NamedHostsOnly`).
 
 ## Test
 
-`acceptance/cases/run.py B81` runs `security/node_name_passes_for_host_name.py`, which CI expects to fail.
+`HttpsTest.aNodesNameDoesNotPassForAHostsEvenInACertificateFromAnEarlierRelease` failed without the client's check. The case `security/node_name_passes_for_host_name` passes.
+
+## Cost
+
+None. A Java program that uses its own `HttpClient` is safe only once the earlier certificates have expired.

@@ -1,6 +1,6 @@
 # B82: a query outlasts its JWT
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,12 @@ A query gave its rows 17 s after its JWT had expired. This breaks P81, P82 of [t
 
 ## Fix
 
-None has been made. The next thing to try: check it there.
+The check that ends a request whose token was revoked now ends one whose JWT has expired. An owner's proof had the same fault, and is checked too.
 
 ## Test
 
-`acceptance/cases/run.py B82` runs `security/request_outlasts_its_jwt.py`, which CI expects to fail.
+`FairSharesTest.aQueryEndsWhenItsSignedTokenExpires` failed for both without the fix. The case `security/request_outlasts_its_jwt` passes.
+
+## Cost
+
+A query must end within the life of its JWT.

@@ -1,6 +1,6 @@
 # B88: a newcomer stops the writes of the members whose node it shares
 
-Status: open
+Status: mended
 
 ## How it showed
 A running node's request and a newcomer's placement went to one `admit`. Everyone refused that node until it had installed its new certificate, and `cluster status` exited with 0.
@@ -11,14 +11,15 @@ The authority believed a request of the same step, whose certificate can't have 
 ## Fix
 For a node that keeps its key, only a certificate that was issued earlier counts. `cluster status` shows copies that are not paired, and then exits with 1; that part has no test of its own.
 
-**What remains:** an administrator who runs `place` after `admit`, but before the node has installed the certificate, still cuts it off until it has. The authority is offline, and can't see an installation.
+That left an administrator who ran `place` after `admit`, but before the node had installed the certificate. The authority is offline, and can't see an installation. So the directory now lists, for each node, the peers that
+a later certificate has added for its key, and other nodes accept either certificate. The node itself holds the new peer only once it has installed one that names it, so that its operator still decides. Only that peer waits.
 
 ## Test
 `JoiningTest.noPeerIsPlacedOnANodeInTheStepThatIssuesTheCertificateForIt` failed without the fix. The case `operator/newcomer_cuts_off_its_host` passes.
-`operator/place_before_install_cuts_off_the_host` shows what remains.
+`NodeTest.aPeerThatIsPlacedBeforeItsCertificateIsInstalledWaitsAndHarmsNoOther` failed without the second part, and the case `operator/place_before_install_cuts_off_the_host` passes.
 
 ## Cost
-Such a join takes the administrator two steps.
+Such a join takes the administrator two steps, and a line `added-peers` in the directory.
 
 ## Attempts to break it
 A reviewer who did not write the fix read it, and reran the first case together with the fixes to replication. It passed. With the links between two copies cut for 20 s, `cluster status` showed a copy as not paired and exited with 1. After 10 s it still exited with 0.

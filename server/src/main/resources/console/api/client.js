@@ -71,7 +71,7 @@ export class Client {
       request,
     ).catch((cause) => {
       throw new Error(
-        "The node did not answer. It may be down; the peer's other copy answers too.",
+        "The node did not answer. It may be down; auditors can ask the peer's other copy, but an owner's token is only for the primary.",
         { cause },
       );
     });

@@ -44,7 +44,16 @@ class BackupIT {
       replica.wipe();
       Path junk = Files.writeString(scratch.resolve("junk.zip"), "no backup");
       Launcher.run("restore", junk, replica.folder()).expect(2);
+      Path key = replica.folder().resolve("node.key");
+      if (System.getProperty("user.name").equals("root")) { // As if the node ran as a service.
+        Files.setOwner(
+            key, key.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("4242"));
+      }
       Launcher.run("restore", file, replica.folder()).expect(0);
+      try (var restored = Files.walk(replica.folder().resolve("data/peers"))) {
+        assertThat(restored)
+            .allSatisfy(each -> assertThat(Files.getOwner(each)).isEqualTo(Files.getOwner(key)));
+      }
       cluster.up();
 
       assertThat(acme.write(new Changes().add("part", "K-7740"))).isEqualTo(3);
