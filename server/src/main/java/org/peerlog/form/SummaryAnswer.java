@@ -26,11 +26,15 @@ import org.peerlog.value.Value;
 public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   private static final int BATCH_BYTES = 64 << 10;
 
+  /** Summing up more than this takes longer than some milliseconds. */
+  private static final int SMALL_BYTES = 256 << 10;
+
   private final Queries.Admitted query;
   private final Summary summary;
   private final String origin;
   private final BooleanSupplier isLate;
   private volatile Queries.@Nullable Client client;
+  private long takenBytes;
   private volatile boolean isDropped;
   private volatile boolean isTooLargeAlone;
 
@@ -65,7 +69,10 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   @Override
   public void rows(List<Row> rows) {
     try {
-      rows.forEach(summary::add);
+      for (Row row : rows) {
+        takenBytes += row.length();
+        summary.add(row);
+      }
     } catch (MemoryLimitException e) {
       isTooLargeAlone = e.isTooLargeAlone();
       isDropped = true;
@@ -73,10 +80,25 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
     }
   }
 
-  /** Summing up a million rows would hold up the query's worker. */
+  /**
+   * Summing up a million rows would hold up the query's worker. On a virtual thread it would hold
+   * up all other virtual threads of its core, since only the system takes turns away.
+   */
   @Override
   public void verdict(Verdict verdict) {
-    Thread.startVirtualThread(() -> deliver(verdict));
+    Runnable delivery = () -> deliver(verdict);
+    if (takenBytes <= SMALL_BYTES || !startOwnThread(delivery)) {
+      Thread.startVirtualThread(delivery);
+    }
+  }
+
+  private static boolean startOwnThread(Runnable task) {
+    try {
+      Thread.ofPlatform().name("summary").daemon().start(task);
+      return true;
+    } catch (OutOfMemoryError atLimitOfThreads) {
+      return false;
+    }
   }
 
   private void deliver(Verdict verdict) {

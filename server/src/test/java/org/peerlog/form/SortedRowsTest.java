@@ -104,6 +104,22 @@ class SortedRowsTest {
     return rows;
   }
 
+  /** A virtual thread keeps its core until it blocks, and a node may have only one. */
+  @Test
+  void aLargeAnswerIsSortedOnAThreadThatGivesWayToOthers() {
+    Query query = Query.parse("?- n@b(N, Digit) order by N.", Program.EMPTY);
+    try (MemoryAccount roomy = new MemoryBudget(64 << 20).open(new Asker(0, "a"))) {
+      var rows = new SortedRows(List.of("N", "Digit"), requireNonNull(query.ordering()), roomy);
+      var answer = new SummaryAnswer(new Running(), rows, Value.of("a"), () -> false);
+      answer.start(client);
+      giveRows(answer, 100_000);
+      var isVirtual = new CompletableFuture<Boolean>();
+      var _ = client.verdict.thenRun(() -> isVirtual.complete(Thread.currentThread().isVirtual()));
+      answer.verdict(COMPLETE);
+      assertThat(isVirtual.join()).isFalse();
+    }
+  }
+
   private SummaryAnswer ask(String ending) {
     Query query = Query.parse("?- n@b(N, Digit) " + ending + ".", Program.EMPTY);
     var rows = new SortedRows(List.of("N", "Digit"), requireNonNull(query.ordering()), account);
