@@ -44,6 +44,26 @@ class LauncherIT {
   }
 
   @Test
+  void trainingKnowsWhatEachControlGroupOfTheNodeHasLeft(@TempDir Path tree) throws Exception {
+    String script =
+        """
+        set -euo pipefail
+        eval "$(sed -n '/^group_free_kib/,/^}/p' "$1/peerlog")"
+        mkdir -p slice/node memory
+        echo max > slice/node/memory.max
+        echo 3145728 > slice/memory.max
+        printf 'anon 1048576\\nfile 2000000\\n' > slice/memory.stat
+        echo 2097152 > memory/memory.limit_in_bytes
+        printf 'rss 1\\ntotal_rss 1048576\\n' > memory/memory.stat
+        printf '4:memory:/not/mounted\\n3:cpu:/slice\\n0::/slice/node\\n' > groups
+        group_free_kib groups .
+        """;
+    var bash = new ProcessBuilder("bash", "-c", script, "groups", Launcher.ROOT.toString());
+    assertThat(Launcher.run(bash.directory(tree.toFile())).expect(0).out())
+        .isEqualTo("1024\n2048\n");
+  }
+
+  @Test
   @Tag("long")
   void aNodeTrainsACacheThatIsUsedOnlyWithTheSameJars(@TempDir Path tree) throws Exception {
     String script =
