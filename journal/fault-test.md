@@ -273,6 +273,8 @@ To see whether the test would notice a stale answer, we planted five bugs at e38
 **One failure is unexplained.** Apart from the runs in the table, `WideFaultsIT` failed once in this period, with five "can't connect" errors before any fault had been made.
 It had four cores of an overloaded machine. The client uses those words both for a refused connection and for one that takes over 5 s, so starved nodes are a possible cause, but nobody showed that.
 The test was not changed for it, and the failure has not been seen again.
+A later reading rules starved nodes out. The test speaks plain HTTP, where the kernel completes a connection however slow the node is, and its queue of 4,096 has room for the crowd of 900.
+That leaves a node that was not listening, or a test process so starved that its own 5 s passed. The client now says which it was.
 
 ### Tests that the code's authors had changed, again
 

@@ -78,7 +78,8 @@ public final class Http {
   static String describe(URI node, IOException failure) {
     String problem =
         switch (failure) {
-          case ConnectException _, HttpConnectTimeoutException _ -> "can't connect";
+          case ConnectException _ -> "can't connect";
+          case HttpConnectTimeoutException _ -> "can't connect in time";
           case SSLHandshakeException _ ->
               "no trusted TLS connection; check the authority's certificate and the host's name,"
                   + " and that the node has not been removed";
