@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
+import org.peerlog.process.Failures;
 import org.peerlog.transport.Links;
 import org.peerlog.trust.History;
 import org.peerlog.trust.Placement;
@@ -202,7 +203,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   public void start() {
     var _ =
         thread.scheduleWithFixedDelay(
-            this::offerUnconfirmed, 0, OFFER_AGAIN.toMillis(), TimeUnit.MILLISECONDS);
+            Failures.guarded(this::offerUnconfirmed),
+            0,
+            OFFER_AGAIN.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   /** Null if the peer has had no copy on this node. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
+import org.peerlog.process.Failures;
 import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.Handover;
@@ -61,7 +62,6 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   /** These threads mostly wait for the disk, so their number does not follow the cores. */
   private static final int THREADS = 16;
 
-  private static final int IDLE_THREAD_SECONDS = 10;
   private static final Reading NOT_HERE = new Reading.Unavailable();
 
   private final Path dataFolder;
@@ -78,6 +78,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   private final Map<Path, CompletableFuture<Void>> vacating = new HashMap<>();
   private boolean closed;
+  private volatile boolean isStuck;
 
   /** The directory that {@link #hosted} follows. */
   private volatile Directory directory = new Directory(-1, List.of(), List.of());
@@ -102,11 +103,11 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
         new ThreadPoolExecutor(
             THREADS,
             THREADS,
-            IDLE_THREAD_SECONDS,
+            0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(), // A task for each copy.
             Thread.ofPlatform().name("replication-", 0).daemon().factory());
-    pool.allowCoreThreadTimeOut(true);
+    pool.prestartAllCoreThreads(); // There may be no thread to be had later.
     timer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("replication-timer").daemon().factory());
@@ -126,10 +127,11 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
             pool,
             timer,
             meters,
-            limits);
+            limits,
+            () -> isStuck);
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> hosted.values().forEach(HostedCopy::tick),
+            Failures.guarded(() -> hosted.values().forEach(HostedCopy::tick)),
             ReplicationLimits.TICK_MILLIS,
             ReplicationLimits.TICK_MILLIS,
             TimeUnit.MILLISECONDS);
@@ -157,6 +159,11 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
         vacating.put(folderOf(peer), vacated(peer).thenRun(() -> noteLeaving(peer)));
       }
     }
+  }
+
+  /** While the node is stuck, no copy says that it serves, and none can be read. */
+  public void setStuck(boolean stuck) {
+    isStuck = stuck;
   }
 
   /** The machine with this key, which the directory no longer lists, has stopped serving. */

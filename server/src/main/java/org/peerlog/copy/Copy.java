@@ -16,6 +16,11 @@ public interface Copy {
   /** Never blocks. */
   Status status();
 
+  /** Whether its node can't run queries for now, because a worker is stuck. Never blocks. */
+  default boolean isStuck() {
+    return false;
+  }
+
   /**
    * Saves a write on both copies. Never blocks. Writes are applied in the order of these calls, so
    * a loader may keep a few under way; one that is refused does not hold back those after it.

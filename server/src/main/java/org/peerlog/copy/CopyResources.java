@@ -2,6 +2,7 @@ package org.peerlog.copy;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import javax.crypto.SecretKey;
@@ -21,4 +22,5 @@ record CopyResources(
     Executor pool,
     ScheduledExecutorService timer,
     CopyMeters meters,
-    ReplicationLimits limits) {}
+    ReplicationLimits limits,
+    BooleanSupplier isStuck) {}

@@ -6,10 +6,13 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
+import org.peerlog.process.Failures;
+import org.peerlog.process.OpenFiles;
 import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.CopyRole;
@@ -45,6 +48,10 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   /** A disk that keeps losing what it has confirmed is no second copy. */
   private static final int MOST_REBUILDS = 10;
 
+  private static final long REOPEN_SECONDS = 1;
+  private static final String STUCK =
+      "a query worker is stuck, as on a disk that hangs; the copy serves again once it is free";
+
   private final CopyResources node;
   private final Mailbox mailbox;
   private final AtomicBoolean wantsTick = new AtomicBoolean();
@@ -59,6 +66,11 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private @Nullable Replicator replicator;
 
   private int rebuilds;
+
+  /** Null before the start, and once closed. */
+  private @Nullable Path home;
+
+  private boolean isReopening;
 
   HostedCopy(Peer peer, Assignment assignment, CopyResources node) {
     this.assignment = assignment;
@@ -79,12 +91,21 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   @Override
   public Status status() {
-    return status;
+    Status now = status;
+    return now.serving() && isStuck()
+        ? new Status(
+            now.role(), CopyState.STOPPED, 0, now.storedVersion(), false, now.partner(), STUCK)
+        : now;
+  }
+
+  @Override
+  public boolean isStuck() {
+    return node.isStuck().getAsBoolean();
   }
 
   @Override
   public Reading open(Pin pin) {
-    Status now = status;
+    Status now = status();
     Store open = store;
     return open == null ? UNAVAILABLE : Pins.open(now, open, pin);
   }
@@ -96,7 +117,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   @Override
   public Map<String, Long> relationSizes() {
     Store open = store;
-    return open != null && status.serving() ? open.relationSizes() : Map.of();
+    return open != null && status().serving() ? open.relationSizes() : Map.of();
   }
 
   @Override
@@ -116,7 +137,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   @Override
   public Backup backUp() {
     Store open = store;
-    if (open == null || !status.serving()) {
+    if (open == null || !status().serving()) {
       throw new UnavailableException("this copy is not serving; back up the other");
     }
     return new Backup(nameOf(peer), open.checkpoint());
@@ -132,6 +153,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     mailbox.post(
         () -> {
           vacated.join();
+          home = folder;
           open(folder, /* mayRebuild= */ true);
         });
   }
@@ -144,7 +166,14 @@ final class HostedCopy implements Copy, Mailbox.Owner {
       Store opened = mayRebuild ? node.stores().openAgain(folder) : node.stores().open(folder);
       store = opened;
       replicator = Replicator.start(peer.name(), role(), opened, new Shell(opened), node.limits());
-      opened.onFailure(failure -> post(copy -> failed(copy, folder, failure)));
+      opened.onFailure(
+          failure ->
+              post(
+                  copy -> {
+                    if (opened.equals(store)) {
+                      failed(copy, folder, failure);
+                    }
+                  }));
     } catch (StoreFailedException e) {
       publish(without(CopyState.STOPPED, String.valueOf(e.getMessage())));
       if (mayRebuild && e instanceof StoreDamagedException) {
@@ -254,6 +283,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
         () -> {
           Replicator last = replicator;
           replicator = null;
+          home = null;
           try (Store _ = store) {
             if (last != null) {
               last.close(reason);
@@ -279,15 +309,48 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   @Override
   public boolean flush() {
-    if (replicator == null) {
-      return false;
+    boolean more = false;
+    if (replicator != null) {
+      more = replicator.flush();
+      wantsTick.set(!replicator.isIdle());
     }
-    boolean more = replicator.flush();
-    wantsTick.set(!replicator.isIdle());
+    if (status.state() == CopyState.STOPPED && OpenFiles.isShortage(status.reason())) {
+      reopenSoon();
+    }
     return more;
   }
 
-  /** Our own invariant broke, or memory ran out. Neither leaves a state that can be trusted. */
+  /**
+   * A file that could not be opened says nothing against the disk, and no sync has failed. So the
+   * copy does what a restart of its node would: it opens its store afresh, and seeks its partner.
+   */
+  private void reopenSoon() {
+    if (isReopening || home == null) {
+      return;
+    }
+    isReopening = true;
+    Runnable reopen =
+        () -> {
+          isReopening = false;
+          if (home != null) {
+            open(home, /* mayRebuild= */ true);
+          }
+        };
+    var _ =
+        node.timer()
+            .schedule(
+                Failures.guarded(() -> mailbox.post(reopen)), REOPEN_SECONDS, TimeUnit.SECONDS);
+    Replicator last = replicator;
+    replicator = null;
+    try (Store _ = store) {
+      if (last != null) {
+        last.close(status.reason());
+      }
+      store = null;
+    }
+  }
+
+  /** Our own invariant broke, which leaves no state that can be trusted. */
   @Override
   public void crashed(Throwable bug) {
     LOG.error("{}: replication failed", nameOf(peer), bug);

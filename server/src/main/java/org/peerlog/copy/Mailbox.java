@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.peerlog.process.Failures;
 
 /**
  * Runs one copy's events one at a time on a shared pool, so that an idle copy costs no thread.
@@ -46,6 +47,9 @@ final class Mailbox {
         pool.execute(this::takeTurn);
       } catch (RejectedExecutionException shutDown) {
         takeTurn(); // The copy is closed, so its events only fail their callers.
+      } catch (Error e) {
+        Failures.stopIfFatal(e); // Or the turn that has been claimed would never be taken.
+        throw e;
       }
     }
   }
@@ -58,6 +62,7 @@ final class Mailbox {
       }
       wantsAnother = owner.flush();
     } catch (RuntimeException | Error bug) {
+      Failures.stopIfFatal(bug);
       owner.crashed(bug);
     } finally {
       inTurn.set(false);

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Disclosures;
+import org.peerlog.process.Failures;
 import org.peerlog.value.Text;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +50,7 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
     this.lost = metrics.counter("peerlog.disclosures.lost");
     var _ =
         writer.scheduleWithFixedDelay(
-            () -> books.values().forEach(Book::flush),
+            Failures.guarded(() -> books.values().forEach(Book::flush)),
             FLUSH_MILLIS,
             FLUSH_MILLIS,
             TimeUnit.MILLISECONDS);

@@ -22,6 +22,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.process.OpenFiles;
 
 /**
  * Vert.x's sockets, with a say over each connection as soon as it is accepted. Vert.x itself tells
@@ -107,7 +108,7 @@ record AcceptingTransport(BiConsumer<Channel, Runnable> onAccept) implements Tra
   private static final class AcceptPacer extends ChannelInboundHandlerAdapter {
     private static final int MOST_UNSEEN = 256;
 
-    private final Semaphore room = new Semaphore(MOST_UNSEEN);
+    private final Semaphore room = new Semaphore(OpenFiles.share(16, MOST_UNSEEN));
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted)

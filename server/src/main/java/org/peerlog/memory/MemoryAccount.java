@@ -125,14 +125,19 @@ public final class MemoryAccount implements AutoCloseable {
    * if the node has no room for it. After the close, its use may throw an {@link
    * IllegalStateException}.
    */
-  public synchronized @Nullable MemorySegment spill(int bytes) {
+  public @Nullable MemorySegment spill(int bytes) {
+    // With no lock, since the disk may hang, and an event loop must still be able to close this.
+    return spillArea() instanceof SpillSpace.Area area ? area.allocate(bytes) : null;
+  }
+
+  private synchronized SpillSpace.@Nullable Area spillArea() {
     if (state != State.OPEN) {
       return null;
     }
     if (spilled == null) {
       spilled = budget.spillSpace.open();
     }
-    return spilled.allocate(bytes);
+    return spilled;
   }
 
   public boolean isRevoked() {

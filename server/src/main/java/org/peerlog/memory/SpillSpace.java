@@ -10,6 +10,7 @@ public interface SpillSpace {
     /** A segment of zeros that is backed by a file, or null if there is no room for it. */
     @Nullable MemorySegment allocate(int bytes);
 
+    /** Never waits, though another thread may be allocating. */
     @Override
     void close();
   }

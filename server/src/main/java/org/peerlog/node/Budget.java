@@ -1,7 +1,5 @@
 package org.peerlog.node;
 
-import com.sun.management.UnixOperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Set;
 import org.peerlog.config.NodeFolder;
@@ -12,6 +10,7 @@ import org.peerlog.engine.path.PathSettings;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.query.Workers;
+import org.peerlog.process.OpenFiles;
 import org.peerlog.store.StoreSettings;
 
 /**
@@ -86,12 +85,8 @@ final class Budget {
 
   /** Half of the process's file descriptors are left for links and stores. */
   private int connections() {
-    long descriptors =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : Long.MAX_VALUE;
-    return Math.clamp(
-        Math.min(descriptors / 2, heapBytes / HEAP_PER_CONNECTION_BYTES), 1, MOST_CONNECTIONS);
+    return OpenFiles.share(
+        2, Math.clamp(heapBytes / HEAP_PER_CONNECTION_BYTES, 1, MOST_CONNECTIONS));
   }
 
   private int number(Setting<Integer> setting, int fallback) {

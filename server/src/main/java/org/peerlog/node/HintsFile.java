@@ -12,6 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.peerlog.engine.path.Hints;
+import org.peerlog.process.Failures;
 import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +41,9 @@ final class HintsFile implements AutoCloseable {
       load();
     }
     savedChanges = hints.changes();
-    var _ = saver.scheduleWithFixedDelay(this::save, SAVE_SECONDS, SAVE_SECONDS, TimeUnit.SECONDS);
+    var _ =
+        saver.scheduleWithFixedDelay(
+            Failures.guarded(this::save), SAVE_SECONDS, SAVE_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override

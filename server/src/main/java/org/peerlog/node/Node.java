@@ -13,11 +13,13 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.access.IdentityProvider;
 import org.peerlog.access.Keyrings;
@@ -52,6 +54,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** How long closing may take after the grace. A stuck disk would keep it waiting for ever. */
+  private static final Duration LONGEST_CLOSE = Duration.ofSeconds(9);
+
+  /** Below this, a disk's ordinary hiccup would be taken for a hang. */
+  private static final Duration LEAST_STUCK = Duration.ofSeconds(1);
 
   private final NodeFolder folder;
   private final Budget budget;
@@ -88,14 +96,14 @@ public final class Node implements AutoCloseable {
 
   /** Starts a node as this process's whole job, and returns when a signal has stopped it. */
   public static void run(Path folder, @Nullable Path data) {
-    Node node = start(folder, data);
-    Runnable stop =
-        () -> {
-          LOG.info("stopping");
-          node.close();
-          LOG.info("stopped");
-        };
-    Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
+    Lifecycle process = Lifecycle.takeOver();
+    Node node;
+    try {
+      node = start(folder, data);
+    } finally {
+      process.drainLog(); // So that the reason for a failed start is the last line.
+    }
+    process.onSignal(node::close, node.folder.get(Settings.SHUTDOWN_GRACE).plus(LONGEST_CLOSE));
     var _ = node.stopped.join();
   }
 
@@ -178,6 +186,7 @@ public final class Node implements AutoCloseable {
     mesh.start();
     keyrings.start();
     copies.follow(folder.get());
+    watch(workers, copies, mesh);
     claim.announce();
     listen(api);
     parts.push(() -> api.drain(folder.get(Settings.SHUTDOWN_GRACE)));
@@ -187,6 +196,24 @@ public final class Node implements AutoCloseable {
         folder.address().name(),
         url(),
         copies.all().size());
+  }
+
+  /** While a worker is stuck, the node is as good as down, so it lets everyone see it as down. */
+  private void watch(Workers workers, Copies copies, Mesh mesh) {
+    // Half, so that a hang is failed over no later than a dead node's link is closed.
+    Duration half = folder.get(Settings.LINKS_PATIENCE).dividedBy(2);
+    Duration patience = half.compareTo(LEAST_STUCK) > 0 ? half : LEAST_STUCK;
+    Consumer<Boolean> onChange =
+        isStuck -> {
+          copies.setStuck(isStuck);
+          mesh.setWithdrawn(Lane.QUERY, isStuck);
+          if (isStuck) {
+            LOG.error("A query worker is stuck, so this node stops serving; check its disk");
+          } else {
+            LOG.info("No query worker is stuck any more, so this node serves again");
+          }
+        };
+    own(new Watchdog(workers.turns(), patience, onChange)).start();
   }
 
   private static void follow(Directory directory, Keyrings keyrings, Copies copies) {

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.SpillSpace;
+import org.peerlog.process.Heartbeat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,7 @@ final class SpillFiles implements SpillSpace {
   SpillFiles(Path folder, long limitBytes) {
     this.folder = folder;
     this.limitBytes = limitBytes;
+    CLOSER.execute(() -> {}); // Started now, since there may be no thread to be had later.
   }
 
   long usedBytes() {
@@ -60,11 +62,12 @@ final class SpillFiles implements SpillSpace {
 
     private MemorySegment unused = MemorySegment.NULL;
     private long mappedBytes;
+    private volatile boolean isClosed;
 
     @Override
     public synchronized @Nullable MemorySegment allocate(int bytes) {
       long aligned = Math.ceilDiv(bytes, Long.BYTES) * (long) Long.BYTES;
-      if (unused.byteSize() < aligned && !mapFile(Math.max(aligned, FILE_BYTES))) {
+      if (isClosed || (unused.byteSize() < aligned && !mapFile(Math.max(aligned, FILE_BYTES)))) {
         return null;
       }
       MemorySegment taken = unused.asSlice(0, bytes);
@@ -73,13 +76,14 @@ final class SpillFiles implements SpillSpace {
     }
 
     @Override
-    public synchronized void close() {
-      long bytes = mappedBytes;
-      CLOSER.execute(
-          () -> {
-            arena.close();
-            usedBytes.addAndGet(-bytes);
-          });
+    public void close() {
+      isClosed = true;
+      CLOSER.execute(this::unmap);
+    }
+
+    private synchronized void unmap() {
+      arena.close();
+      usedBytes.addAndGet(-mappedBytes);
     }
 
     private boolean mapFile(long bytes) {
@@ -106,6 +110,7 @@ final class SpillFiles implements SpillSpace {
         var zeros = ByteBuffer.allocate(1 << 16);
         while (file.position() < bytes) {
           file.write(zeros.clear());
+          Heartbeat.beat();
         }
         return file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, arena);
       }

@@ -15,7 +15,10 @@ public enum CopyState {
    * neither has now. Neither is changed, and neither serves, until an operator chooses.
    */
   CONFLICT,
-  /** Its disk failed. Only a restart brings it back, unless the failure was damaged data. */
+  /**
+   * Its disk failed. Only a restart brings it back, unless the failure was damaged data, a lack of
+   * file descriptors, or a hang.
+   */
   STOPPED;
 
   /** As clients see it. */

@@ -116,6 +116,27 @@ class CopiesTest {
   }
 
   @Test
+  void aCopyThatLackedFileDescriptorsServesAgainWithNoOperator() {
+    save(add(0, 3));
+    rack.stop(1);
+    rack.shortOpenings.set(2);
+    rack.start(1, folder.resolve("n1"));
+    rack.awaitPaired();
+    save(add(3, 5));
+    assertThat(facts(rack.copy(1, ACME), LATEST)).isEqualTo(range(0, 5));
+  }
+
+  @Test
+  void theCopiesOfAStuckNodeDoNotServeUntilItIsFree() {
+    rack.node(1).setStuck(true);
+    assertThat(rack.copy(1, ACME).status().state()).isEqualTo(CopyState.STOPPED);
+    assertThat(rack.copy(1, ACME).open(LATEST)).isInstanceOf(Reading.Unavailable.class);
+    save(add(0, 3));
+    rack.node(1).setStuck(false);
+    assertThat(facts(rack.copy(1, ACME), LATEST)).isEqualTo(range(0, 3));
+  }
+
+  @Test
   void smallWritesToManyPeersEachHaveTheirOwnOutcome() {
     Peer[] peers =
         IntStream.rangeClosed(1, 20)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -26,10 +28,13 @@ import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
+import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Stores;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.rocks.RocksStores;
+import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.transport.PerfectLinks;
 import org.peerlog.value.Int;
 import org.peerlog.value.Value;
@@ -57,6 +62,9 @@ final class Rack implements AutoCloseable {
   private final Map<Integer, Copies> running = new ConcurrentHashMap<>();
   private final Map<Integer, MeterRegistry> meters = new ConcurrentHashMap<>();
   private Directory directory;
+
+  /** How many more times a store can't be opened, for lack of file descriptors. */
+  final AtomicInteger shortOpenings = new AtomicInteger();
 
   Rack(Peer... peers) {
     directory = new Directory(1, List.of(), List.of(peers), KEYS, Map.of());
@@ -104,7 +112,8 @@ final class Rack implements AutoCloseable {
     var secret = new SecretKeySpec(new byte[] {(byte) node}, "HmacSHA256");
     Path home = data.resolveSibling("home" + node);
     var self = new Copies.Identity(node, secret, () -> "key" + node, home);
-    var copies = new Copies(self, data, own, new Wire(node), meters(node), limits);
+    var copies =
+        new Copies(self, data, new ShortOfFiles(own), new Wire(node), meters(node), limits);
     running.put(node, copies);
     copies.follow(directory);
     running.values().forEach(other -> other.restored(node));
@@ -165,6 +174,37 @@ final class Rack implements AutoCloseable {
   public void close() {
     List.copyOf(running.keySet()).forEach(this::stop);
     stores.close();
+  }
+
+  private final class ShortOfFiles implements Stores {
+    private final Stores real;
+
+    ShortOfFiles(Stores real) {
+      this.real = real;
+    }
+
+    @Override
+    public Store open(Path folder) {
+      return real.open(folder);
+    }
+
+    @Override
+    public Store openAgain(Path folder) {
+      if (shortOpenings.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+        throw new StoreHealth(folder).stop(new IOException("LOCK: Too many open files"));
+      }
+      return real.openAgain(folder);
+    }
+
+    @Override
+    public void setAside(Path folder, long version) {
+      real.setAside(folder, version);
+    }
+
+    @Override
+    public void close() {
+      real.close();
+    }
   }
 
   private final class Wire implements PerfectLinks {

@@ -11,6 +11,7 @@ import static org.peerlog.http.TestApi.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,8 +19,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
@@ -28,6 +33,8 @@ import org.peerlog.engine.api.Wait;
 import org.peerlog.http.exchange.HttpLimits;
 import org.peerlog.http.format.Utf8;
 import org.peerlog.language.Program;
+import org.peerlog.memory.MemoryBudget;
+import org.peerlog.memory.SpillSpace;
 import org.peerlog.value.Invariants;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
@@ -263,6 +270,74 @@ class AnswerStreamTest {
       produce(asked, 200_000);
       eventually(asked.cancelled()::get);
       eventually(() -> api.metrics.get("peerlog.http.connections").gauge().value() == 0);
+    }
+  }
+
+  /** At this pace, the kernel reports room in its buffer only after many times the patience. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aClientThatReadsSlowlyButSteadilyGetsItsWholeAnswer() throws Exception {
+    try (var api = new TestApi(folder, new HttpLimits(1, 100, 1 << 20, 2, Duration.ofSeconds(3)))) {
+      api.isOnProvisionalAdmission = true; // So that nothing waits for the client before it reads.
+      Socket client = api.connectAndQuery();
+      TestApi.Asked asked = api.asked();
+      produce(asked, 200_000);
+      asked.listener().verdict(COMPLETE);
+      for (int i = 0; i < 100; i++) {
+        assertThat(client.getInputStream().readNBytes(4000)).hasSize(4000);
+        Thread.sleep(50);
+      }
+      String rest = new String(client.getInputStream().readAllBytes(), UTF_8);
+      client.close();
+      assertThat(rest.substring(rest.length() - 1000)).contains("\"status\":\"complete\"");
+    }
+  }
+
+  @Test
+  void theQueriesOfAStuckNodeEndWithNoVerdictSoThatTheOtherCopyIsAsked() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      Iterator<JsonNode> begun = api.query(QUERY).get();
+      assertThat(begun.next().has("columns")).isTrue();
+      var _ = api.asked();
+      api.isOnProvisionalAdmission = true;
+      var held = api.query(QUERY);
+      var _ = api.asked();
+      api.copy.isStuck = true;
+      assertThat(held.get().next().at("/error/code").asText()).isEqualTo("unavailable");
+      assertThatThrownBy(begun::next).hasRootCauseInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void aSpillThatHangsDoesNotStopTheEventLoop() throws Exception {
+    var isHanging = new CompletableFuture<Boolean>();
+    var diskReturns = new CompletableFuture<Boolean>();
+    SpillSpace hanging =
+        () ->
+            new SpillSpace.Area() {
+              @Override
+              public @Nullable MemorySegment allocate(int bytes) {
+                isHanging.complete(true);
+                var _ = diskReturns.join();
+                return null;
+              }
+
+              @Override
+              public void close() {}
+            };
+    try (var api = new TestApi(folder, ROOMY, new MemoryBudget(16 << 20, hanging))) {
+      api.isOnProvisionalAdmission = true;
+      var held = api.query(QUERY);
+      TestApi.Asked asked = api.asked();
+      Thread.ofPlatform().daemon().start(() -> produce(asked, 100_000));
+      try {
+        assertThat(isHanging.get(1, TimeUnit.MINUTES)).isTrue();
+        api.copy.isStuck = true;
+        assertThat(held.get().next().at("/error/code").asText()).isEqualTo("unavailable");
+        assertThat(api.asOwner("GET /status", "").status()).isEqualTo(200);
+      } finally {
+        diskReturns.complete(true);
+      }
     }
   }
 

@@ -33,6 +33,7 @@ final class FakeCopy implements Copy, Snapshot {
   volatile Program programAtItsVersion = PROGRAM;
   volatile CopyState state = CopyState.SERVING;
 
+  volatile boolean isStuck;
   private final Peer peer;
 
   FakeCopy(Peer peer) {
@@ -42,6 +43,11 @@ final class FakeCopy implements Copy, Snapshot {
   @Override
   public Peer peer() {
     return peer;
+  }
+
+  @Override
+  public boolean isStuck() {
+    return isStuck;
   }
 
   @Override

@@ -96,7 +96,11 @@ final class TestApi implements AutoCloseable {
   }
 
   TestApi(Path folder, HttpLimits limits, long memoryBytes) throws Exception {
-    memory = new MemoryBudget(memoryBytes);
+    this(folder, limits, new MemoryBudget(memoryBytes));
+  }
+
+  TestApi(Path folder, HttpLimits limits, MemoryBudget memory) throws Exception {
+    this.memory = memory;
     tokens = new TwoCopies(folder);
     InstantSource clock = () -> Instant.now().plusMillis(skewMillis.get());
     disclosures = new DisclosureLog(folder.resolve("disclosures"), 1 << 20, clock, metrics);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.MemoryAccount;
@@ -49,13 +50,43 @@ public final class RowBuffer {
    *     then be used no more.
    */
   public long add(Row row) {
+    return add(row, /* maySpill= */ true);
+  }
+
+  /**
+   * For a buffer that another thread takes from under {@code lock}, which must therefore not be
+   * held while the disk is written. Call it without that lock, and from one thread at a time.
+   */
+  public void addAll(List<Row> rows, Object lock) {
+    for (Iterator<Row> left = rows.iterator(); left.hasNext(); ) {
+      int number;
+      MemorySegment filled;
+      synchronized (lock) {
+        number = full.size();
+        while (left.hasNext() && full.size() == number) {
+          add(left.next(), /* maySpill= */ false);
+        }
+        filled = full.size() > number ? full.get(number) : null;
+      }
+      if (filled != null && spill(filled) instanceof MemorySegment disk) {
+        synchronized (lock) {
+          if (number >= taken) {
+            full.set(number, disk);
+            memory.release(filled.byteSize());
+          }
+        }
+      }
+    }
+  }
+
+  private long add(Row row, boolean maySpill) {
     long location = (long) full.size() << OFFSET_BITS | last.size();
     if (last.putRow(row).array().length > reservedForLast) {
       memory.reserve(2 * (last.array().length - reservedForLast)); // A reader makes a copy.
       reservedForLast = last.array().length;
     }
     if (last.size() >= BLOCK_BYTES) {
-      closeBlock();
+      closeBlock(maySpill);
     }
     return location;
   }
@@ -119,14 +150,24 @@ public final class RowBuffer {
     }
   }
 
-  private void closeBlock() {
-    if (memory.shouldSpill() && memory.spill(last.size()) instanceof MemorySegment disk) {
-      try {
-        MemorySegment.copy(last.array(), 0, disk, JAVA_BYTE, 0, last.size());
-        unload(disk);
-      } catch (IllegalStateException _) {
-        throw MemoryLimitException.nodeIsFull();
+  /** A copy on the disk, or null if there is no need or no room for one. */
+  private @Nullable MemorySegment spill(MemorySegment block) {
+    try {
+      if (memory.shouldSpill()
+          && memory.spill((int) block.byteSize()) instanceof MemorySegment disk) {
+        unload(disk.copyFrom(block));
+        return disk;
       }
+      return null;
+    } catch (IllegalStateException _) {
+      throw MemoryLimitException.nodeIsFull();
+    }
+  }
+
+  private void closeBlock(boolean maySpill) {
+    if (maySpill
+        && spill(MemorySegment.ofArray(last.array()).asSlice(0, last.size()))
+            instanceof MemorySegment disk) {
       full.add(disk);
     } else {
       memory.reserve(last.size());

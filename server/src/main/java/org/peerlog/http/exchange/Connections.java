@@ -7,8 +7,10 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.net.Inet6Address;
@@ -90,10 +92,10 @@ public final class Connections {
   public void sweep() {
     long now = System.nanoTime();
     for (Client client : open.values()) {
-      if (client.isAwaited && now - client.dueNanos > 0) {
+      if (client.isAwaited && now - client.dueNanos > 0 && !client.isStillReading()) {
         client.drop();
       } else if (client.current instanceof Exchange exchange) {
-        exchange.checkToken();
+        exchange.check();
       }
     }
   }
@@ -169,6 +171,30 @@ public final class Connections {
       } catch (ChannelException closed) {
         return 0;
       }
+    }
+
+    /**
+     * How much longer a client that has bytes waiting for it may take to read more. Linux reports
+     * room only when a third of a buffer of up to 4 MB is free, which may take a steady reader
+     * minutes. But it sends more as soon as the client has room.
+     */
+    public Duration patienceLeftForReading() {
+      try {
+        if (channel instanceof EpollSocketChannel socket && !owner.isStranger()) {
+          EpollTcpInfo tcp = socket.tcpInfo();
+          // Bytes are also sent again to a client that has vanished, but it acknowledges nothing.
+          return limits.patience().minusMillis(Math.max(tcp.lastDataSent(), tcp.lastAckRecv()));
+        }
+      } catch (ChannelException _) {
+        // It has closed.
+      }
+      return Duration.ZERO;
+    }
+
+    private boolean isStillReading() {
+      return channel.unsafe().outboundBuffer() instanceof ChannelOutboundBuffer unsent
+          && unsent.totalPendingWriteBytes() > 0
+          && patienceLeftForReading().isPositive();
     }
 
     void began(Exchange exchange) {

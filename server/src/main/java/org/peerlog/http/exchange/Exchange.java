@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.peerlog.access.UnauthenticatedException;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.process.Failures;
 
 /**
  * One request and its reply, with the memory that they hold. Confined to the connection's event
@@ -53,6 +55,7 @@ public final class Exchange {
   private volatile Asker asker;
   private volatile MemoryAccount memory;
   private volatile Runnable tokenCheck = () -> {};
+  private volatile BooleanSupplier isStranded = () -> false;
   private volatile @Nullable Refusal interruption;
   private Consumer<Refusal> stop = _ -> {};
   private boolean isServed;
@@ -144,8 +147,17 @@ public final class Exchange {
     endIfDone();
   }
 
-  /** Interrupts the request if its token is no longer good. Any thread may call. */
-  void checkToken() {
+  /** Interrupts the request with 503 if this becomes true. Any thread may call. */
+  public void strandedWhen(BooleanSupplier condition) {
+    isStranded = condition;
+  }
+
+  /** Interrupts the request if it is stranded, or its token is no longer good. From any thread. */
+  void check() {
+    if (isStranded.getAsBoolean()) {
+      isStranded = () -> false;
+      loop.runOnContext(_ -> interrupt(Refusal.stuck()));
+    }
     try {
       tokenCheck.run();
     } catch (UnauthenticatedException e) {
@@ -202,6 +214,7 @@ public final class Exchange {
               try {
                 result.complete(work.call());
               } catch (Throwable failure) {
+                Failures.stopIfFatal(failure);
                 result.completeExceptionally(failure);
               }
             });

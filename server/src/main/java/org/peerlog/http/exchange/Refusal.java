@@ -133,6 +133,10 @@ public final class Refusal extends RuntimeException {
     };
   }
 
+  public static Refusal stuck() {
+    return unavailable("this node is stuck; ask the peer's other copy");
+  }
+
   public static Refusal stopping() {
     return unavailable("this node is shutting down; ask the peer's other copy");
   }

@@ -164,18 +164,24 @@ final class AnswerStream implements Queries.Client {
   }
 
   @Override
-  public synchronized void rows(List<Row> rows) {
+  public void rows(List<Row> rows) {
     if (!hearsEngine()) {
       return;
     }
     try {
-      for (Row row : rows) {
-        unsent.add(row);
-        format.found(row);
-      }
+      unsent.addAll(rows, this);
+      added(rows);
     } catch (MemoryLimitException e) {
-      stopThen(() -> fellBehind(e));
+      synchronized (this) {
+        if (hearsEngine()) {
+          stopThen(() -> fellBehind(e));
+        }
+      }
     }
+  }
+
+  private synchronized void added(List<Row> rows) {
+    rows.forEach(format::found);
     if (unsent.hasFullBlock()) {
       sendSoon();
     } else if (wake == Wake.NOT_PLANNED && maySend()) {
@@ -196,7 +202,8 @@ final class AnswerStream implements Queries.Client {
       return;
     }
     verdict = reached;
-    if (hasLostItsCopy(reached)) {
+    call.exchange().strandedWhen(() -> false); // The rest needs no worker.
+    if (hasLostItsCopy(reached) || (!reached.isComplete() && call.copy().isStuck())) {
       // 503, or no verdict. A verdict would be final, though the other copy may be serving.
       stopThen(() -> refuse(Refusal.unavailable("this copy has stopped serving; ask the other")));
     } else if (reached.isBusy()) {
@@ -304,11 +311,22 @@ final class AnswerStream implements Queries.Client {
   private void awaitClient() {
     if (clientTimer == NO_TIMER) {
       blockedAtNanos = System.nanoTime();
-      clientTimer =
-          vertx.setTimer(
-              shared.patience().toMillis(),
-              _ -> abandon(Missing.Reason.LIMIT, "the client stopped reading the answer"));
+      watchClient(shared.patience());
     }
+  }
+
+  private void watchClient(Duration left) {
+    clientTimer =
+        vertx.setTimer(
+            Math.max(1, left.toMillis()),
+            _ -> {
+              Duration more = call.exchange().client().patienceLeftForReading();
+              if (more.isPositive()) {
+                watchClient(more);
+              } else {
+                abandon(Missing.Reason.LIMIT, "the client stopped reading the answer");
+              }
+            });
   }
 
   private void watchDeadline(Duration left) {
@@ -338,7 +356,7 @@ final class AnswerStream implements Queries.Client {
   private void interrupted(Refusal why) {
     if (!response.closed() && call.exchange().memory().isRevoked()) {
       fellBehind(call.exchange().memory().loss());
-    } else if (response.closed() || !response.headWritten()) {
+    } else if (response.closed() || !response.headWritten() || why.status() == 503) {
       refuse(why);
     } else {
       abandon(Missing.Reason.DENIED, String.valueOf(why.getMessage()));

@@ -44,6 +44,7 @@ public final class QueryRoutes {
   }
 
   public Future<?> query(Call call) {
+    call.exchange().strandedWhen(call.copy()::isStuck);
     return checker.check(
         call,
         checked ->
@@ -63,6 +64,7 @@ public final class QueryRoutes {
   }
 
   public Future<?> why(Call call) {
+    call.exchange().strandedWhen(call.copy()::isStuck);
     return checker.checkSound(call, checked -> prove(call, checked));
   }
 

@@ -14,6 +14,8 @@ import org.peerlog.engine.site.SiteContext;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.node.admission.Admissions;
 import org.peerlog.node.admission.LoadMonitor;
+import org.peerlog.process.Failures;
+import org.peerlog.process.Heartbeat;
 import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Links;
 import org.slf4j.Logger;
@@ -51,6 +53,7 @@ final class Worker implements EngineHost, Jobs.Job {
   private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(workClock::nanos);
   private final Jobs.Waker waker;
   private volatile boolean running = true;
+  private volatile @Nullable Heartbeat turn;
   private volatile Engine.Footprint footprint = new Engine.Footprint(0, 0);
   private long lastRoundNanos;
   private long awakeMeasuredAt = System.nanoTime();
@@ -108,6 +111,11 @@ final class Worker implements EngineHost, Jobs.Job {
     return monitor;
   }
 
+  /** The heartbeat of the thread that has this worker's turn, or null between turns. */
+  @Nullable Heartbeat turn() {
+    return turn;
+  }
+
   /** As of the last turn. */
   Engine.Footprint footprint() {
     return footprint;
@@ -124,12 +132,16 @@ final class Worker implements EngineHost, Jobs.Job {
   @Override
   public synchronized long runTurn() {
     try {
+      turn = Heartbeat.ofThisThread();
+      Heartbeat.beat();
       return running ? work() : System.nanoTime() + TICK_NANOS;
     } catch (Throwable error) {
       // Otherwise the node would answer pings but not queries, and so never be failed over.
-      log.error("A query worker died, so this node stops and its partners take over", error);
-      Runtime.getRuntime().halt(1);
-      throw error;
+      var fatal = new AssertionError("a query worker died", error);
+      Failures.stopIfFatal(fatal);
+      throw fatal;
+    } finally {
+      turn = null;
     }
   }
 
@@ -177,6 +189,7 @@ final class Worker implements EngineHost, Jobs.Job {
   }
 
   private void guarded(Consumer<Engine> event) {
+    Heartbeat.beat();
     try {
       event.accept(engine);
     } catch (RuntimeException e) {

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.api.Disclosures;
@@ -27,6 +28,7 @@ import org.peerlog.engine.wire.Codec;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.node.admission.Admissions;
 import org.peerlog.plan.compiler.Planner;
+import org.peerlog.process.Heartbeat;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Links;
@@ -187,6 +189,11 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   @Override
   public void cleared(int node) {
     workers.forEach(worker -> worker.submit(node, engine -> engine.cleared(node)));
+  }
+
+  /** For each worker, the heartbeat of its turn, or null between turns. */
+  public List<Supplier<@Nullable Heartbeat>> turns() {
+    return workers.stream().<Supplier<@Nullable Heartbeat>>map(worker -> worker::turn).toList();
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
+import org.peerlog.process.Heartbeat;
 import org.peerlog.store.KeyHashes;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
@@ -79,6 +80,7 @@ final class RocksSnapshot implements Snapshot {
   }
 
   private Page read(Index index, Value[] key, boolean distinct) {
+    Heartbeat.beat(); // A worker whose reads return is not stuck, however slow they are.
     StoredIndex stored = schema.index(index.ordinal());
     Page page = key.length == 0 ? null : readHashIndex(stored, key, distinct);
     if (page == null) {
@@ -115,6 +117,7 @@ final class RocksSnapshot implements Snapshot {
   }
 
   private Page scan(StoredIndex index, int keyHash, byte[] prefix, byte[] from, boolean distinct) {
+    Heartbeat.beat();
     try {
       Scan facts = state.scans().read(index, keyHash, prefix, from, version);
       state.checkReadable(version);

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.peerlog.process.Failures;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
 import org.peerlog.store.Stores;
@@ -16,15 +17,12 @@ import org.peerlog.store.rocks.database.StoreFolder;
 import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.store.rocks.read.ReadResources;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A node's stores: a RocksDB for each copy, so that one can be checkpointed, replaced or lost
  * alone, with one set of caches, buffers and threads for them all.
  */
 public final class RocksStores implements Stores {
-  private static final Logger LOG = LoggerFactory.getLogger(RocksStores.class);
 
   private final StoreSettings settings;
   private final Tuning tuning;
@@ -49,10 +47,11 @@ public final class RocksStores implements Stores {
     repeat(1000, () -> open.forEach(store -> store.mergeTail(System.nanoTime())));
     var _ =
         checker.scheduleWithFixedDelay(
-            () -> {
-              open.forEach(RocksStore::mendManifest);
-              open.forEach(RocksStore::checkTables);
-            },
+            Failures.guarded(
+                () -> {
+                  open.forEach(RocksStore::mendManifest);
+                  open.forEach(RocksStore::checkTables);
+                }),
             1,
             1,
             TimeUnit.DAYS);
@@ -63,16 +62,9 @@ public final class RocksStores implements Stores {
   }
 
   private void repeat(long periodMillis, Runnable chore) {
-    Runnable guarded =
-        () -> {
-          try {
-            chore.run();
-          } catch (RuntimeException e) {
-            LOG.error("the upkeep of a store failed, and will be tried again", e);
-          }
-        };
     var _ =
-        upkeep.scheduleWithFixedDelay(guarded, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+        upkeep.scheduleWithFixedDelay(
+            Failures.guarded(chore), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -94,7 +86,7 @@ public final class RocksStores implements Stores {
 
   private Store watch(RocksStore store) {
     open.add(store);
-    checker.execute(store::checkTables);
+    checker.execute(Failures.guarded(store::checkTables));
     return store;
   }
 

@@ -2,6 +2,7 @@ package org.peerlog.transport.mesh;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.peerlog.process.Failures;
 import org.peerlog.transport.mesh.socket.IoThread;
 
 /** The links of one thread that have work. However many there are, a flush costs one task. */
@@ -47,7 +48,9 @@ final class Flusher {
       waiting = spare;
       scheduled = false;
     }
-    due.forEach(Link::attend);
+    for (Link link : due) {
+      Failures.guarded(link::attend).run(); // Or the rest would never be attended to again.
+    }
     due.clear();
     spare = due;
   }

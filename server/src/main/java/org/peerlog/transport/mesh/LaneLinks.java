@@ -34,6 +34,7 @@ final class LaneLinks implements Links, Seals {
   private final long incarnation = new SecureRandom().nextLong();
   private volatile @Nullable Listener listener;
   private volatile boolean closed;
+  private volatile boolean isWithdrawn;
 
   LaneLinks(
       Lane lane,
@@ -162,6 +163,17 @@ final class LaneLinks implements Links, Seals {
   void close() {
     closed = true;
     listener = null;
+  }
+
+  void setWithdrawn(boolean withdrawn) {
+    isWithdrawn = withdrawn;
+    if (withdrawn) {
+      links.values().forEach(Link::withdraw);
+    }
+  }
+
+  boolean isWithdrawn() {
+    return isWithdrawn;
   }
 
   boolean isClosed() {

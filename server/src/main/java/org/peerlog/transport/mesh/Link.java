@@ -29,6 +29,8 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
   /** How long frames wait for a dial before the listener is told, in units of suspicion. */
   private static final int DIAL_SUSPICION = 4;
 
+  private static final String WITHDRAWN = "a query worker is stuck";
+
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 
   private final LaneLinks lane;
@@ -111,6 +113,17 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     thread.execute(this::checkAgainstDirectory);
   }
 
+  /** From any thread, once the lane is withdrawn. Redialling brings the link back afterwards. */
+  void withdraw() {
+    thread.execute(
+        () -> {
+          if (session != null || !candidates.isEmpty()) {
+            candidates.dropAll(WITHDRAWN);
+            lose(WITHDRAWN);
+          }
+        });
+  }
+
   /** Does what senders have asked for since the last time. */
   void attend() {
     sendQueue.attend();
@@ -151,7 +164,9 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     }
     dialling = true;
     NodeAddress address = folder.get().node(node);
-    if (address != null) {
+    if (lane.isWithdrawn()) {
+      dialFailed(WITHDRAWN, /* refused= */ false);
+    } else if (address != null) {
       lane.handshaker().dial(this, address);
     } else {
       dialFailed("it is not in the directory", /* refused= */ true);
@@ -170,6 +185,14 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
     candidates.add(candidate, thread.now());
     thread.watch(this);
     connection.whenClosed(() -> closed(connection));
+    if (lane.isWithdrawn()) {
+      connection.send(Frame.refusal(WITHDRAWN));
+      connection.abort(WITHDRAWN);
+      if (!down) {
+        lose(WITHDRAWN); // So that this end dials as soon as it may, since the other will not.
+      }
+      return;
+    }
     if (!isChooser()) {
       connection.send(new Offer(lane.incarnation(), losses).frame());
     }
@@ -190,6 +213,8 @@ final class Link implements Dialler, Connection.Owner, IoThread.Watched {
       Offer offer = Offer.read(frame.payload());
       if (session != null && accepted != null && !offer.supersedes(accepted)) {
         from.abort("we dialled first");
+        // Or else our ACCEPT was lost, and the other end has never had the connection that we have.
+        probe();
         return;
       }
       accepted = offer;

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
+import org.peerlog.process.Failures;
 import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Jobs;
 import org.peerlog.transport.Lane;
@@ -72,6 +73,14 @@ public final class Mesh implements Jobs, AutoCloseable {
     return flushers.get(jobs.getAndIncrement() % flushers.size()).thread().add(name, job);
   }
 
+  /**
+   * While a lane is withdrawn it has no links, so other nodes fail over as if this one were down.
+   * Any thread may call.
+   */
+  public void setWithdrawn(Lane lane, boolean isWithdrawn) {
+    lane(lane).setWithdrawn(isWithdrawn);
+  }
+
   /** Before {@link #start}. */
   public void listen(Lane lane, Links.Listener listener) {
     lane(lane).listen(listener);
@@ -93,9 +102,9 @@ public final class Mesh implements Jobs, AutoCloseable {
           // Even with predialling off: this is how the news reaches nodes that we never talk to.
           predialler.beginRound();
         });
-    housekeeper.scheduleWithFixedDelay(this::refreshFolder, 1, 1, SECONDS);
-    housekeeper.scheduleWithFixedDelay(this::reviewLinks, 10, 10, MINUTES);
-    housekeeper.scheduleWithFixedDelay(this::warnOfExpiry, 0, 1, DAYS);
+    housekeeper.scheduleWithFixedDelay(Failures.guarded(this::refreshFolder), 1, 1, SECONDS);
+    housekeeper.scheduleWithFixedDelay(Failures.guarded(this::reviewLinks), 10, 10, MINUTES);
+    housekeeper.scheduleWithFixedDelay(Failures.guarded(this::warnOfExpiry), 0, 1, DAYS);
     flushers.forEach(Flusher::start);
     if (folder.get(Settings.LINKS_PREDIAL)) {
       predialler.beginRound();

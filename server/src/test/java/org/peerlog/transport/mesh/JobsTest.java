@@ -23,7 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.transport.Jobs;
+import org.peerlog.transport.Lane;
 import org.peerlog.transport.mesh.TestMesh.Running;
+import org.peerlog.transport.mesh.socket.IoThread;
+import org.peerlog.value.Invariants;
 
 class JobsTest {
   private static final String ONE_THREAD = "links.threads = 1";
@@ -82,6 +85,46 @@ class JobsTest {
     disk.release();
     assertThat(asker.nextFrame()).containsExactly(4);
     assertThat(asker.count("losses")).isZero();
+  }
+
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {0, 1})
+  void aNodeThatHasWithdrawnIsLostToOthersUntilItReturns(int stuck) throws Exception {
+    Running node = nodes.start(stuck);
+    Running other = nodes.start(1 - stuck);
+    other.send(stuck, (byte) 1);
+    assertThat(node.nextFrame()).containsExactly(1);
+
+    node.mesh.setWithdrawn(Lane.QUERY, true);
+    assertThat(other.next()).isEqualTo(new TestMesh.Lost(stuck));
+    double handshakes = other.count("handshakes");
+    await("a dial", () -> other.count("handshakes") > handshakes);
+    other.send(stuck, (byte) 2);
+    assertThat(other.next()).isEqualTo(new TestMesh.Lost(stuck));
+
+    node.mesh.setWithdrawn(Lane.QUERY, false);
+    await("the link", () -> other.events.contains(new TestMesh.Restored(stuck)));
+    assertThat(node.events).noneMatch(TestMesh.Received.class::isInstance);
+  }
+
+  @Test
+  void aTimerThatThrowsDoesNotEndTheTicksOfOthers() {
+    var thread = new IoThread("ticks");
+    var ticks = new AtomicInteger();
+    thread.execute(
+        () -> {
+          thread.watch(
+              _ -> {
+                Invariants.check(ticks.get() > 0, "a bug");
+                return false;
+              });
+          thread.watch(_ -> ticks.incrementAndGet() < 3);
+        });
+    try {
+      await("three ticks", () -> ticks.get() == 3);
+    } finally {
+      thread.stop();
+    }
   }
 
   @Test

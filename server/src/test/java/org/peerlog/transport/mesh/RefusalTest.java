@@ -163,6 +163,26 @@ class RefusalTest {
     assertThat(bystander.events).isEmpty();
   }
 
+  /** The first connection stands for one that fell silent just before its ACCEPT arrived. */
+  @Test
+  void aLostAcceptDoesNotLockTheLinkOut() throws Exception {
+    Running chooser = cluster.start(0);
+    var identity = Intruder.Identity.of(NodeFolder.open(cluster.home(1)));
+    Frame hello = new Hello(Lane.QUERY, chooser.folder.get().serial()).frame();
+    Frame offer = new Offer(7, 0).frame();
+    try (var silent = new Intruder(chooser.folder, identity);
+        var again = new Intruder(chooser.folder, identity)) {
+      silent.send(hello);
+      silent.send(offer);
+      assertThat(List.of(silent.read().kind(), silent.read().kind()))
+          .containsExactly(Frame.Kind.HELLO, Frame.Kind.ACCEPT);
+      again.send(hello);
+      again.send(offer);
+      // A ping that has no answer ends the connection, and the next offer is then taken.
+      TestMesh.await("a ping", () -> chooser.count("pings") > 0);
+    }
+  }
+
   @Test
   void aFloodOfIdleConnectionsKeepsNoMemberOut() throws Exception {
     Running victim = cluster.start(0);

@@ -4,14 +4,15 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.process.OpenFiles;
 import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /**
- * Whether a store has stopped, and why. It never starts again in the same process: after a failed
- * sync, nobody knows what the disk holds.
+ * Whether a store has stopped, and why. It never starts again, though its folder may be opened
+ * afresh: after a failed sync, nobody knows what the disk holds.
  */
 public final class StoreHealth {
   private final Path folder;
@@ -74,6 +75,9 @@ public final class StoreHealth {
    * sync that fails says that the disk is no place to rebuild on.
    */
   static boolean isDamage(RocksDBException error) {
+    if (OpenFiles.isShortage(error.getMessage())) {
+      return false; // RocksDB may report a file that it could not open as corrupt.
+    }
     Status.Code code = error.getStatus() == null ? null : error.getStatus().getCode();
     return code == Status.Code.Corruption
         || code == Status.Code.NotSupported
@@ -89,6 +93,9 @@ public final class StoreHealth {
     String message = String.valueOf(cause.getMessage());
     if (message.contains("No space left") || message.contains("quota exceeded")) {
       return "has stopped because the disk is full; free some space, and restart the node";
+    }
+    if (OpenFiles.isShortage(message)) {
+      return "has stopped until a file can be opened again; raise the limit on open files";
     }
     if (message.contains("LOCK")) {
       return "is already in use; stop the other node, or give this one a folder of its own";

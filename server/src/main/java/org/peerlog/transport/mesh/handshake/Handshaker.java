@@ -17,6 +17,7 @@ import org.peerlog.config.ConfigException;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.process.OpenFiles;
 import org.peerlog.transport.mesh.socket.Acceptor;
 import org.peerlog.transport.mesh.socket.Connection;
 import org.peerlog.transport.mesh.socket.IoThread;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * strangers send, the threads of established links are free to answer pings.
  */
 public final class Handshaker {
-  /** Enough for every node of a large consortium to dial at once. */
+  /** Enough for every node of a large consortium to dial at once, if open files allow. */
   public static final int MAX_VISITORS = 1024;
 
   /** From one key, which may be that of a removed member. */
@@ -50,6 +51,7 @@ public final class Handshaker {
   private final Gossip gossip;
   private final Meters metrics;
   private final Consumer<Candidate> admitted;
+  private final int mostVisitors = OpenFiles.share(8, MAX_VISITORS);
   private final long patienceNanos;
   private final long suspicionNanos;
   private final SequencedSet<Handshake> visitors = new LinkedHashSet<>();
@@ -96,11 +98,16 @@ public final class Handshaker {
     // Looking up a name blocks, and one slow name must not hold up the others.
     Thread.startVirtualThread(
         () -> {
-          var address = new InetSocketAddress(to.host(), to.linkPort());
-          if (address.isUnresolved()) {
-            dialler.dialFailed("its host name " + to.host() + " is unknown", /* refused= */ false);
-          } else {
-            thread.execute(() -> connect(dialler, address));
+          try {
+            var address = new InetSocketAddress(to.host(), to.linkPort());
+            if (address.isUnresolved()) {
+              dialler.dialFailed(
+                  "its host name " + to.host() + " is unknown", /* refused= */ false);
+            } else {
+              thread.execute(() -> connect(dialler, address));
+            }
+          } catch (RuntimeException e) {
+            dialler.dialFailed(Connection.describe(e), /* refused= */ true);
           }
         });
   }
@@ -110,6 +117,9 @@ public final class Handshaker {
       new Handshake(this, SocketChannel.open(), dialler).begin(address);
     } catch (IOException e) {
       dialler.dialFailed("no socket can be opened; is the limit on files too low?", false);
+    } catch (RuntimeException e) {
+      LOG.error("A dial could not begin", e);
+      dialler.dialFailed(Connection.describe(e), /* refused= */ true);
     }
   }
 
@@ -122,7 +132,7 @@ public final class Handshaker {
 
   /** Turning away the newest instead would let a few idle sockets lock every member out. */
   private void makeRoom() {
-    if (visitors.size() >= MAX_VISITORS) {
+    if (visitors.size() >= mostVisitors) {
       Handshake oldest =
           visitors.stream()
               .filter(v -> !v.connection().isSecured())

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.peerlog.process.Failures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,6 +126,7 @@ final class EventLoop {
       try {
         tasks.remove().run();
       } catch (RuntimeException | Error e) {
+        Failures.stopIfFatal(e);
         LOG.error("A task of the links failed", e);
       }
     } while (!tasks.isEmpty() && System.nanoTime() - start < TASK_QUANTUM_NANOS);

@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.peerlog.transport.Jobs;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An event loop that ticks only while somebody is waiting for something: at rest, it sleeps. */
 public final class IoThread implements Executor {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+  private static final Logger LOG = LoggerFactory.getLogger(IoThread.class);
 
   public interface Watched {
     /** Returns whether it wants another tick. */
@@ -78,7 +81,7 @@ public final class IoThread implements Executor {
     List<Watched> due = List.copyOf(watched);
     watched.clear();
     for (Watched waiter : due) {
-      if (waiter.tick(now)) {
+      if (wantsAnother(waiter, now)) {
         watched.add(waiter);
       }
     }
@@ -86,6 +89,16 @@ public final class IoThread implements Executor {
     clock.tick(ticking);
     if (ticking) {
       after(TICK_NANOS, this::tick);
+    }
+  }
+
+  /** One waiter's failure must not end the ticks, by which all others notice silence. */
+  private static boolean wantsAnother(Watched waiter, long now) {
+    try {
+      return waiter.tick(now);
+    } catch (RuntimeException | StackOverflowError e) {
+      LOG.error("A timer of the links failed", e);
+      return true;
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
+import org.peerlog.process.Failures;
 import org.peerlog.transport.Jobs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,6 +110,7 @@ final class JobLoop {
       // This writes what the jobs sent.
       events.runTasks();
     } catch (RuntimeException | Error e) {
+      Failures.stopIfFatal(e);
       LOG.error("The sockets could not be served", e);
       LockSupport.parkNanos(STANDBY_PERIOD_NANOS);
     }

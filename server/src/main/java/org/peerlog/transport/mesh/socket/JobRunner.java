@@ -34,6 +34,7 @@ final class JobRunner implements Jobs.Waker {
     this.loop = loop;
     this.job = job;
     this.ownThread = Executors.newSingleThreadExecutor(JobLoop.threadsNamed(name));
+    ownThread.execute(() -> {}); // Started now, since there may be no thread to be had later.
   }
 
   @Override

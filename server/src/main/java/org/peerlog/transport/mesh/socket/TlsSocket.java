@@ -19,6 +19,7 @@ import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.process.Failures;
 
 /**
  * A socket and its {@link SSLEngine}, as a stream of plain bytes. Confined to one {@link IoThread}
@@ -163,6 +164,7 @@ final class TlsSocket implements EventLoop.Handler {
         acks.wrote();
       }
     } catch (IOException | RuntimeException | Error e) {
+      Failures.stopIfFatal(e);
       events.failed(e);
     }
   }
@@ -190,6 +192,7 @@ final class TlsSocket implements EventLoop.Handler {
       sendAlert();
       events.failed(e);
     } catch (IOException | RuntimeException | Error e) {
+      Failures.stopIfFatal(e);
       events.failed(e); // Whatever it was, the rest of the buffer is lost.
     }
   }
