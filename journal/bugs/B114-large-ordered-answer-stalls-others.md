@@ -1,6 +1,6 @@
 # B114: on one core, a large ordered answer stalls other tokens' small ones
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,13 @@ While a million sorted rows were put out, another token's five-row ordered queri
 
 ## Fix
 
-None has been made. The next thing to try: use a platform thread for a large summary.
+A summary of more than 256 KiB of rows is put out by a platform thread of its own, which the system makes share the core. If no thread can be started, it uses a virtual one as before.
 
 ## Test
 
-`acceptance/cases/run.py B114` runs `transport/one_core_summary_stalls_other_queries.py`, which CI expects to fail.
+`SortedRowsTest.aLargeAnswerIsSortedOnAThreadThatGivesWayToOthers`. In the review's case, all 82 small ordered queries were complete.
+The test failed without the fix.
+
+## Cost
+
+One thread for each large summary, while it is put out.

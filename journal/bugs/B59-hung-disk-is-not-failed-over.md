@@ -1,6 +1,6 @@
 # B59: a node whose disk reads hang is never failed over
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,30 @@ The standby thread of `JobLoop` answers pings however long a worker's turn takes
 
 ## Fix
 
-None has been made. The next thing to try: while a turn lasts too long, stop answering pings on the query lane, and give 503.
+A `Watchdog` looks at each worker ten times a second. A worker's `Heartbeat` counts its events and its reads of a store. It is stuck when it has been blocked, with no
+beat, for half of `links.patience` (1.5 s, and at least 1 s). A thread that computes, or that the kernel says is waiting for a core, is not blocked. Time is counted in looks, so a pause
+of the process counts for nothing. A single step that computes for forty times as long is taken for an endless loop.
+
+While any worker is stuck, the node looks as it would if it were down. It closes its query links and refuses new ones. Its copies say `stopped`, and answer 503. Queries under way there end
+with 503, or with no verdict, so that their clients ask the other copy. Replication goes on. All of this ends by itself at the worker's next beat.
+Withholding pongs would not have been enough, since any frame from another worker also counts as a sign of life.
+
+After SIGTERM, a node that has not closed 9 s after its grace is halted, with the exit code 1.
+
+Only workers are watched. A read that hangs on another thread, as for a backup or `/relations`, holds up that request, and on one core the others that need a virtual thread, until a worker meets the hang too.
+A disk that answers each read in just under the limit is slow and not stuck, and is not failed over.
 
 ## Test
 
-`acceptance/cases/run.py B59` runs `storage/hanging_disk_is_not_failed_over.py`, which CI expects to fail.
+`WatchdogTest` holds what is stuck and what is not: slow reads, computing, a lack of cores, and waiting for a lock. `JobsTest`, `CopiesTest` and `AnswerStreamTest` hold what a stuck node does, and
+`LifecycleTest` that SIGTERM ends it. The case `storage/hanging_disk_is_not_failed_over.py` joins these, and now also requires that the node stops saying `serving`, and serves again afterwards.
+
+All three of the review's cases pass. The one that holds back every `pread64` failed at first, because the watchdog itself had a class to load. So it now makes a trial look as it starts.
+
+By hand, no node was taken for stuck while each read took 300 ms, nor across three pauses of 2.5 s under runaway queries, nor with 80 busy processes on its one core. With its disk hung, it ended 14.7 s after SIGTERM.
+The tests of links, copies and SIGTERM failed with their parts of the fix taken out.
+
+## Cost
+
+One more thread, and a counter for each read, which was not measured. A disk that stalls a worker for 1.5 s now ends the queries that were asked at that node, though it might have returned a moment later.
+A node that needs more than 14 s to stop is halted, and leaves its `pid` behind, as after SIGKILL.

@@ -1,6 +1,6 @@
 # B60: one thread that fails to start leaves a node that does nothing
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,20 @@ Threads could not be started for a few seconds. After that, queries got 429 and 
 
 ## Fix
 
-None has been made. The next thing to try: halt on such an error, or start those threads at the outset.
+There is one rule, in `Failures`: an `Error` on any thread halts the process. `Lifecycle` applies it to threads that die, and to errors that Netty and Vert.x catch and only log.
+A `StackOverflowError` is excepted outside the workers, since input might cause one, and nobody may stop a node. So is an error that Vert.x gives to a client's connection, which is dropped as before.
+
+The workers' and the copies' threads are started at the outset and kept, so that a passing shortage usually does no harm at all. The indexers' threads, and carriers of virtual threads, are still started late.
+
+The JVM needs a new thread to handle a signal, and drops the signal if it gets none. So `StopSignals` tries to start one each second, and while it can't, SIGTERM and SIGINT end the process at once.
+A signal in the first second of a shortage can still be lost, and must be sent again.
 
 ## Test
 
-`acceptance/cases/run.py B60` runs `transport/failed_thread_start_leaves_zombie.py`, which CI expects to fail.
+`LifecycleTest` throws an error on a virtual thread, in a timer, on a link thread and on an HTTP loop. In the review's case the node now outlives the shortage, and takes queries and writes.
+The project's copy of the case goes on to send SIGTERM during a second shortage.
+All four errors left the process running without the fix.
+
+## Cost
+
+Sixteen idle threads for the copies, one for each worker, and a short-lived one each second.

@@ -1,6 +1,6 @@
 # B61: a copy that once lacks a file descriptor stops for good
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,17 @@ A replica was still `stopped`, and blamed its disk, 30 s after its descriptors w
 
 ## Fix
 
-None has been made. The next thing to try: open the store again after EMFILE or ENFILE, and bound what strangers may hold.
+A copy that has stopped for "Too many open files" closes its store, and opens it again each second until that works. It then meets its partner, just as after a restart. No sync has failed, so this is as safe as a restart.
+The rule is in `HostedCopy`, so it also covers a store that can't be opened at the start, a checkpoint, and a copy's record. Such an error is never taken for damage.
+
+Strangers' shares now follow the limit on open files (`OpenFiles`): a half for clients, an eighth for handshakes of links, and a sixteenth for connections that are not yet counted.
 
 ## Test
 
-`acceptance/cases/run.py B61` runs `transport/descriptors_return_copy_stays_stopped.py`, which CI expects to fail. Strangers can cause the shortage in two ways, which the case does not cover. `Handshaker` allows 1,024 visitors whatever the limit on open files is, and `AcceptingTransport` accepts connections without bound before it counts them.
+`CopiesTest.aCopyThatLackedFileDescriptorsServesAgainWithNoOperator`, and the case `transport/descriptors_return_copy_stays_stopped.py`, which takes a running node's descriptors away.
+The review's other two cases pass as well. In the flood, the node had at most 3,316 of 8,192 files open.
+Without the fix, the test's copy never came back.
+
+## Cost
+
+With a limit below 8,192 open files, fewer than 1,024 nodes can be in mid-handshake at once. A copy that has opened its store again does not serve until it has met its partner.

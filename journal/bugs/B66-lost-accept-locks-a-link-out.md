@@ -1,6 +1,6 @@
 # B66: a lost ACCEPT locks a link out
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,13 @@ One connection went silent just as ACCEPT was sent. About 70 good connections we
 
 ## Fix
 
-None has been made. The next thing to try: probe the session when an offer is refused. A trial of that made the case pass.
+The chooser probes the connection that it has whenever it refuses an offer. If that connection is silent, it is closed after `links.patience`, and the next offer is taken.
 
 ## Test
 
-`acceptance/cases/run.py B66` runs `transport/lost_accept_locks_link_out.py`, which CI expects to fail.
+`RefusalTest.aLostAcceptDoesNotLockTheLinkOut`, in `transport.mesh`. The review's case passes.
+Without the fix, the test saw no ping.
+
+## Cost
+
+One ping when two nodes dial each other at the same moment.

@@ -1,6 +1,6 @@
 # B95: a client that reads steadily but slowly is cut off
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,16 @@ At 8 to 32 KB a second, the answer was abandoned after 31 s, with no verdict. At
 
 ## Fix
 
-None has been made. The next thing to try: set `TCP_NOTSENT_LOWAT`, or look at the acknowledged bytes.
+When a client's time is up, the node asks the kernel when it last sent that client new bytes and had them acknowledged, and counts `http.patience` from then.
+The same holds for any other reply that waits to be read, such as the end of an answer, a proof or a backup. Strangers get no such extension, and nor do systems without epoll.
+
+A client's kernel asks for more only when a segment's worth of its buffer is free, and at least a sixteenth. A client that reads less than that in `http.patience` can't be told from one that has stopped.
 
 ## Test
 
-`acceptance/cases/run.py B95` runs `transport/steady_slow_reader_is_cut_off.py`, which CI expects to fail.
+`AnswerStreamTest.aClientThatReadsSlowlyButSteadilyGetsItsWholeAnswer`. In the review's case, the client got all 9.8 MB and `complete`.
+Without the fix, the test's answer had no verdict of `complete`.
+
+## Cost
+
+A client with a token can hold an answer for longer by reading slowly. That memory is in its account, and is taken back if others need it.

@@ -2,12 +2,13 @@
 """A node that can't start a thread for a few seconds should recover, or stop so that its partners take over.
 
 That happens at a limit on processes (`ulimit -u`, TasksMax, a container's pids). Here a preloaded library makes pthread_create fail.
-The node stays up and says `serving`, but a query worker and a copy's mailbox are marked as running and never run again:
-queries get 429 or `deadline`, and writes hang, for good. Needs a C compiler.
+The node used to stay up and say `serving`, with a query worker and a copy's mailbox marked as running for good.
+SIGTERM must end it too, though the JVM needs a new thread to handle a signal. Needs a C compiler.
 """
 
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -16,7 +17,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import Refused, alive, running
-from common import await_serving, outcome, stop
+from common import await_serving, eventually, outcome, stop
 
 LIBRARY = """
 #define _GNU_SOURCE
@@ -67,7 +68,14 @@ def main():
             write = repr(error)[:60]
         state = cluster.call("b", "GET", "/status")["state"]
         is_broken = set(queries) != {"complete"} or not write.startswith("version")
-        if is_broken:
+        if not is_broken:
+            flag.touch()
+            time.sleep(5)
+            os.kill(pid, signal.SIGTERM)
+            if not eventually(lambda: not alive(pid), 20):
+                cluster.signal("n1")
+                return True, "SIGTERM was ignored while no thread could be started"
+        else:
             cluster.signal("n1")  # SIGTERM would wait for the dead mailbox.
         return is_broken, f"10 s after threads could be had again the copy is {state}; queries: {queries}; a write: {write}"
 
