@@ -35,6 +35,10 @@ final class RunningNode implements AutoCloseable {
     }
   }
 
+  synchronized Duration longestClose() {
+    return node.longestClose();
+  }
+
   /** False once it is closed. */
   synchronized boolean keep() {
     if (!isClosed && node.hasAnotherNumber() && couldStart()) {
