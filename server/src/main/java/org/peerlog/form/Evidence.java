@@ -83,6 +83,10 @@ record Evidence(Value status, Value basis, Value count, Value standard, Value fr
     return hasCertificate() && ((Date) from).epochDay() <= epochDay;
   }
 
+  boolean holdsOn(Date day) {
+    return startsBy(day.epochDay()) && ((Date) until).epochDay() >= day.epochDay();
+  }
+
   /** Other words than the standard ones are marked, or {@code Certified} would read as a pass. */
   String makersFinding() {
     String whole = status.toString();

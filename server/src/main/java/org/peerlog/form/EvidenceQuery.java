@@ -17,7 +17,8 @@ import org.peerlog.value.Value;
  * @param part the variable of {@code body} that names a part, as {@code maker} names its maker
  * @param root a part of the origin's own that has a row too. The query is then an audit of that
  *     product, and so the lines of each part's bill are fetched from its maker.
- * @param needsMakersStandards whether the standards that each maker accepts are fetched too
+ * @param withinDays null unless the form looks ahead. Then the standards that each maker accepts are
+ *     fetched too, and all that the {@link Outlook} needs.
  */
 record EvidenceQuery(
     String rules,
@@ -25,7 +26,7 @@ record EvidenceQuery(
     String part,
     String maker,
     @Nullable Value root,
-    boolean needsMakersStandards) {
+    @Nullable Long withinDays) {
   static final int EVIDENCE = 1;
   static final int ACCEPTED = 2;
   static final int EVIDENCE_COUNT = 3;
@@ -33,6 +34,10 @@ record EvidenceQuery(
   static final int LINE_COUNT = 5;
   static final int MAKERS_STANDARD = 6;
   static final int MAKERS_STANDARD_COUNT = 7;
+  static final int IS_DATED = 8;
+  static final int LATER_EVIDENCE = 9;
+  static final int LATER_LINE = 10;
+  static final int LATER_ACCEPTED = 11;
 
   /** The origin is named by a variable, so that it may lack {@code evidence} as any maker may. */
   private static final String EVIDENCE_RULES =
@@ -59,13 +64,33 @@ record EvidenceQuery(
       form_row(7, "", M, Rows, "", "", "", "", "") :- form_maker(M), Rows = count { S : accepted@M(S) }.
       """;
 
+  /** A part whose last day is the period's last is due, so the day after that is asked too. */
+  private static final String LATER_RULES =
+      """
+      form_maker(self).
+      form_row(8, "", M, Dated, "", "", "", "", "") :- form_maker(M), form__is_dated@M(Dated).
+      form_day(today).
+      form_day(D) :- form_day(E), form_days(N), E < 9999-12-31, E - today <= N, D = E + 1.
+      form_row(9, P, M, S, B, D, C, F, U) :- form_part(P, M), form__is_dated@M(1), form_day(D),
+          D > today, form__on_day__evidence@M(P, S, B, _, C, F, U, D).
+      form_row(11, "", M, S, "", D, "", "", "") :- M = self, form__is_dated@M(1), form_day(D),
+          D > today, form__on_day__accepted@M(S, D).
+      """;
+
+  private static final String LATER_LINE_RULES =
+      """
+      form_row(10, P, M, C, S, D, "", "", "") :- form_assembly(P, M), form__is_dated@M(1),
+          form_day(D), D > today, form__on_day__component@M(P, C, S, _, _, D).
+      """;
+
   String text() {
     return rules
         + "form_part(%s, %s) :- %s.\n".formatted(part, maker, body)
         + (root == null ? "" : "form_part(" + Form.constant(root) + ", self).\n")
         + EVIDENCE_RULES
         + (root == null ? "" : LINE_RULES)
-        + (needsMakersStandards ? STANDARD_RULES : "")
+        + (withinDays == null ? "" : "form_days(" + withinDays + ").\n" + STANDARD_RULES + LATER_RULES)
+        + (withinDays == null || root == null ? "" : LATER_LINE_RULES)
         + "?- form_row(Kind, Part, Maker, Status, Basis, Count, Standard, From, Until).";
   }
 }

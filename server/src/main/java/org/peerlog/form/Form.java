@@ -77,8 +77,7 @@ public final class Form {
   /** Null if the form's rows are those of its query. */
   public @Nullable Summary summary(Text origin, Date today, MemoryAccount memory) {
     if (evidence != null) {
-      Long days = saved.path("judge").has("days") ? whole(saved.at("/judge/days").asText()) : null;
-      return new Judgement(evidence, origin, today, days, memory);
+      return new Judgement(evidence, origin, today, memory);
     }
     return has("totals")
         ? new QuantityTotals(value(saved.at("/totals/root").asText()), origin, memory)
@@ -132,7 +131,7 @@ public final class Form {
         judge.path("part").asText(),
         judge.path("maker").asText(),
         judge.has("root") ? value(judge.path("root").asText()) : null,
-        judge.has("days"));
+        judge.has("days") ? whole(judge.path("days").asText()) : null);
   }
 
   private String replacement(String token, Directory members) {

@@ -1,5 +1,6 @@
 package org.peerlog.form;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Comparator.comparing;
 import static org.peerlog.form.Evidence.BLANK;
 import static org.peerlog.form.Evidence.CERTIFIED;
@@ -37,6 +38,7 @@ import org.peerlog.value.Value;
 public final class Judgement implements Summary {
   private static final String NO_EVIDENCE = "no evidence from its maker";
   private static final String PARTIAL = "the evidence conflicts, or only some of it came";
+  private static final String UNFORESEEN = "its evidence for the coming days may not all have come";
 
   /** A part with more rows of evidence than this is a finding, and they are not all decoded. */
   private static final int MOST_ROWS = 256;
@@ -52,6 +54,7 @@ public final class Judgement implements Summary {
   private final RowSet makers;
   private final CountedRows makersStandards;
   private final RowSet accepted;
+  private final Outlook outlook;
   private long acceptedCount = Long.MAX_VALUE;
 
   /** Why each peer that is missing from the verdict could not be read. */
@@ -65,19 +68,14 @@ public final class Judgement implements Summary {
   private record Outcome(Value status, Evidence basis, Value lastDay) {}
 
   /**
-   * @param withinDays null for every part. Otherwise only the findings are given, and the parts
-   *     that will be findings within so many days, soonest first.
+   * If the query has a number of days, only the findings are given, and the parts that will be
+   * findings within so many days, soonest first.
    */
-  Judgement(
-      EvidenceQuery query,
-      Text origin,
-      Date today,
-      @Nullable Long withinDays,
-      MemoryAccount memory) {
+  Judgement(EvidenceQuery query, Text origin, Date today, MemoryAccount memory) {
     this.query = query;
     this.origin = origin;
     this.today = today.epochDay();
-    this.withinDays = withinDays;
+    this.withinDays = query.withinDays();
     this.memory = memory;
     parts = new RowSet(memory);
     evidence = new CountedRows(memory);
@@ -85,6 +83,7 @@ public final class Judgement implements Summary {
     makers = new RowSet(memory);
     makersStandards = new CountedRows(memory);
     accepted = new RowSet(memory);
+    outlook = new Outlook(memory);
   }
 
   @Override
@@ -115,6 +114,11 @@ public final class Judgement implements Summary {
       case EvidenceQuery.MAKERS_STANDARD -> makersStandards.add(makerIn(row), row.columns(3, 1));
       case EvidenceQuery.MAKERS_STANDARD_COUNT ->
           makersStandards.setCount(makerIn(row), row.columns(3, 1));
+      case EvidenceQuery.IS_DATED,
+          EvidenceQuery.LATER_EVIDENCE,
+          EvidenceQuery.LATER_LINE,
+          EvidenceQuery.LATER_ACCEPTED ->
+          outlook.add(kind, row, () -> partIn(row));
       default -> partIn(row);
     }
   }
@@ -247,8 +251,65 @@ public final class Judgement implements Summary {
     boolean hasLastDay =
         withinDays != null && isAccepted(best) && best.startsBy(today) && best.fitsStatus();
     Value lastDay = hasLastDay ? lastDay(part, best, all) : BLANK;
-    return new Outcome(
-        finding(part, best, all) instanceof String why ? Value.of(why) : CERTIFIED, best, lastDay);
+    if (finding(part, best, all) instanceof String why) {
+      return new Outcome(Value.of(why), best, lastDay);
+    }
+    var passed = new Outcome(CERTIFIED, best, lastDay);
+    return withinDays == null ? passed : lookAhead(part, passed, all, withinDays);
+  }
+
+  /** Judges a part that passes today on each coming day, if its certificates alone can't tell. */
+  private Outcome lookAhead(int part, Outcome passed, List<Evidence> all, long days) {
+    Value maker = makerOf(part);
+    if (!reasons.isEmpty() && !(outlook.isKnownUndated(maker) && outlook.isKnownUndated(origin))) {
+      return new Outcome(Value.of(UNFORESEEN), passed.basis, BLANK);
+    }
+    boolean isMakerDated = outlook.isDated(maker);
+    if (!isMakerDated && !outlook.isDated(origin)) {
+      return passed;
+    }
+    Date last = requireNonNull(Date.ofEpochDay(today));
+    while (last.epochDay() - today <= days
+        && Date.ofEpochDay(last.epochDay() + 1L) instanceof Date day) {
+      List<Evidence> then = isMakerDated ? outlook.evidence(part, day) : all;
+      if (!passesOn(day, then) || !(isMakerDated || makerAcceptsOn(day, part, all))) {
+        break;
+      }
+      if (isMakerDated && billDiffersOn(day, part, passed.basis, then)) {
+        String why = "its bill changes on " + day + ", and only today's has been audited";
+        return new Outcome(Value.of(why), passed.basis, last);
+      }
+      last = day;
+    }
+    return new Outcome(CERTIFIED, passed.basis, last);
+  }
+
+  private boolean passesOn(Date day, List<Evidence> then) {
+    Predicate<Evidence> counts =
+        outlook.isDated(origin)
+            ? each -> outlook.originAccepts(each.standard(), day)
+            : this::isAccepted;
+    return then.size() <= MOST_ROWS
+        && then.stream()
+            .allMatch(each -> each.status().equals(CERTIFIED) && !each.shownBasis().equals(BLANK))
+        && then.stream().anyMatch(each -> each.holdsOn(day) && counts.test(each));
+  }
+
+  private boolean makerAcceptsOn(Date day, int part, List<Evidence> all) {
+    int maker = makerNumber(part);
+    return all.stream()
+        .anyMatch(
+            each -> each.holdsOn(day) && makersStandards.contains(maker, Row.of(each.standard())));
+  }
+
+  private boolean billDiffersOn(Date day, int part, Evidence now, List<Evidence> then) {
+    if (query.root() == null) {
+      return false;
+    }
+    List<Row> lines = outlook.lines(part, day);
+    return then.stream().anyMatch(each -> !each.basis().equals(now.basis()))
+        || lines.size() != bills.lines().size(part)
+        || !lines.stream().allMatch(line -> bills.lines().contains(part, line));
   }
 
   /** No brackets mean that the maker answered, and said nothing of this part. */

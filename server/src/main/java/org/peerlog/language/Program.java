@@ -95,12 +95,20 @@ public final class Program {
     return relations.get(name);
   }
 
+  /** What a call of that name reaches: one of its own relations, or of {@link FormRelations}. */
+  public @Nullable Relation callable(String name) {
+    Relation own = relations.get(name);
+    return own != null || !FormRelations.mayHave(name)
+        ? own
+        : FormRelations.of(this).program().relation(name);
+  }
+
   /**
    * The modes that restrict a call with so many arguments. If a relation of that name has modes and
    * another arity, then no such call fits them.
    */
   public Modes modes(String name, int arity) {
-    Relation relation = relations.get(name);
+    Relation relation = callable(name);
     if (relation == null || relation.modes().equals(Modes.ANY)) {
       return Modes.ANY;
     }

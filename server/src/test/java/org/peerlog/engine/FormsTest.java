@@ -104,6 +104,89 @@ class FormsTest {
         .containsExactly("2027-01-10", "6", "certified");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "status(P, recalled) :- part(P), today >= 2027-01-10.",
+        "status(P, suspended) :- part(P), today = 2027-01-10.",
+        "status(P, recalled) :- recall@c(P).",
+        "status(P, recalled) :- part(P), N = count { Q : recall@c(Q) }, N > 0.",
+        "status(P, lapsed) :- part(P), regulator(R), not licensed@R(P). regulator(c).",
+        "revoked(gearbox, \"AS9100\", 2025-01-01) :- today > 2027-01-09.",
+        "bought_outside(gearbox) :- today - 2027-01-09 = 1."
+      })
+  void aPartExpiresOnTheDayThatADatedRuleFailsIt(String rule) {
+    String regulator =
+        """
+        .export recall, licensed. .mode licensed(+).
+        recall(gearbox) :- today >= 2027-01-10, today < 2027-01-20.
+        licensed(_P) :- today != 2027-01-10.
+        """;
+    var forms = new Forms(BUYER, RULES + raw("gearbox") + rule, regulator);
+    Forms.Result due = expiring(forms);
+    assertThat(due.missing()).isEmpty();
+    assertThat(due.rows()).containsExactly(List.of("gearbox", "b", "2027-01-09", "5", "certified"));
+    assertThat(forms.ask("expiring", "part", "wing", "days", "5").rows()).hasSize(1);
+    assertThat(forms.ask("expiring", "part", "wing", "days", "4").rows()).isEmpty();
+  }
+
+  @Test
+  void aPartExpiresWhenItsMakerOrItsAuditorDropsAStandardFromAComingDay() {
+    String always = "accepted(\"AS9100\").";
+    String untilFebruary = "accepted(\"AS9100\") :- today < 2027-02-01.";
+    String maker = RULES + raw("gearbox");
+    assertThat(expiring(new Forms(BUYER, maker.replace(always, untilFebruary))).of("gearbox"))
+        .containsExactly("2027-01-31", "27", "certified");
+    assertThat(expiring(new Forms(BUYER.replace(always, untilFebruary), maker)).of("gearbox"))
+        .containsExactly("2027-01-31", "27", "certified");
+  }
+
+  @Test
+  void anAssemblyWhoseBillChangesWithinThePeriodIsListed() {
+    String maker =
+        assembly("gearbox", "cog", "b")
+            + raw("cog")
+            + "bom(gearbox, shim, b, 1) :- today >= 2027-02-01.";
+    assertThat(expiring(new Forms(BUYER, maker)).rows())
+        .containsExactly(
+            List.of(
+                "gearbox",
+                "b",
+                "2027-01-31",
+                "27",
+                "its bill changes on 2027-02-01, and only today's has been audited"));
+  }
+
+  @Test
+  void aPartIsListedIfOneOfItsComingDaysCannotBeRead() {
+    String maker = RULES + raw("gearbox") + "status(P, recalled) :- today > 2027-02-01, recall@c(P).";
+    Forms.Result due = expiring(new Forms(BUYER, maker, "recall(gearbox)."));
+    assertThat(due.missing()).containsExactly("c denied");
+    assertThat(due.rows()).extracting(List::getFirst).containsExactly("gearbox");
+  }
+
+  @Test
+  void aMemberWithTheStandardRulesIsNotAskedAboutEachDay() {
+    String undated = "accepted(\"ISO9001\"). status(P, recalled) :- recall(P). recall(other).";
+    var forms = new Forms(BUYER, RULES + raw("gearbox") + undated);
+    Forms.Result due = forms.ask("expiring", "part", "wing", "days", "" + Long.MAX_VALUE);
+    assertThat(due.missing()).isEmpty();
+    assertThat(due.of("gearbox")).startsWith("2030-01-01");
+    assertThat(forms.peers.heardBy('b')).doesNotContain("on_day");
+  }
+
+  @Test
+  void askingAboutAnotherDayGetsRoundNoExportOrMode() {
+    var peers = new Peers("", "secret(today). .export p. .mode p(+). p(X) :- secret(X).");
+    assertThat(peers.asAuditor("?- form__on_day__secret@b(X, today).").missing())
+        .containsExactly("b denied");
+    Peers.Answer unbound = peers.asAuditor("?- form__on_day__p@b(X, today).");
+    assertThat(unbound.rows()).isEmpty();
+    assertThat(unbound.missing()).isEqualTo(peers.asAuditor("?- p@b(X).").missing());
+    assertThat(peers.asAuditor("?- form__on_day__p@b(1, 1).").missing())
+        .containsExactly("b evaluation_error");
+  }
+
   @Test
   void theCertificateShownIsTheOneThatTheStatusSpeaksOf() {
     String expired =

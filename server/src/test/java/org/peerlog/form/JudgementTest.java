@@ -169,9 +169,9 @@ class JudgementTest {
   }
 
   private static Judgement judgement(@Nullable Long days, long bytes) {
-    var query = new EvidenceQuery("", "", "Part", "Maker", null, days != null);
+    var query = new EvidenceQuery("", "", "Part", "Maker", null, days);
     Date today = requireNonNull(Date.parse("2027-01-04"));
-    return new Judgement(query, Value.of("a"), today, days, memory(bytes));
+    return new Judgement(query, Value.of("a"), today, memory(bytes));
   }
 
   private static Row row(String line) {

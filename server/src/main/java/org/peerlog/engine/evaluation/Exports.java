@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
+import org.peerlog.language.FormRelations;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Relation;
@@ -80,7 +81,7 @@ public final class Exports {
 
   /** Says why {@link #plan} gave null. */
   public static Missing refusal(PeerContext peer, Goal goal, @Nullable Peer caller) {
-    String relation = goal.relation();
+    String relation = FormRelations.writtenName(goal.relation());
     Program current = peer.snapshot.currentProgram();
     if (caller != null && !isExportedTo(peer, relation, caller)) {
       return current.relation(relation) == null
@@ -95,7 +96,7 @@ public final class Exports {
         ? peer.missing(Missing.Reason.NO_MODE, why)
         : peer.missing(
             Missing.Reason.UNKNOWN_RELATION,
-            "it has no relation %s with %d columns".formatted(relation, goal.adornment().arity()));
+            "it has no relation %s with %d columns".formatted(goal.relation(), goal.adornment().arity()));
   }
 
   /** Whether anybody may read what the plan gives. */
@@ -106,12 +107,12 @@ public final class Exports {
   }
 
   static boolean isPublic(PeerContext peer, String relation) {
-    return peer.snapshot.currentProgram().relation(relation) instanceof Relation current
+    return peer.snapshot.currentProgram().callable(relation) instanceof Relation current
         && current.export() instanceof Export.Public;
   }
 
   static boolean isExportedTo(PeerContext peer, String relation, Peer caller) {
-    return peer.snapshot.currentProgram().relation(relation) instanceof Relation current
+    return peer.snapshot.currentProgram().callable(relation) instanceof Relation current
         && current.export().admits(peer.query.origin.name(), caller.name());
   }
 

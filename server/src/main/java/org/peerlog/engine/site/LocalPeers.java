@@ -1,5 +1,6 @@
 package org.peerlog.engine.site;
 
+import org.peerlog.language.FormRelations;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -177,7 +178,7 @@ final class LocalPeers {
                   caller,
                   query.origin(),
                   terms.token(),
-                  relation,
+                  FormRelations.writtenName(relation),
                   bindings,
                   tuples));
     }

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.FormRelations;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Export;
@@ -177,12 +178,12 @@ public final class Planner {
   /** What to tell the asker if the goal's relation exists but the call fits no mode; else null. */
   public @Nullable String modeRefusal(Goal goal, Program current) {
     Adornment call = goal.adornment();
-    if (!(program.relation(goal.relation()) instanceof Relation relation)
+    if (!(program.callable(goal.relation()) instanceof Relation relation)
         || relation.arity() != call.arity()) {
       return null;
     }
     Program strict = fits(goal, program) ? current : program;
-    return fits(goal, strict) || !(strict.relation(goal.relation()) instanceof Relation restricted)
+    return fits(goal, strict) || !(strict.callable(goal.relation()) instanceof Relation restricted)
         ? null
         : "it was asked %s, but answers only %s, where each + is a value that the caller gives"
             .formatted(
@@ -253,12 +254,24 @@ public final class Planner {
       return known;
     }
     Relation relation = scope.own(goal.relation());
+    if (relation == null && FormRelations.mayHave(goal.relation())) {
+      return planForForm(goal);
+    }
     if (relation == null
         || relation.arity() != goal.adornment().arity()
         || !relation.modes().accept(goal.adornment()::isGiven)) {
       return null;
     }
     return plans.get(goal, () -> compile(relation, goal));
+  }
+
+  /** A derived relation has no proof, since nobody wrote its rules. */
+  private @Nullable Plan planForForm(Goal goal) {
+    if (goal.evidence() != Evidence.NONE || program.callable(goal.relation()) == null) {
+      return null;
+    }
+    Planner derived = of(FormRelations.of(program).program());
+    return (scope.isAsWritten() ? derived.asWritten() : derived).plan(goal);
   }
 
   private Plan compile(Relation relation, Goal goal) {

@@ -1,0 +1,88 @@
+package org.peerlog.form;
+
+import java.util.List;
+import java.util.function.IntSupplier;
+import org.peerlog.engine.collection.RowSet;
+import org.peerlog.memory.MemoryAccount;
+import org.peerlog.value.Date;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/**
+ * What members say about each day of a form's period. Under the standard rules a part's
+ * certificates tell when it will fail. A member is <i>dated</i> if its own rules may say otherwise,
+ * as with a recall from next week, and only then is it asked about each day.
+ *
+ * <p>Invariant: these rows are not counted, so they are relied on only in a complete answer.
+ */
+final class Outlook {
+  /** Stands for a part's number where the rows are the origin's accepted standards. */
+  private static final int NO_PART = -1;
+
+  private final RowSet dated;
+  private final RowSet undated;
+
+  /** Numbers each kind of row, part and day. */
+  private final RowSet groups;
+
+  private final CountedRows rows;
+
+  Outlook(MemoryAccount memory) {
+    dated = new RowSet(memory);
+    undated = new RowSet(memory);
+    groups = new RowSet(memory);
+    rows = new CountedRows(memory);
+  }
+
+  /** Takes a row of one of the kinds that {@link EvidenceQuery} has for the coming days. */
+  void add(int kind, Row row, IntSupplier part) {
+    if (kind == EvidenceQuery.IS_DATED) {
+      boolean isDated = !row.columns(3, 1).reader().getValue().equals(Value.of(0));
+      (isDated ? dated : undated).add(0, row.columns(2, 1));
+      return;
+    }
+    int of = kind == EvidenceQuery.LATER_ACCEPTED ? NO_PART : part.getAsInt();
+    int group = RowSet.numberOf(groups.add(tag(kind, of), row.columns(5, 1)));
+    rows.add(
+        group,
+        switch (kind) {
+          case EvidenceQuery.LATER_ACCEPTED -> row.columns(3, 1);
+          case EvidenceQuery.LATER_LINE -> row.columns(3, 2);
+          default -> row.columns(3, 6);
+        });
+  }
+
+  boolean isDated(Value member) {
+    return dated.find(0, Row.of(member)) >= 0;
+  }
+
+  /** Whether the member has said that it is not dated. In an incomplete answer it may say nothing. */
+  boolean isKnownUndated(Value member) {
+    return !isDated(member) && undated.find(0, Row.of(member)) >= 0;
+  }
+
+  /** Each has the day in place of its count. */
+  List<Evidence> evidence(int part, Date day) {
+    return rowsOf(EvidenceQuery.LATER_EVIDENCE, part, day).stream()
+        .map(row -> Evidence.of(row.values(6)))
+        .toList();
+  }
+
+  List<Row> lines(int part, Date day) {
+    return rowsOf(EvidenceQuery.LATER_LINE, part, day);
+  }
+
+  boolean originAccepts(Value standard, Date day) {
+    int group = groups.find(tag(EvidenceQuery.LATER_ACCEPTED, NO_PART), Row.of(day));
+    return group >= 0 && rows.contains(group, Row.of(standard));
+  }
+
+  private List<Row> rowsOf(int kind, int part, Date day) {
+    int group = groups.find(tag(kind, part), Row.of(day));
+    return group < 0 ? List.of() : rows.of(group);
+  }
+
+  private static long tag(int kind, int part) {
+    return (long) kind << Integer.SIZE | Integer.toUnsignedLong(part);
+  }
+}

@@ -1,0 +1,307 @@
+package org.peerlog.language;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Expression;
+import org.peerlog.language.ast.Literal;
+import org.peerlog.language.ast.Literal.Aggregate;
+import org.peerlog.language.ast.Literal.Atom;
+import org.peerlog.language.ast.Literal.Comparison;
+import org.peerlog.language.ast.Literal.Negation;
+import org.peerlog.language.ast.Modes;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.language.ast.Rule;
+import org.peerlog.language.ast.Term;
+import org.peerlog.language.check.Use;
+import org.peerlog.language.error.LanguageLimits;
+import org.peerlog.language.error.Span;
+import org.peerlog.memory.Fuel;
+import org.peerlog.value.Date;
+import org.peerlog.value.Value;
+
+/**
+ * Derives the relations with which one query can ask a program about many days. Each relation gets
+ * a <i>twin</i>, whose added last column takes the place of {@code today}, also in the calls that
+ * it makes to other peers. A relation is <i>dated</i> if it reads {@code today} or asks another
+ * peer, at any depth.
+ *
+ * <p>Invariant: a twin has its relation's export and modes. So it tells a caller only what that
+ * caller could learn by asking the relation with another {@code today}.
+ */
+final class DatedRules {
+  private static final Span NOWHERE = new Span(0, 0);
+  private static final Term.Variable DAY = new Term.Variable("day#", NOWHERE);
+
+  /** Fails for a caller that gives anything but a date. */
+  private static final Literal DAY_IS_A_DATE =
+      new Comparison(
+          Comparison.Operator.AT_LEAST,
+          DAY,
+          new Term.Constant(requireNonNull(Date.parse("0001-01-01"))),
+          NOWHERE);
+
+  private static final long RELATION_BYTES = 400;
+  private static final long TERM_BYTES = 48;
+
+  /**
+   * The standard rules by which a part passes while a certificate holds. An auditor can foresee
+   * their outcome from the certificates. What {@code finding} says matters only once it has failed.
+   */
+  private static final Program STANDARD =
+      parseForFree(
+          """
+          status(P, certified) :- certified(P).
+          status(P, Why) :- not certified(P), finding(P, Why).
+          certified(P) :-
+              part(P), certificate_of(P, Standard, From, Until), accepted(Standard),
+              From <= today, Until >= today,
+              not bought_outside(P).
+          evidence(P, Status, Basis, N, Standard, From, Until) :-
+              status(P, Status), basis(P, Basis), certificate_count(P, N),
+              certificate_of(P, Standard, From, Until).
+          evidence(P, Status, Basis, N, "", "", "") :-
+              status(P, Status), basis(P, Basis), certificate_count(P, N), N = 0.
+          .mode status(+, ?). .mode evidence(+, ?, ?, ?, ?, ?, ?).
+          .decl part(a: text). .decl bought_outside(a: text). .decl accepted(a: text).
+          .decl finding(a: text, b: text). .decl basis(a: text, b: text).
+          .decl certificate_count(a: text, b: int).
+          .decl certificate_of(a: text, b: text, c: date, d: date).
+          """);
+
+  private final Program program;
+  private final Set<String> dated = new HashSet<>();
+
+  DatedRules(Program program) {
+    this.program = program;
+    Map<String, List<String>> users = new HashMap<>();
+    Deque<String> found = new ArrayDeque<>();
+    for (Relation relation : program.relations()) {
+      for (Rule rule : relation.rules()) {
+        if (isDatedInItself(rule)) {
+          found.add(relation.name());
+        }
+        for (Use use : Use.in(rule.body())) {
+          users.computeIfAbsent(use.atom().relation(), _ -> new ArrayList<>()).add(relation.name());
+        }
+      }
+    }
+    while (found.poll() instanceof String name) {
+      if (dated.add(name)) {
+        found.addAll(users.getOrDefault(name, List.of()));
+      }
+    }
+  }
+
+  /** A class whose initializer has once run out of its caller's fuel could never be used. */
+  private static Program parseForFree(String text) {
+    return Fuel.paidBy((_, _) -> {}, () -> Program.parse(text));
+  }
+
+  /** The twins, what they need, and {@link FormRelations#IS_DATED}. */
+  List<Relation> relations() {
+    List<Relation> made = new ArrayList<>();
+    for (Relation relation : program.relations()) {
+      Fuel.spend(10L + relation.arity(), RELATION_BYTES + TERM_BYTES * relation.arity());
+      if (hasTwin(relation.name(), relation.arity())) {
+        addTwin(relation, made);
+      }
+    }
+    if (program.relation("accepted") instanceof Relation accepted) {
+      var answer = new Term.Constant(Value.of(isForeseeable() ? 0 : 1));
+      var fact = new Rule(atom(FormRelations.IS_DATED, List.of(answer)), List.of());
+      made.add(
+          new Relation(
+              FormRelations.IS_DATED, 1, null, List.of(fact), accepted.export(), Modes.ANY));
+    }
+    return made;
+  }
+
+  /** Whether only the standard rules make what an audit reads here depend on the day. */
+  private boolean isForeseeable() {
+    List<String> judging = List.of("evidence", "status", "certified");
+    boolean readsDated =
+        Stream.concat(STANDARD.relations().stream().map(Relation::name), Stream.of("component"))
+            .filter(name -> !judging.contains(name) && !name.equals("finding"))
+            .anyMatch(dated::contains);
+    return !readsDated
+        && judging.stream()
+            .flatMap(name -> rulesOf(program, name))
+            .allMatch(rule -> !isDated(rule) || isStandard(rule));
+  }
+
+  private static Stream<Rule> rulesOf(Program program, String name) {
+    return program.relation(name) instanceof Relation relation
+        ? relation.rules().stream()
+        : Stream.empty();
+  }
+
+  private static boolean isStandard(Rule rule) {
+    return rulesOf(STANDARD, rule.head().relation())
+        .map(DatedRules::withoutPlaces)
+        .anyMatch(withoutPlaces(rule)::equals);
+  }
+
+  private boolean isDated(Rule rule) {
+    return isDatedInItself(rule)
+        || Use.in(rule.body()).stream().anyMatch(use -> dated.contains(use.atom().relation()));
+  }
+
+  private static boolean isDatedInItself(Rule rule) {
+    List<Object> causes = new ArrayList<>();
+    new Rewrite(
+            term -> {
+              if (term instanceof Term.Today) {
+                causes.add(term);
+              }
+              return term;
+            },
+            atom -> {
+              if (atom.peer() != null) {
+                causes.add(atom);
+              }
+              return atom;
+            },
+            List.of())
+        .of(rule);
+    return !causes.isEmpty();
+  }
+
+  private static Rule withoutPlaces(Rule rule) {
+    return new Rewrite(
+            term ->
+                term instanceof Term.Variable named
+                    ? new Term.Variable(named.name(), NOWHERE)
+                    : term,
+            UnaryOperator.identity(),
+            List.of())
+        .of(rule);
+  }
+
+  private static boolean hasTwin(String name, int arity) {
+    return arity < LanguageLimits.COLUMNS
+        && FormRelations.ON_DAY.length() + name.length() <= LanguageLimits.NAME_LENGTH;
+  }
+
+  private void addTwin(Relation relation, List<Relation> made) {
+    List<Term> columns =
+        IntStream.range(0, relation.arity())
+            .<Term>mapToObj(i -> new Term.Variable("column#" + i, NOWHERE))
+            .toList();
+    Atom head = twin(atom(relation.name(), columns));
+    List<Rule> rules = new ArrayList<>();
+    if (!dated.contains(relation.name())) {
+      rules.add(new Rule(head, List.of(atom(relation.name(), columns))));
+    } else {
+      if (relation.declaration() != null) {
+        // The relation's own name would bring in what its rules say today.
+        String stored = "stored#" + relation.name();
+        made.add(
+            new Relation(
+                stored,
+                relation.arity(),
+                relation.declaration(),
+                List.of(),
+                new Export.Private(),
+                Modes.ANY));
+        rules.add(new Rule(head, List.of(atom(stored, columns))));
+      }
+      var onDay =
+          new Rewrite(
+              term -> term instanceof Term.Today ? DAY : term,
+              atom -> atom.peer() != null || dated.contains(atom.relation()) ? twin(atom) : atom,
+              List.of(DAY));
+      for (Rule rule : relation.rules()) {
+        Fuel.spend(0, TERM_BYTES * (relation.arity() + 8L * rule.body().size()));
+        Rule moved = onDay.of(rule);
+        rules.add(new Rule(moved.head(), with(List.of(DAY_IS_A_DATE), moved.body())));
+      }
+    }
+    var modes =
+        new Modes(
+            relation.modes().alternatives().stream()
+                .map(mode -> mode | 1L << relation.arity())
+                .toList());
+    made.add(
+        new Relation(head.relation(), relation.arity() + 1, null, rules, relation.export(), modes));
+  }
+
+  /** A call that can have no twin gets a name that no peer has, and so fails if it is made. */
+  private static Atom twin(Atom atom) {
+    return hasTwin(atom.relation(), atom.arguments().size())
+        ? new Atom(
+            FormRelations.ON_DAY + atom.relation(),
+            atom.peer(),
+            with(atom.arguments(), List.of(DAY)),
+            NOWHERE)
+        : new Atom(FormRelations.ON_DAY, atom.peer(), atom.arguments(), NOWHERE);
+  }
+
+  private static Atom atom(String relation, List<Term> arguments) {
+    return new Atom(relation, null, arguments, NOWHERE);
+  }
+
+  private static <T> List<T> with(List<? extends T> first, List<? extends T> more) {
+    return Stream.<T>concat(first.stream(), more.stream()).toList();
+  }
+
+  /**
+   * Copies a rule with each term and then each atom replaced.
+   *
+   * @param moreGroups the variables that this brings into an aggregate's braces from outside
+   */
+  private record Rewrite(
+      UnaryOperator<Term> terms, UnaryOperator<Atom> atoms, List<Term.Variable> moreGroups) {
+    Rule of(Rule rule) {
+      return new Rule(atom(rule.head()), rule.body().stream().map(this::literal).toList());
+    }
+
+    private Literal literal(Literal literal) {
+      return switch (literal) {
+        case Atom atom -> atom(atom);
+        case Negation(var atom) -> new Negation(atom(atom));
+        case Comparison(var operator, var left, var right, var _) ->
+            new Comparison(operator, expression(left), expression(right), NOWHERE);
+        case Aggregate(var result, var fold, var counted, var body, var groups, var _) ->
+            new Aggregate(
+                terms.apply(result),
+                fold,
+                counted.stream().map(terms).toList(),
+                body.stream().map(this::literal).toList(),
+                with(groups, moreGroups),
+                NOWHERE);
+      };
+    }
+
+    private Atom atom(Atom atom) {
+      Fuel.spend(2L + atom.arguments().size() / 4, 0);
+      Term peer = atom.peer() == null ? null : terms.apply(atom.peer());
+      List<Term> arguments = atom.arguments().stream().map(terms).toList();
+      return atoms.apply(new Atom(atom.relation(), peer, arguments, NOWHERE));
+    }
+
+    private Expression expression(Expression expression) {
+      Fuel.spend(1, 0);
+      return switch (expression) {
+        case Term term -> terms.apply(term);
+        case Expression.Minus(var operand) -> new Expression.Minus(expression(operand));
+        case Expression.Arithmetic(var operator, var left, var right) ->
+            new Expression.Arithmetic(operator, expression(left), expression(right));
+        case Expression.Call(var function, var arguments, var _) ->
+            new Expression.Call(
+                function, arguments.stream().map(this::expression).toList(), NOWHERE);
+      };
+    }
+  }
+}
