@@ -18,6 +18,7 @@ import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.check.Kinds;
+import org.peerlog.language.check.RowSizes;
 import org.peerlog.language.check.Safety;
 import org.peerlog.language.check.Stratification;
 import org.peerlog.language.check.Use;
@@ -108,6 +109,9 @@ final class ProgramReader {
 
   private void rule(Rule written) {
     Literal.Atom head = written.head();
+    if (strictness == Strictness.NEW_TEXT) {
+      RowSizes.check(written);
+    }
     Draft draft = define(new Name(head.relation(), head.span()), head.arguments().size());
     references.add(
         () -> {

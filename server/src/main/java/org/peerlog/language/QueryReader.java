@@ -13,6 +13,7 @@ import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.language.ast.Rule;
 import org.peerlog.language.check.Kinds;
+import org.peerlog.language.check.RowSizes;
 import org.peerlog.language.check.Safety;
 import org.peerlog.language.check.Stratification;
 import org.peerlog.language.check.Use;
@@ -103,6 +104,7 @@ final class QueryReader {
 
   private void define(Rule rule) {
     Atom head = rule.head();
+    RowSizes.check(rule);
     if (program.relation(head.relation()) != null) {
       throw new InvalidException(
           "name_clash",

@@ -54,6 +54,21 @@ class LimitsTest {
   }
 
   @Test
+  void aFactThatIsTooLongIsRefusedInNewTextButStillReadFromAStore() {
+    String text = "\"" + "x".repeat(SizeLimits.TEXT_BYTES) + "\"";
+    String longest = "f(" + list(4, ",", _ -> text) + ", 1).";
+    String tooLong = longest.replace("1)", "y)");
+    assertThat(Program.parseNew(longest).relations()).hasSize(1);
+    assertThat(
+            assertThrows(InvalidException.class, () -> Program.parseNew(tooLong))
+                .diagnostic()
+                .code())
+        .isEqualTo("too_large");
+    assertThrows(InvalidException.class, () -> Query.parse(tooLong + " ?- 1 = 1.", Program.EMPTY));
+    assertThat(Program.parse(tooLong).relations()).hasSize(1);
+  }
+
+  @Test
   void aggregatesCannotBeNestedUntilTheStackOverflows() {
     assertThat(refusal("p() :- " + "N = min { X : ".repeat(70_000))).isEqualTo("too_large");
   }
