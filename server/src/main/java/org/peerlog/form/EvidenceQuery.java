@@ -17,8 +17,8 @@ import org.peerlog.value.Value;
  * @param part the variable of {@code body} that names a part, as {@code maker} names its maker
  * @param root a part of the origin's own that has a row too. The query is then an audit of that
  *     product, and so the lines of each part's bill are fetched from its maker.
- * @param withinDays null unless the form looks ahead. Then the standards that each maker accepts are
- *     fetched too, and all that the {@link Outlook} needs.
+ * @param withinDays null unless the form looks ahead. Then the standards that each maker accepts
+ *     are fetched too, and all that the {@link Outlook} needs.
  */
 record EvidenceQuery(
     String rules,
@@ -89,7 +89,9 @@ record EvidenceQuery(
         + (root == null ? "" : "form_part(" + Form.constant(root) + ", self).\n")
         + EVIDENCE_RULES
         + (root == null ? "" : LINE_RULES)
-        + (withinDays == null ? "" : "form_days(" + withinDays + ").\n" + STANDARD_RULES + LATER_RULES)
+        + (withinDays == null
+            ? ""
+            : "form_days(" + withinDays + ").\n" + STANDARD_RULES + LATER_RULES)
         + (withinDays == null || root == null ? "" : LATER_LINE_RULES)
         + "?- form_row(Kind, Part, Maker, Status, Basis, Count, Standard, From, Until).";
   }

@@ -24,7 +24,7 @@ import org.peerlog.value.Value;
  */
 public final class Form {
   private static final Pattern STRING_COMMENT_OR_PARAMETER =
-      Pattern.compile("\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|\\$(\\w+)");
+      Pattern.compile("(?d)\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|\\$(\\w+)");
 
   private static final Pattern STRING_COMMENT_BRACE_OR_VARIABLE =
       Pattern.compile("(?d)\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|[{}]|\\b([A-Z]\\w*)");

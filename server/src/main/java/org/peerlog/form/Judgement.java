@@ -1,7 +1,7 @@
 package org.peerlog.form;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
 import static org.peerlog.form.Evidence.BLANK;
 import static org.peerlog.form.Evidence.CERTIFIED;
 

@@ -56,7 +56,9 @@ final class Outlook {
     return dated.find(0, Row.of(member)) >= 0;
   }
 
-  /** Whether the member has said that it is not dated. In an incomplete answer it may say nothing. */
+  /**
+   * Whether the member has said that it is not dated. In an incomplete answer it may say nothing.
+   */
   boolean isKnownUndated(Value member) {
     return !isDated(member) && undated.find(0, Row.of(member)) >= 0;
   }

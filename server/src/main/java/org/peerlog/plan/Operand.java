@@ -1,6 +1,7 @@
 package org.peerlog.plan;
 
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.value.Value;
@@ -46,12 +47,39 @@ public sealed interface Operand {
     }
   }
 
+  /** One if the operand has a value, and zero if computing it is an error. */
+  record IsComputable(Operand operand) implements Operand {
+    @Override
+    public Value in(Value[] frame) {
+      try {
+        operand.in(frame);
+        return Value.of(1);
+      } catch (EvaluationException _) {
+        return Value.of(0);
+      }
+    }
+  }
+
   default IntStream slots() {
-    return switch (this) {
-      case Slot(int index) -> IntStream.of(index);
-      case Call call -> call.arguments().stream().flatMapToInt(Operand::slots);
-      case Constant _ -> IntStream.empty();
-      case Arithmetic(var _, var left, var right) -> IntStream.concat(left.slots(), right.slots());
-    };
+    if (this instanceof Slot(int index)) {
+      return IntStream.of(index);
+    }
+    // Streams that are joined as deeply as an operand nests take quadratic time.
+    IntStream.Builder found = IntStream.builder();
+    collect(this, found);
+    return found.build();
+  }
+
+  private static void collect(Operand operand, IntConsumer found) {
+    switch (operand) {
+      case Slot(int index) -> found.accept(index);
+      case Constant _ -> {}
+      case Call call -> call.arguments().forEach(argument -> collect(argument, found));
+      case IsComputable(var tried) -> collect(tried, found);
+      case Arithmetic(var _, var left, var right) -> {
+        collect(left, found);
+        collect(right, found);
+      }
+    }
   }
 }

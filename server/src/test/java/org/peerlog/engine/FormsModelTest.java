@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -48,6 +49,10 @@ class FormsModelTest {
   private final Set<Part> listed = new HashSet<>();
   private final Set<Part> raw = new HashSet<>();
   private final Set<Part> recalled = new HashSet<>();
+
+  /** The one day on which a rule suspends a part. */
+  private final Map<Part, Integer> suspended = new HashMap<>();
+
   private final Set<Line> lines = new LinkedHashSet<>();
   private final List<Certificate> certificates = new ArrayList<>();
   private final List<Revocation> revocations = new ArrayList<>();
@@ -67,6 +72,7 @@ class FormsModelTest {
   void everyFormAgreesWithTheModel(int seed) {
     var random = new SplittableRandom(seed);
     MEMBERS.forEach(member -> drawMember(member, random));
+    drawSuspension(new SplittableRandom(~seed));
     Forms forms = forms();
     Set<Part> audited = audited();
 
@@ -188,6 +194,7 @@ class FormsModelTest {
   private boolean hasEvidence(Part part, int day) {
     return listed.contains(part)
         && !recalled.contains(part)
+        && suspended.getOrDefault(part, -1) != day
         && isCovered(part, day, part.maker)
         && isCovered(part, day, "a")
         && (hasBill(part) || raw.contains(part));
@@ -268,6 +275,15 @@ class FormsModelTest {
         secretive.contains(member)
             ? text.toString().replaceFirst("source.*source@S.*", "")
             : text.toString());
+  }
+
+  private void drawSuspension(SplittableRandom random) {
+    Part part =
+        pick(audited().stream().sorted(Comparator.comparing(Part::toString)).toList(), random);
+    int day = random.nextInt(1, 2 * DAYS);
+    suspended.put(part, day);
+    String rule = "status(%s, suspended) :- today = %s.\n".formatted(part.name, date(day));
+    programs.merge(part.maker, rule, String::concat);
   }
 
   private void drawPart(Part part, SplittableRandom random, StringBuilder text) {

@@ -14,6 +14,9 @@ class FormsTest {
   private static final String RULES = StandardRules.text();
   private static final String BUYER = assembly("wing", "gearbox", "b");
 
+  /** Any one legal rule can be planned, but not this many of the largest. */
+  private static final int TOO_MANY_TO_PLAN = 30;
+
   @Test
   void aSupplierThatHidesALineOfAnotherMakersBillCausesAFinding() {
     String secretive = assembly("gearbox", "pump", "c").replaceFirst("source.*source@S.*", "");
@@ -159,7 +162,8 @@ class FormsTest {
 
   @Test
   void aPartIsListedIfOneOfItsComingDaysCannotBeRead() {
-    String maker = RULES + raw("gearbox") + "status(P, recalled) :- today > 2027-02-01, recall@c(P).";
+    String maker =
+        RULES + raw("gearbox") + "status(P, recalled) :- today > 2027-02-01, recall@c(P).";
     Forms.Result due = expiring(new Forms(BUYER, maker, "recall(gearbox)."));
     assertThat(due.missing()).containsExactly("c denied");
     assertThat(due.rows()).extracting(List::getFirst).containsExactly("gearbox");
@@ -208,7 +212,8 @@ class FormsTest {
     String wide = "wide(" + String.join(", ", Collections.nCopies(40, "P")) + ")";
     String costly =
         "%s :- part(P). costly(P) :- %s."
-            .formatted(wide, String.join(", ", Collections.nCopies(250, wide)));
+            .formatted(wide, String.join(", ", Collections.nCopies(250, wide)))
+            .repeat(TOO_MANY_TO_PLAN);
     String middle = assembly("gearbox", "pump", "c");
     for (String rule :
         List.of(
@@ -241,7 +246,8 @@ class FormsTest {
     String wide = "wide(" + String.join(", ", Collections.nCopies(40, "P")) + ")";
     String costly =
         "%s :- part(P). costly(P, P, P) :- %s, accepted@a(_)."
-            .formatted(wide, String.join(", ", Collections.nCopies(250, wide)));
+            .formatted(wide, String.join(", ", Collections.nCopies(250, wide)))
+            .repeat(TOO_MANY_TO_PLAN);
     String digits = "digit(9). digit(N) :- digit(M), M > 0, N = M - 1.";
     var chain = new StringBuilder[] {new StringBuilder(RULES), new StringBuilder(RULES)};
     for (int i = 0; i < 100; i++) {
@@ -257,6 +263,15 @@ class FormsTest {
     assertThat(audit.missing()).containsExactly("b limit");
     assertThat(audit.rows()).hasSize(103);
     assertThat(audit.of("p100")).startsWith("not listed by its maker");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0x0A, 0x0D, 0x85, 0x2028, 0x2029})
+  void noLineEndInAValueChangesAFormsShape(int lineEnd) {
+    String part = "x" + Character.toString(lineEnd) + "?- y";
+    for (String form : List.of("upstream", "quantities")) {
+      assertThat(new Forms(RULES).ask(form, "part", part).of(part)).isNotEmpty();
+    }
   }
 
   @Test

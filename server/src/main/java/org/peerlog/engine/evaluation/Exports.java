@@ -96,7 +96,8 @@ public final class Exports {
         ? peer.missing(Missing.Reason.NO_MODE, why)
         : peer.missing(
             Missing.Reason.UNKNOWN_RELATION,
-            "it has no relation %s with %d columns".formatted(goal.relation(), goal.adornment().arity()));
+            "it has no relation %s with %d columns"
+                .formatted(goal.relation(), goal.adornment().arity()));
   }
 
   /** Whether anybody may read what the plan gives. */

@@ -1,6 +1,5 @@
 package org.peerlog.engine.site;
 
-import org.peerlog.language.FormRelations;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -23,6 +22,7 @@ import org.peerlog.engine.table.GoalTable;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.language.FormRelations;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;

@@ -1,9 +1,11 @@
 package org.peerlog.language.ast;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.peerlog.language.error.Span;
+import org.peerlog.memory.Fuel;
 import org.peerlog.value.Kind;
 
 /** One side of a comparison. */
@@ -59,13 +61,29 @@ public sealed interface Expression
 
   /** Every occurrence of a variable, from left to right. */
   default Stream<Term.Variable> variables() {
-    return switch (this) {
-      case Term.Variable variable -> Stream.of(variable);
-      case Term.Constant _, Term.Self _, Term.Today _ -> Stream.empty();
-      case Arithmetic(var _, var left, var right) ->
-          Stream.concat(left.variables(), right.variables());
-      case Call call -> call.arguments().stream().flatMap(Expression::variables);
-      case Minus(var operand) -> operand.variables();
-    };
+    if (this instanceof Term) {
+      return this instanceof Term.Variable variable ? Stream.of(variable) : Stream.empty();
+    }
+    // Streams that are joined as deeply as an expression nests take quadratic time.
+    List<Term.Variable> found = new ArrayList<>();
+    Fuel.spend(collect(this, found) / 2, 0);
+    return found.stream();
+  }
+
+  /** Returns how many operators and terms it has visited. */
+  private static int collect(Expression expression, List<Term.Variable> found) {
+    int visited = 1;
+    switch (expression) {
+      case Term.Variable variable -> found.add(variable);
+      case Term.Constant _, Term.Self _, Term.Today _ -> {}
+      case Arithmetic sum -> visited += collect(sum.left(), found) + collect(sum.right(), found);
+      case Minus minus -> visited += collect(minus.operand(), found);
+      case Call call -> {
+        for (Expression argument : call.arguments()) {
+          visited += collect(argument, found);
+        }
+      }
+    }
+    return visited;
   }
 }

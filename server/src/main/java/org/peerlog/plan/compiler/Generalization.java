@@ -1,8 +1,8 @@
 package org.peerlog.plan.compiler;
 
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -62,7 +62,7 @@ final class Generalization {
     List<Integer> given =
         IntStream.range(0, head.size()).filter(adornment::isGiven).boxed().toList();
     List<Literal> order =
-        BodyOrder.of(
+        BodyOrder.usual(
             scope,
             rule.body(),
             given.stream().flatMap(i -> Variables.in(head.get(i))).collect(Collectors.toSet()));
@@ -72,14 +72,15 @@ final class Generalization {
       given.stream().filter(i -> !passesThrough(head, first, i)).forEach(useless::add);
     } else if (recursion(rule, order.getLast()) instanceof Literal.Atom last && order.size() > 1) {
       // Right recursion: the value is only handed along, and is tested at the far end.
-      List<String> occurrences =
-          Stream.concat(Variables.in(head), order.stream().flatMap(Variables::in)).toList();
+      Map<String, Long> occurrences =
+          Stream.concat(Variables.in(head), order.stream().flatMap(Variables::in))
+              .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
       given.stream()
           .filter(
               i ->
                   passesThrough(head, last, i)
                       && Variables.in(head.get(i))
-                          .allMatch(name -> Collections.frequency(occurrences, name) == 2))
+                          .allMatch(name -> occurrences.getOrDefault(name, 0L) == 2))
           .forEach(useless::add);
     }
     return useless;

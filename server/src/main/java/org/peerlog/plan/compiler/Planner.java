@@ -276,6 +276,9 @@ public final class Planner {
 
   private Plan compile(Relation relation, Goal goal) {
     Fuel.spend((long) COLUMN_STEPS * relation.arity(), PLAN_BYTES);
+    for (Rule rule : relation.rules()) {
+      Fuel.spend(1L + rule.body().size(), 0); // Each is read, even if none is compiled.
+    }
     Adornment adornment = goal.adornment();
     // A proof follows the rules as they are written, without short cuts.
     boolean isPlain = goal.evidence() == Evidence.NONE;
@@ -293,7 +296,9 @@ public final class Planner {
     var head = new Literal.Atom(relation.name(), null, columns, NOWHERE);
     NavigableSet<Integer> freed = Generalization.of(scope, relation, adornment);
     List<List<StepTree.Placed>> rules = new ArrayList<>();
+    boolean joinsCalls = false;
     if (isPlain && !freed.isEmpty()) {
+      joinsCalls = relation.rules().stream().anyMatch(rule -> calls(rule) > 0);
       rules.add(new RuleCompiler(context, columns, adornment).generalized(head, freed));
     } else {
       if (relation.declaration() != null) {
@@ -301,7 +306,11 @@ public final class Planner {
             new RuleCompiler(context, columns, adornment).facts(relation.declaration(), head));
       }
       for (Rule rule : relation.rules()) {
-        rules.add(new RuleCompiler(context, rule.head().arguments(), adornment).body(rule.body()));
+        for (var steps :
+            RuleCompiler.compile(context, rule.head().arguments(), adornment, rule.body())) {
+          rules.add(steps);
+          joinsCalls |= calls(rule) > (steps.getLast().step() instanceof Step.Forward ? 1 : 0);
+        }
       }
     }
     Plan.Steps tree = StepTree.of(rules, adornment.given());
@@ -310,16 +319,12 @@ public final class Planner {
         context.source(),
         scope.isSelfContained(relation),
         relation.export() instanceof Export.Public,
-        rules.stream().filter(steps -> steps.getLast().step() instanceof Step.Forward).count()
-            < calls(relation),
+        joinsCalls,
         tree);
   }
 
-  private long calls(Relation relation) {
-    return relation.rules().stream()
-        .flatMap(rule -> rule.body().stream())
-        .filter(literal -> !scope.isSelfContained(literal))
-        .count();
+  private long calls(Rule rule) {
+    return rule.body().stream().filter(literal -> !scope.isSelfContained(literal)).count();
   }
 
   /**
@@ -344,26 +349,37 @@ public final class Planner {
    * @param given how each of the inputs is given
    */
   static Plan anonymous(RuleCompiler.Context context, List<Byte> given, List<Alternative> rules) {
-    var columns = new byte[rules.getFirst().head.size()];
-    int outputs = columns.length - given.size();
+    return anonymous(
+        context,
+        given,
+        rules.getFirst().head.size() - given.size(),
+        rules.stream().allMatch(rule -> context.scope().isSelfContained(rule.body)),
+        adornment ->
+            rules.stream()
+                .flatMap(
+                    rule -> RuleCompiler.compile(context, rule.head, adornment, rule.body).stream())
+                .toList());
+  }
+
+  static Plan anonymous(
+      RuleCompiler.Context context,
+      List<Byte> given,
+      int outputs,
+      boolean isSelfContained,
+      Function<Adornment, List<List<StepTree.Placed>>> compiler) {
+    var columns = new byte[given.size() + outputs];
     check(outputs <= Adornment.MOST_WANTED, "a plan with %s columns", outputs);
     Fuel.spend((long) COLUMN_STEPS * columns.length, PLAN_BYTES);
     for (int i = 0; i < columns.length; i++) {
       columns[i] = i < given.size() ? given.get(i) : (byte) (i - given.size());
     }
     var adornment = new Adornment(columns);
-    List<List<StepTree.Placed>> steps =
-        rules.stream()
-            .map(rule -> new RuleCompiler(context, rule.head, adornment).body(rule.body))
-            .toList();
-    boolean isSelfContained =
-        rules.stream().allMatch(rule -> context.scope().isSelfContained(rule.body));
     return new Plan(
         StepInterner.of(new Goal(context.relation(), adornment, context.evidence())),
         context.source(),
         isSelfContained,
         false,
         !isSelfContained,
-        StepTree.of(steps, given.size()));
+        StepTree.of(compiler.apply(adornment), given.size()));
   }
 }

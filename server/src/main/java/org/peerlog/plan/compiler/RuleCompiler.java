@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Declaration;
+import org.peerlog.language.ast.Expression;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
 import org.peerlog.memory.Fuel;
@@ -39,20 +40,38 @@ final class RuleCompiler {
   private static final long STEP_BYTES = 320;
   private static final long OPERAND_BYTES = 40;
 
+  /** Each refinement reads the rest of the body again, so they nest only this deeply. */
+  private static final int MOST_REFINEMENTS = 8;
+
   private final Context context;
   private final Slots slots = new Slots();
   private final List<StepTree.Placed> steps = new ArrayList<>();
   private final Premises premises;
   private final Literal.Atom conclusion;
   private final List<Term> answer;
-  private final Deque<Literal> rest = new ArrayDeque<>();
+  private final Deque<OrderedLiteral> rest = new ArrayDeque<>();
+
+  /** For each variable, how many of the rest's literals, and of the head's columns, have it. */
+  private final Map<String, Integer> laterUses = new HashMap<>();
+
+  private int refinementDepth;
   private int slotsPlaced;
 
   /**
    * @param mayForward whether the goal's callers have a return address to pass on
    */
   record Context(
-      Scope scope, String relation, Plan.Source source, Evidence evidence, boolean mayForward) {}
+      Scope scope,
+      String relation,
+      Plan.Source source,
+      Evidence evidence,
+      boolean mayForward,
+      BodyOrder.Allowance allowance) {
+    Context(
+        Scope scope, String relation, Plan.Source source, Evidence evidence, boolean mayForward) {
+      this(scope, relation, source, evidence, mayForward, new BodyOrder.Allowance());
+    }
+  }
 
   /** Starts with the steps that match the binding against the head. */
   RuleCompiler(Context context, List<? extends Term> head, Adornment adornment) {
@@ -74,11 +93,33 @@ final class RuleCompiler {
     given.forEach((slot, term) -> unify(term, slot));
   }
 
-  /** The ordinary case: the body in its best order. */
-  List<StepTree.Placed> body(List<Literal> body) {
-    rest.addAll(BodyOrder.of(context.scope(), body, slots.bound()));
+  /** The ordinary case: the steps for each of the body's orders. */
+  static List<List<StepTree.Placed>> compile(
+      Context context, List<? extends Term> head, Adornment adornment, List<Literal> body) {
+    Set<String> given =
+        IntStream.range(0, head.size())
+            .filter(adornment::isGiven)
+            .boxed()
+            .flatMap(column -> Variables.in(head.get(column)))
+            .collect(Collectors.toSet());
+    return BodyOrder.all(context.scope(), body, given, context.allowance()).stream()
+        .map(order -> new RuleCompiler(context, head, adornment).body(order))
+        .toList();
+  }
+
+  private List<StepTree.Placed> body(List<OrderedLiteral> order) {
+    rest.addAll(order);
+    order.forEach(each -> countUses(each.variables(), 1));
+    // A proof shows the whole head, even the columns that the caller ignores.
+    countUses(
+        Variables.in(context.evidence() == Evidence.NONE ? answer : conclusion.arguments())
+            .toList(),
+        1);
     while (!rest.isEmpty()) {
-      switch (rest.removeFirst()) {
+      OrderedLiteral next = takeNext();
+      switch (next.literal()) {
+        case Literal.Comparison tried when next.role() != OrderedLiteral.Role.APPLY ->
+            testIfComputable(tried, next.role() == OrderedLiteral.Role.IF_COMPUTABLE);
         case Literal.Atom atom when context.scope().stored(atom) instanceof Declaration stored ->
             lookup(stored, atom, false);
         case Literal.Atom atom when among(atom, false) instanceof Step step -> add(step);
@@ -102,6 +143,30 @@ final class RuleCompiler {
     premises.conclude(
         context.relation().equals(Plan.QUERY) ? Proof.By.QUERY : Proof.By.RULE, conclusion);
     return emit();
+  }
+
+  private OrderedLiteral takeNext() {
+    OrderedLiteral next = rest.removeFirst();
+    countUses(next.variables(), -1);
+    return next;
+  }
+
+  private void countUses(List<String> variables, int change) {
+    Fuel.spend(1L + variables.size() / 2, 0);
+    variables.forEach(name -> laterUses.merge(name, change, Integer::sum));
+  }
+
+  private boolean isNeededLater(String variable) {
+    return laterUses.getOrDefault(variable, 0) > 0;
+  }
+
+  private void testIfComputable(Literal.Comparison equation, boolean wanted) {
+    Expression arithmetic = equation.left() instanceof Term ? equation.right() : equation.left();
+    add(
+        new Step.Test(
+            Literal.Comparison.Operator.EQUAL,
+            new Operand.IsComputable(slots.operand(arithmetic)),
+            new Operand.Constant(Value.of(wanted ? 1 : 0))));
   }
 
   /** The head's own stored facts. */
@@ -234,13 +299,13 @@ final class RuleCompiler {
 
   private Target braces(Literal.Aggregate aggregate) {
     List<Operand> groups = aggregate.groups().stream().map(slots::operand).toList();
+    List<Term> head =
+        Stream.<Term>concat(aggregate.groups().stream(), aggregate.terms().stream()).toList();
     Plan body =
-        inline(
-            context.source().braces(),
-            aggregate.groups(),
+        Planner.anonymous(
+            inner(context.source().braces()),
             groups.stream().map(this::given).toList(),
-            aggregate.terms(),
-            aggregate.body());
+            List.of(new Planner.Alternative(head, aggregate.body())));
     return target(
         new Callee.Inline(body),
         groups,
@@ -249,15 +314,16 @@ final class RuleCompiler {
   }
 
   private void call(Literal.Atom atom) {
-    List<String> needed = Stream.concat(neededLater(), Variables.in(atom)).toList();
-    Fuel.spend(needed.size() * (1L + atom.arguments().size() / 16), 0);
+    List<String> own = Variables.in(atom).toList();
+    Fuel.spend(own.size() * (4L + own.size() / 16), 0);
     List<Integer> wanted =
         IntStream.range(0, atom.arguments().size())
             .filter(
                 i ->
                     atom.arguments().get(i) instanceof Term.Variable variable
                         && !slots.isBound(variable)
-                        && Collections.frequency(needed, variable.name()) > 1)
+                        && (isNeededLater(variable.name())
+                            || Collections.frequency(own, variable.name()) > 1))
             .boxed()
             .toList();
     Target target = target(atom, wanted, Set.of(), context.evidence());
@@ -266,10 +332,11 @@ final class RuleCompiler {
     columns.forEach(term -> Variables.in(term).forEach(name -> found.put(name, term)));
     boolean refines =
         context.evidence() == Evidence.NONE
+            && refinementDepth < MOST_REFINEMENTS
             && target.traced()
             && !columns.isEmpty()
             && !context.scope().isSelfContained(atom);
-    List<Literal> refinement = refines ? takeWhatNeedsOnly(found) : List.of();
+    List<OrderedLiteral> refinement = refines ? takeWhatNeedsOnly(found) : List.of();
     if (refinement.isEmpty()) {
       add(
           new Step.Call(
@@ -278,46 +345,49 @@ final class RuleCompiler {
               0,
               null));
     } else {
-      found.keySet().retainAll(neededLater().toList());
+      found.keySet().removeIf(name -> !isNeededLater(name));
       List<Term> kept = List.copyOf(found.values());
-      Plan plan =
-          inline(
-              context.source(),
-              columns,
-              Collections.nCopies(columns.size(), Adornment.BOUND),
-              kept,
-              refinement);
-      add(new Step.Call(target, slots.match(kept), 0, plan));
+      add(new Step.Call(target, slots.match(kept), 0, refinement(columns, kept, refinement)));
     }
+  }
+
+  /** Its literals keep their order, since only the whole body says which guards which. */
+  private Plan refinement(List<Term> inputs, List<Term> outputs, List<OrderedLiteral> order) {
+    Context inner = inner(context.source());
+    return Planner.anonymous(
+        inner,
+        Collections.nCopies(inputs.size(), Adornment.BOUND),
+        outputs.size(),
+        context.scope().isSelfContained(order.stream().map(OrderedLiteral::literal).toList()),
+        adornment -> {
+          List<Term> head = Stream.concat(inputs.stream(), outputs.stream()).toList();
+          var compiler = new RuleCompiler(inner, head, adornment);
+          compiler.refinementDepth = refinementDepth + 1;
+          return List.of(compiler.body(order));
+        });
   }
 
   /**
    * Takes the next literals that need nothing bound before the call, and adds what they bind to
    * {@code found}. A tail call is better left to be forwarded.
    */
-  private List<Literal> takeWhatNeedsOnly(Map<String, Term> found) {
-    List<Literal> taken = new ArrayList<>();
-    while (!rest.isEmpty() && Variables.in(rest.getFirst()).noneMatch(slots.bound()::contains)) {
-      Set<String> bound = new HashSet<>(slots.bound());
-      bound.addAll(found.keySet());
-      Fuel.spend(bound.size(), 0);
-      if (found.size()
-              + Variables.in(rest.getFirst())
-                  .distinct()
-                  .filter(name -> !found.containsKey(name))
-                  .count()
-          > Adornment.MOST_WANTED) {
+  private List<OrderedLiteral> takeWhatNeedsOnly(Map<String, Term> found) {
+    List<OrderedLiteral> taken = new ArrayList<>();
+    while (rest.peekFirst() instanceof OrderedLiteral next
+        && next.variables().stream().noneMatch(slots.bound()::contains)) {
+      long added = next.variables().stream().filter(name -> !found.containsKey(name)).count();
+      if (found.size() + added > Adornment.MOST_WANTED) {
         break; // They would all be columns of the refinement's answer.
       }
+      // It has none of the variables that were bound before the call.
       if (rest.size() == 1
-          && rest.getFirst() instanceof Literal.Atom last
-          && isTailCall(last, bound)) {
+          && next.literal() instanceof Literal.Atom last
+          && isTailCall(last, found.keySet())) {
         break;
       }
-      Literal literal = rest.removeFirst();
-      Variables.in(literal)
+      taken.add(takeNext());
+      next.variables()
           .forEach(name -> found.putIfAbsent(name, new Term.Variable(name, Planner.NOWHERE)));
-      taken.add(literal);
     }
     return taken;
   }
@@ -343,12 +413,6 @@ final class RuleCompiler {
             .map(term -> term instanceof Term.Variable variable ? variable.name() : "")
             .toList();
     return Variables.in(variables).map(names::indexOf).toList();
-  }
-
-  /** A proof shows the whole head, even the columns that the caller ignores. */
-  private Stream<String> neededLater() {
-    List<Term> shown = context.evidence() == Evidence.NONE ? answer : conclusion.arguments();
-    return Stream.concat(rest.stream().flatMap(Variables::in), Variables.in(shown));
   }
 
   /**
@@ -393,18 +457,9 @@ final class RuleCompiler {
     return slots.isFixed(operand) ? Adornment.FIXED : Adornment.BOUND;
   }
 
-  private Plan inline(
-      Plan.Source source,
-      List<? extends Term> inputs,
-      List<Byte> given,
-      List<Term> outputs,
-      List<Literal> body) {
-    return Planner.anonymous(
-        new Context(context.scope(), context.relation(), source, Evidence.NONE, true),
-        given,
-        List.of(
-            new Planner.Alternative(
-                Stream.concat(inputs.stream(), outputs.stream()).toList(), body)));
+  private Context inner(Plan.Source source) {
+    return new Context(
+        context.scope(), context.relation(), source, Evidence.NONE, true, context.allowance());
   }
 
   private void add(Step step) {

@@ -104,10 +104,14 @@ final class Scope {
 
   /** Whether the atom fits a mode once these variables are bound, as far as can be known here. */
   boolean fits(Literal.Atom atom, Set<String> bound) {
-    return !isLocal(atom)
-        || modes
-            .apply(atom)
-            .accept(column -> Variables.areBound(atom.arguments().get(column), bound));
+    if (!isLocal(atom)) {
+      return true;
+    }
+    Modes required = modes.apply(atom);
+    for (long mode : required.alternatives()) {
+      Fuel.spend(1L + Long.bitCount(mode) / 8, 0);
+    }
+    return required.accept(column -> Variables.areBound(atom.arguments().get(column), bound));
   }
 
   @Nullable Relation own(String name) {

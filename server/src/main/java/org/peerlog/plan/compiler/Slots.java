@@ -23,6 +23,9 @@ import org.peerlog.value.Value;
  * of binding, so rules that begin alike compile to equal steps whatever their variables are called.
  */
 final class Slots {
+  /** An operator is built, and then hashed and searched for slots several times. */
+  private static final long OPERATOR_STEPS = 6;
+
   private static final long OPERATOR_BYTES = 64;
 
   private final Map<String, Operand> variables = new HashMap<>();
@@ -63,7 +66,7 @@ final class Slots {
 
   Operand operand(Expression expression) {
     if (!(expression instanceof Term)) {
-      Fuel.spend(2, OPERATOR_BYTES);
+      Fuel.spend(OPERATOR_STEPS, OPERATOR_BYTES);
     }
     return switch (expression) {
       case Term.Variable variable ->

@@ -2,12 +2,13 @@ package org.peerlog.plan.compiler;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.peerlog.language.ast.Expression;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Term;
 
-/** Which variables a literal mentions, needs and binds, by name. */
+/** Which variables a literal mentions, by name. */
 final class Variables {
   private Variables() {}
 
@@ -30,30 +31,17 @@ final class Variables {
     };
   }
 
-  /**
-   * Whether safety allows the literal once these variables are bound. Afterwards all of its own
-   * are.
-   */
-  static boolean allow(Literal literal, Set<String> bound) {
-    return switch (literal) {
-      case Literal.Atom atom -> inPeerOf(atom).allMatch(bound::contains);
-      case Literal.Negation _ -> in(literal).allMatch(bound::contains);
-      case Literal.Aggregate aggregate -> in(aggregate.groups()).allMatch(bound::contains);
-      case Literal.Comparison test -> {
-        boolean left = areBound(test.left(), bound);
-        boolean right = areBound(test.right(), bound);
-        boolean assigns =
-            (left && test.right() instanceof Term) || (right && test.left() instanceof Term);
-        yield (left && right) || (assigns && test.operator() == Literal.Comparison.Operator.EQUAL);
-      }
-    };
-  }
-
   static boolean areBound(Expression expression, Set<String> bound) {
-    return in(expression).allMatch(bound::contains);
+    return expression instanceof Term term
+        ? isBound(term, bound::contains)
+        : in(expression).allMatch(bound::contains);
   }
 
-  private static Stream<String> inPeerOf(Literal.Atom atom) {
+  static boolean isBound(Term term, Predicate<String> isBound) {
+    return !(term instanceof Term.Variable variable) || isBound.test(variable.name());
+  }
+
+  static Stream<String> inPeerOf(Literal.Atom atom) {
     return atom.peer() == null ? Stream.empty() : in(atom.peer());
   }
 }

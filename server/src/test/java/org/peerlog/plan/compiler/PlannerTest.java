@@ -72,6 +72,18 @@ class PlannerTest {
   }
 
   @Test
+  void anEquationGivesACallItsValueThoughAnEarlierComparisonWaitsForThatCall() {
+    assertThat(plan("?- banned(P), N > 0, U = upper(P), stock@x(U, N)."))
+        .containsSubsequence("compute", "call stock^bf at x");
+  }
+
+  @Test
+  void localFactsGoBeforeACallThatTheyNarrowThroughAnEquation() {
+    assertThat(plan("?- U = upper(P), stock@x(U, N), banned(P)."))
+        .containsSubsequence("SCAN of banned", "compute", "call stock^bf at x");
+  }
+
+  @Test
   void aLocalNegationIsDecidedOnTheSpotAndARemoteOneWaits() {
     assertThat(plan("?- allowed(k), not bad@x(k)."))
         .contains(
