@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""An audit of 250,000 parts ends with `limit` in a heap of 512 MiB. At 534a749 it was complete.
+"""An audit of 400,000 parts ends with `limit` in a heap of 512 MiB. At 534a749 it was complete.
 
-Since the form checks each maker's own lines, the asked node keeps every part in several tables while it waits for the makers.
+Since the form checks each maker's own lines, the maker's node has several tasks waiting for each part. 250,000 parts fit.
 """
 
 import json
@@ -11,7 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster import running
 
-KITS, PARTS_IN_A_KIT = 250, 1000
+KITS, PARTS_IN_A_KIT = 400, 1000
 
 
 def certified(parts):

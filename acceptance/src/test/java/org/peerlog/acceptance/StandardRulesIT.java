@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -197,6 +201,36 @@ class StandardRulesIT {
     assertThat(auditor.why(contacts, List.of("nobody")).from()).isNotEmpty();
     assertThatThrownBy(() -> auditor.why(contacts, List.of("none")))
         .hasMessageContaining("not in the answer");
+  }
+
+  @Test
+  void aRowHasAProofHoweverManyHiddenVariablesItsQueryHas() throws Exception {
+    String many =
+        IntStream.range(0, 130).mapToObj(i -> "one(_V" + i + ")").collect(Collectors.joining(", "));
+    Query query = Query.of("one(1). ?- one(X), " + many + ".");
+    PeerClient auditor = cluster.auditor("a");
+    assertThat(auditor.why(query, List.of(1L)).from()).hasSize(131);
+    assertThatThrownBy(() -> auditor.why(query, List.of(2L)))
+        .hasMessageContaining("not in the answer");
+  }
+
+  @Test
+  void aRowHasAProofHoweverLongItsQuerysHiddenValuesAreTogether() throws Exception {
+    Query query =
+        Query.of(
+            "one(1). long(\"%s\"). ?- one(X), long(_A), long(_B), long(_C), long(_D), long(_E)."
+                .formatted("x".repeat(8000)));
+    PeerClient auditor = cluster.auditor("a");
+    assertThat(auditor.ask(query).rows()).containsOnly(List.of(1L));
+    assertThat(auditor.why(query, List.of(1L)).from()).hasSize(6);
+  }
+
+  @Test
+  void aFormKeepsItsRowsThoughAMakerIsAskedAtAVersionThatItHasNotReached() throws Exception {
+    Query audit = Query.ofForm("upstream").with("part", "L").asOf(Map.of("b", 1_000_000L));
+    assertThat(cluster.auditor("a").ask(audit.within(Duration.ofSeconds(2))).rows())
+        .extracting(List::getFirst)
+        .containsExactlyInAnyOrder("L", "early", "hollow", "own", "recalled", "revoked");
   }
 
   @Test

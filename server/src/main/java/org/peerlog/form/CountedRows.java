@@ -18,6 +18,7 @@ final class CountedRows {
   private static final int GROUP_BYTES = 20;
 
   private static final int NOT_COUNTED = -1;
+  private static final int CONFLICTING = -2;
 
   private final MemoryAccount memory;
   private final RowSet rows;
@@ -45,7 +46,10 @@ final class CountedRows {
   void setCount(int group, Row count) {
     makeRoomFor(group);
     if (count.reader().getValue() instanceof Int number) {
-      counts.set(group, Math.clamp(number.value(), NOT_COUNTED, Integer.MAX_VALUE));
+      int claimed = Math.clamp(number.value(), CONFLICTING, Integer.MAX_VALUE);
+      int known = counts.getInt(group);
+      boolean agrees = claimed >= 0 && (known == NOT_COUNTED || known == claimed);
+      counts.set(group, agrees ? claimed : CONFLICTING);
     }
   }
 

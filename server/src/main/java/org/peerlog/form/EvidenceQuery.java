@@ -7,12 +7,12 @@ import org.peerlog.value.Value;
  * Extends a query whose rows are parts and their makers, so that it also fetches each one's
  * evidence and the standards that the origin accepts. The first column says which a row is.
  *
- * <p>A part has a row of its own, which comes to the origin before its maker is asked. So a maker
+ * <p>A part has a row of its own, which comes to the origin and not by way of its maker. So a maker
  * can't hide a part by saying nothing, or by failing.
  *
- * <p>Whatever is fetched from a maker is also counted by the origin. An aggregate has a value only
- * once all that it ranges over is known, so the count tells whole evidence from partial evidence in
- * an incomplete answer, whatever rules the maker runs.
+ * <p>Whatever is fetched from a maker is also counted: evidence by its node, and the rest by the
+ * origin. An aggregate has a value only once all that it ranges over is known, so the count tells
+ * whole evidence from partial evidence in an incomplete answer, whatever rules the maker runs.
  *
  * @param part the variable of {@code body} that names a part, as {@code maker} names its maker
  * @param root a part of the origin's own that has a row too. The query is then an audit of that
@@ -29,7 +29,6 @@ record EvidenceQuery(
     @Nullable Long withinDays) {
   static final int EVIDENCE = 1;
   static final int ACCEPTED = 2;
-  static final int EVIDENCE_COUNT = 3;
   static final int LINE = 4;
   static final int LINE_COUNT = 5;
   static final int MAKERS_STANDARD = 6;
@@ -39,52 +38,68 @@ record EvidenceQuery(
   static final int LATER_LINE = 10;
   static final int LATER_ACCEPTED = 11;
 
-  /** The origin is named by a variable, so that it may lack {@code evidence} as any maker may. */
   private static final String EVIDENCE_RULES =
       """
-      form_row(0, P, M, "", "", "", "", "", "") :- form_part(P, M).
-      form_row(1, P, M, S, B, N, C, F, U) :- form_part(P, M), evidence@M(P, S, B, N, C, F, U).
-      form_row(3, P, M, Rows, "", "", "", "", "") :- form_part(P, M),
-          Rows = count { S, B, N, C, F, U : evidence@M(P, S, B, N, C, F, U) }.
-      form_row(2, "", "", "", "", N, S, "", "") :- accepted(S), N = count { T : accepted(T) }.
+      form_row(0, P, M, "", "", "", "", "", "", "") :- form_part(P, M).
+      form_row(2, "", "", "", "", N, S, "", "", "") :- accepted(S), N = count { T : accepted(T) }.
       """;
 
   private static final String LINE_RULES =
       """
-      form_assembly(P, M) :- form_part(P, M), evidence@M(P, _, B, _, _, _, _), B != raw, B != unknown.
-      form_row(4, P, M, C, S, "", "", "", "") :- form_assembly(P, M), component@M(P, C, S, _, _).
-      form_row(5, P, M, Rows, "", "", "", "", "") :- form_assembly(P, M),
+      form_row(4, P, M, C, S, "", "", "", "", "") :-
+          form_part(P, M), form__has_bill@M(P), component@M(P, C, S, _, _).
+      form_row(5, P, M, Rows, "", "", "", "", "", "") :-
+          form_part(P, M), form__has_bill@M(P),
           Rows = count { C, S : component@M(P, C, S, _, _) }.
       """;
 
+  /** Rules that want the same columns share a call. Without {@code P = P} these would not. */
   private static final String STANDARD_RULES =
       """
-      form_maker(M) :- form_part(_, M).
-      form_row(6, "", M, S, "", "", "", "", "") :- form_maker(M), accepted@M(S).
-      form_row(7, "", M, Rows, "", "", "", "", "") :- form_maker(M), Rows = count { S : accepted@M(S) }.
+      form_row(6, "", M, S, "", "", "", "", "", "") :-
+          form_part(P, M), P = P, accepted@M(S).
+      form_row(7, "", M, Rows, "", "", "", "", "", "") :-
+          form_part(P, M), P = P, Rows = count { S : accepted@M(S) }.
       """;
 
   /** A part whose last day is the period's last is due, so the day after that is asked too. */
   private static final String LATER_RULES =
       """
-      form_maker(self).
-      form_row(8, "", M, Dated, "", "", "", "", "") :- form_maker(M), form__is_dated@M(Dated).
+      form_row(8, "", M, Dated, "", "", "", "", "", "") :- M = self, form__is_dated@M(Dated).
+      form_row(8, "", M, Dated, "", "", "", "", "", "") :-
+          form_part(P, M), P = P, form__is_dated@M(Dated).
       form_day(today).
       form_day(D) :- form_day(E), form_days(N), E < 9999-12-31, E - today <= N, D = E + 1.
-      form_row(9, P, M, S, B, D, C, F, U) :- form_part(P, M), form__is_dated@M(1), form_day(D),
+      form_row(9, P, M, S, B, D, C, F, U, "") :- form_part(P, M), form__is_dated@M(1), form_day(D),
           D > today, form__on_day__evidence@M(P, S, B, _, C, F, U, D).
-      form_row(11, "", M, S, "", D, "", "", "") :- M = self, form__is_dated@M(1), form_day(D),
+      form_row(11, "", M, S, "", D, "", "", "", "") :- M = self, form__is_dated@M(1), form_day(D),
           D > today, form__on_day__accepted@M(S, D).
       """;
 
   private static final String LATER_LINE_RULES =
       """
-      form_row(10, P, M, C, S, D, "", "", "") :- form_assembly(P, M), form__is_dated@M(1),
+      form_row(10, P, M, C, S, D, "", "", "", "") :-
+          form_part(P, M), form__has_bill@M(P), form__is_dated@M(1),
           form_day(D), D > today, form__on_day__component@M(P, C, S, _, _, D).
+      """;
+
+  /**
+   * It comes first and repeats the body, so that it is the query's continuation: a part goes
+   * straight to its maker, and the origin keeps no table of it. The maker chooses the last column,
+   * but never the first.
+   */
+  private static final String ASK_MAKER =
+      """
+      form_row(1, %1$s, %2$s, Form_S, Form_B, Form_N, Form_C, Form_F, Form_U, Form_Counts) :- %3$s,
+          form__evidence@%2$s(%1$s, Form_S, Form_B, Form_N, Form_C, Form_F, Form_U, Form_Counts).
       """;
 
   String text() {
     return rules
+        + ASK_MAKER.formatted(part, maker, body)
+        + (root == null
+            ? ""
+            : ASK_MAKER.formatted("P", "M", "P = " + Form.constant(root) + ", M = self"))
         + "form_part(%s, %s) :- %s.\n".formatted(part, maker, body)
         + (root == null ? "" : "form_part(" + Form.constant(root) + ", self).\n")
         + EVIDENCE_RULES
@@ -93,6 +108,6 @@ record EvidenceQuery(
             ? ""
             : "form_days(" + withinDays + ").\n" + STANDARD_RULES + LATER_RULES)
         + (withinDays == null || root == null ? "" : LATER_LINE_RULES)
-        + "?- form_row(Kind, Part, Maker, Status, Basis, Count, Standard, From, Until).";
+        + "?- form_row(Kind, Part, Maker, Status, Basis, Count, Standard, From, Until, Counts).";
   }
 }

@@ -107,8 +107,13 @@ public final class Judgement implements Summary {
         long claimed = row.columns(5, 1).reader().getValue() instanceof Int n ? n.value() : 0;
         acceptedCount = Math.min(acceptedCount, claimed);
       }
-      case EvidenceQuery.EVIDENCE -> evidence.add(partIn(row), row.columns(3, 6));
-      case EvidenceQuery.EVIDENCE_COUNT -> evidence.setCount(partIn(row), row.columns(3, 1));
+      case EvidenceQuery.EVIDENCE -> {
+        if (row.columns(9, 1).reader().getValue().equals(Value.of(1))) {
+          evidence.setCount(partIn(row), row.columns(3, 1));
+        } else {
+          evidence.add(partIn(row), row.columns(3, 6));
+        }
+      }
       case EvidenceQuery.LINE -> bills.lines().add(partIn(row), row.columns(3, 2));
       case EvidenceQuery.LINE_COUNT -> bills.lines().setCount(partIn(row), row.columns(3, 1));
       case EvidenceQuery.MAKERS_STANDARD -> makersStandards.add(makerIn(row), row.columns(3, 1));

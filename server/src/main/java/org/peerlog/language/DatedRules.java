@@ -60,7 +60,7 @@ final class DatedRules {
    * their outcome from the certificates. What {@code finding} says matters only once it has failed.
    */
   private static final Program STANDARD =
-      parseForFree(
+      FormRelations.parseForFree(
           """
           status(P, certified) :- certified(P).
           status(P, Why) :- not certified(P), finding(P, Why).
@@ -102,11 +102,6 @@ final class DatedRules {
         found.addAll(users.getOrDefault(name, List.of()));
       }
     }
-  }
-
-  /** A class whose initializer has once run out of its caller's fuel could never be used. */
-  private static Program parseForFree(String text) {
-    return Fuel.paidBy((_, _) -> {}, () -> Program.parse(text));
   }
 
   /** The twins, what they need, and {@link FormRelations#IS_DATED}. */

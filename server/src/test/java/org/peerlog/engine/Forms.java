@@ -42,7 +42,12 @@ final class Forms {
   }
 
   Forms(String... rules) {
-    peers = new Peers(rules);
+    this(1L << 30, rules);
+  }
+
+  /** With so much memory on each node. */
+  Forms(long memoryBytes, String... rules) {
+    peers = new Peers(memoryBytes, rules);
     members =
         new Directory(
             1,

@@ -58,6 +58,53 @@ class FormsTest {
   }
 
   @Test
+  void aMakerThatDefinesTheFormsOwnRelationSpeaksOnlyOfItsOwnEvidence() {
+    String forged =
+        """
+        .export form__evidence.
+        form__evidence(gearbox, certified, raw, 1, "OWN", 2020-01-01, 2030-01-01, 0).
+        form__evidence(gearbox, 1, "", "", "", "", "", 1).
+        """;
+    assertThat(upstream(new Forms(BUYER, RULES + forged)).of("gearbox"))
+        .startsWith("standard not accepted by a: OWN");
+    String twoCounts = forged + "form__evidence(gearbox, 2, \"\", \"\", \"\", \"\", \"\", 1).";
+    assertThat(upstream(new Forms(BUYER, RULES + twoCounts.replace("OWN", "AS9100"))).of("gearbox"))
+        .startsWith("the evidence conflicts, or only some of it came");
+  }
+
+  @Test
+  void evidenceThatIsWithheldIsNotGivenUnderAnotherName() {
+    String maker = RULES + raw("gearbox");
+    for (String closed :
+        List.of(
+            maker.replace("certificate_of, evidence,", "certificate_of,"),
+            maker.replace(".mode evidence(+, ?,", ".mode evidence(+, +,"))) {
+      Forms.Result audit = upstream(new Forms(BUYER, closed));
+      assertThat(audit.missing()).containsExactly("b denied");
+      assertThat(audit.of("gearbox")).startsWith("no evidence from its maker (denied)");
+
+      var superseded = new Forms(BUYER, maker);
+      superseded.peers.supersede('b', closed);
+      assertThat(upstream(superseded).of("gearbox")).isEqualTo(audit.of("gearbox"));
+    }
+  }
+
+  @Test
+  void anAuditTakesUnderAKilobyteOfANodesMemoryForEachPart() {
+    String maker =
+        """
+        .export source, component, evidence. .mode evidence(+, ?, ?, ?, ?, ?, ?).
+        d(0). d(1). d(2). d(3). d(4). d(5). d(6). d(7). d(8). d(9).
+        source(gearbox, P, b) :- d(A), d(B), d(C), d(D), P = text(1000 * A + 100 * B + 10 * C + D).
+        component(none, none, b, 1, b).
+        evidence(_P, certified, raw, 1, "AS9100", 2020-01-01, 2030-01-01).
+        """;
+    Forms.Result audit = upstream(new Forms(10_000_000, BUYER, maker));
+    assertThat(audit.missing()).isEmpty();
+    assertThat(audit.rows()).hasSize(10_002).allMatch(row -> row.get(2).equals("certified"));
+  }
+
+  @Test
   void aCountOfOnePeersAnswersDoesNotWaitForAnother() {
     var peers = new Peers("", ".export p. p(1, 1). p(1, 2). p(2, 2).", "p(1, 1).");
     Peers.Answer answer = peers.asAuditor("m(b). m(c).\n?- m(M), N = count { X : p@M(X, _) }.");

@@ -29,7 +29,10 @@ import org.peerlog.value.Numeric;
 import org.peerlog.value.Row;
 import org.peerlog.value.Value;
 
-/** A row is written as its kind, part, maker, status, basis, count, standard, and two days. */
+/**
+ * A row is written as its kind, part, maker, status, basis, count, standard, two days, and 1 if it
+ * only counts the others.
+ */
 class JudgementTest {
   private static final String ACCEPTS = "2,,,,,1,AS9100,,";
   private static final String GOOD = "1,p,b,certified,raw,1,AS9100,2020-01-01,2029-01-01";
@@ -152,7 +155,7 @@ class JudgementTest {
   private static List<String> rows(@Nullable Long days, String... given) {
     var lines = new ArrayList<>(List.of(given));
     long count = lines.stream().distinct().filter(line -> line.startsWith("1,p,b,")).count();
-    lines.addAll(List.of(ACCEPTS, "3,p,b," + count + ",,,,,", "6,,b,AS9100,,,,,", "7,,b,1,,,,,"));
+    lines.addAll(List.of(ACCEPTS, "1,p,b," + count + ",,,,,,1", "6,,b,AS9100,,,,,", "7,,b,1,,,,,"));
     var answers = new ArrayList<List<String>>();
     for (int seed = 0; seed < 8; seed++) {
       Collections.shuffle(lines, new Random(seed));
@@ -175,7 +178,8 @@ class JudgementTest {
   }
 
   private static Row row(String line) {
-    return Row.of(Stream.of(line.split(",", -1)).map(JudgementTest::value).toArray(Value[]::new));
+    String[] cells = (line + ",0").split(",", -1);
+    return Row.of(Stream.of(cells).limit(10).map(JudgementTest::value).toArray(Value[]::new));
   }
 
   private static Value value(String cell) {

@@ -82,7 +82,7 @@ class WhyTest {
           Row.of(
               Stream.concat(
                       Stream.of(Value.of(0)),
-                      Stream.of("bolt", "smelt", "", "", "", "", "", "").map(Value::of))
+                      Stream.of("bolt", "smelt", "", "", "", "", "", "", "").map(Value::of))
                   .toArray(Value[]::new));
       for (String status : List.of("no certificate", "no evidence from its maker (denied)")) {
         String body =

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.FormRelations;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.EvaluationException;
 import org.peerlog.plan.Folds;
@@ -182,7 +183,7 @@ final class Interpreter {
     Page answers = remembered(plan, frame);
     if (answers == null && (peer.inlineResults == null || !peer.inlineResults.wasAbandoned(plan))) {
       int limit = isNested ? caller.fuelLimit() : usage.fuel + peer.query.limits.inlineFuel();
-      answers = evaluate(new InlineCall(plan, frame, limit), frame);
+      answers = evaluate(new InlineCall(plan, frame, limit), frame, caller.plan());
     }
     if (answers == null) {
       usage.isRepeatable = false;
@@ -205,7 +206,7 @@ final class Interpreter {
     return null;
   }
 
-  private @Nullable Page evaluate(InlineCall call, Value[] frame) {
+  private @Nullable Page evaluate(InlineCall call, Value[] frame, Plan caller) {
     int fuelBefore = usage.fuel;
     int ownReadsBefore = usage.ownReads.size();
     try {
@@ -218,7 +219,8 @@ final class Interpreter {
       return null;
     }
     Page answers = call.answers();
-    if (usage.fuel - fuelBefore > CHEAP_FUEL) {
+    if (usage.fuel - fuelBefore > CHEAP_FUEL
+        && !FormRelations.asksOncePerPart(caller.goal().relation())) {
       peer.inlineResults().put(call.plan(), frame, answers);
     } else if (recent.size() < RECENT_CALLS) {
       recent.add(call);

@@ -12,6 +12,7 @@ import org.peerlog.memory.MemoryAccount;
  */
 public final class Agenda {
   private static final long TASK_BYTES = 96;
+  private static final int MOST_TASKS_RESERVED_AHEAD = 1 << 14;
 
   private final Workspace workspace;
   private final MemoryAccount memory;
@@ -80,8 +81,10 @@ public final class Agenda {
 
   void add(Task task) {
     if (waiting.size() == reservedTasks) {
-      memory.reserve(TASK_BYTES * (reservedTasks / 2));
-      reservedTasks += reservedTasks / 2;
+      // Tasks are made one by one, so a long agenda has no need to reserve far ahead.
+      int more = Math.min(reservedTasks / 2, MOST_TASKS_RESERVED_AHEAD);
+      memory.reserve(TASK_BYTES * more);
+      reservedTasks += more;
     }
     waiting.add(task);
     queued.add(task.level(), 1);

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.language.FormRelations;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Modes;
@@ -68,9 +69,12 @@ final class Scope {
         lists.put(relation.name(), constants);
       }
     }
-    for (int height = 0; height < MAX_HEIGHT; height++) {
+    for (int height = 0; height <= MAX_HEIGHT; height++) {
+      // A form's relation may stand on the highest, or its maker would table every part's evidence.
+      boolean isForForms = height == MAX_HEIGHT;
       selfContained.addAll(
           relations.stream()
+              .filter(relation -> !isForForms || FormRelations.mayHave(relation.name()))
               .filter(
                   relation ->
                       relation.rules().stream().allMatch(rule -> isSelfContained(rule.body())))
