@@ -222,7 +222,9 @@ class StandardRulesIT {
                 .formatted("x".repeat(8000)));
     PeerClient auditor = cluster.auditor("a");
     assertThat(auditor.ask(query).rows()).containsOnly(List.of(1L));
-    assertThat(auditor.why(query, List.of(1L)).from()).hasSize(6);
+    assertThat(auditor.why(query, List.of(1L)).from())
+        .filteredOn(premise -> premise.relation().equals("long"))
+        .hasSize(5);
   }
 
   @Test

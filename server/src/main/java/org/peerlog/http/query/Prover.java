@@ -143,13 +143,9 @@ final class Prover {
     Query query = question.query();
     Query ground = query.filledIn(List.of(row));
     List<Term.Variable> hidden = hiddenVariables(query);
-    if (hidden.isEmpty()) {
+    // If no answer can hold their values, the proof is made the costly way.
+    if (hidden.isEmpty() || hidden.size() > LanguageLimits.ANSWER_COLUMNS) {
       return proofOf(question.about(ground, question.asOf(), true));
-    }
-    if (hidden.size() > LanguageLimits.ANSWER_COLUMNS) {
-      throw Refusal.invalid(
-          "a query with more than %d variables that start with _ can't be proved; move some of its atoms into rules"
-              .formatted(LanguageLimits.ANSWER_COLUMNS));
     }
     // A proof of a call with free columns would prove every answer of it. So first find values for
     // them, the cheap way.
