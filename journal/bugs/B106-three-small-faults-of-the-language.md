@@ -1,6 +1,6 @@
 # B106: an over-long fact is installed, a legal rule ends with `limit`, and U+2028 breaks a form
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,14 @@ A fact of 40 KiB was installed in a program. A rule of 200 calls always ended wi
 
 ## Fix
 
-None has been made. The next thing to try: check the size, mend B55, and split only at line feeds.
+New rules and queries are refused with `too_large` if the constants of a fact or a head are more than a row may hold. Stored rules are not checked, so a store, log or backup with such a fact still opens, as [B10](B10-refused-rules-were-taken-for-damage.md) requires.
+The fix of B55 lets a rule of 256 calls be planned. `Form` had already come to split its text only at line feeds; its comments now end only there too.
 
 ## Test
 
-`acceptance/cases/run.py B106` runs `language/small_promises.py`, which CI expects to fail.
+`LimitsTest.aFactThatIsTooLongIsRefusedInNewTextButStillReadFromAStore` and `BodyOrderTest.aRuleWithAsManyCallsAsAreAllowedIsAnswered` failed without the fix.
+`FormsTest.noLineEndInAValueChangesAFormsShape` passed before it as well. The case `small_promises.py` passes unchanged.
+
+## Cost
+
+A member whose installed rules hold such a fact must remove it the next time that it installs rules.

@@ -14,9 +14,21 @@ the part in a table for each of those calls, which comes to about 1,700 bytes wh
 
 ## Fix
 
-None has been made. Joining the lines to the evidence with no table between them was tried, and took more. The next thing to try is to let the maker count its own answers,
-so that the origin need not keep them. The fixes stay, since a false pass is worse than an incomplete verdict.
+It is partly mended. `upstream` now completes with 250,000 parts, and ends with `limit` at 300,000.
+
+Each node derives `form__evidence` from a peer's rules, which gives a part's evidence and its count in one call (`EvidenceRules`). That call is the query's continuation, so the origin keeps no table for it.
+The count is still an aggregate, which has a value only once the evidence is whole, and it needs no change to any member's rules. A maker that defines this relation itself can still speak only of its own evidence.
+Each part still comes to the origin by a way that avoids its maker (B41), and the lines of each bill are fetched and counted as before (B26).
+The maker no longer keeps each part's evidence, and a long agenda no longer reserves half as much again as it holds.
+
+What remains: `upstream` had room for 450,000 parts. The maker's node now runs out first, since `source` is followed twice and about four tasks wait there for each part. The next thing to try is to take the newest task first while an agenda is very long.
+`quantities` is unchanged, and ended with `limit` at 55,000 parts.
 
 ## Test
 
-`acceptance/cases/run.py B129` runs `language/large_audit_ends_with_limit.py`, which CI expects to fail.
+`FormsTest.anAuditTakesUnderAKilobyteOfANodesMemoryForEachPart` ended with `limit` without the change. `aMakerThatDefinesTheFormsOwnRelationSpeaksOnlyOfItsOwnEvidence` and `evidenceThatIsWithheldIsNotGivenUnderAnotherName` guard the new relation.
+The case `language/large_audit_ends_with_limit.py` passed with its 250,000 parts. It now has 400,000, with which 534a749 passes, and CI expects it to fail.
+
+## Cost
+
+The disclosure log counts a part's count, and the question whether it has a bill, under `evidence`.

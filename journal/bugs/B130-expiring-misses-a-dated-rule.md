@@ -1,6 +1,6 @@
 # B130: `expiring` misses a part that its maker's own rules recall from a coming day
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -13,8 +13,22 @@ Every peer is asked about today alone. The origin foresees what certificates say
 
 ## Fix
 
-None has been tried. Asking for each coming day would be exact, and far too costly. The next thing to try is to ask once more, for the last day and at the same versions, which finds every recall that lasts.
+Asking once more for the last day would miss a suspension that ends within the period. So a member whose own rules could matter is asked about every day of it, in the same query and at the same versions.
+
+Each node derives a twin of each of a peer's relations, whose last column takes the place of `today`, also in calls to other peers (`DatedRules`). It also works out one bit: whether anything but the standard rules
+makes the peer's `evidence`, `component` or `accepted` depend on the day. A call to another peer counts as such, since that peer's rules are unknown. Only these *dated* members are asked about each day.
+
+A part's last day is the one before it would first fail. If the origin is dated, what it accepts on each day counts too. An assembly whose bill changes within the period is listed, since its later lines have not been audited.
+The coming days' rows are not counted, so in an incomplete answer every part of a dated maker is listed.
 
 ## Test
 
-`acceptance/cases/run.py B130` runs `language/expiring_misses_a_dated_rule.py`, which CI expects to fail.
+`FormsTest.aPartExpiresOnTheDayThatADatedRuleFailsIt` has seven rules, among them a one-day suspension and a regulator's recall. Without the fix none of them listed the part, and the tests of a dropped standard, a changed bill and an unreadable day failed too.
+`FormsModelTest` now suspends a part for one day in each consortium; 400 seeds pass. `askingAboutAnotherDayGetsRoundNoExportOrMode` guards the twins. The case `expiring_misses_a_dated_rule.py` passes unchanged.
+
+## Cost
+
+Under the standard rules, one more call for each maker. A dated maker gets one call for each of its parts and each day, and a second for an assembly, so a long period over many such parts can end with `limit`. With 512 MiB of heap, 90 days of 3,000 such parts were complete in 3 s, and shipped 840,000 tuples.
+
+Whoever may read a member's `accepted` can learn whether it is dated. A relation with 64 columns, or a name of over 241 characters, has no twin, so an audit that needs one ends with `unknown_relation`.
+A rule that makes only `source` depend on the day is not looked for: it changes what a later audit reaches, and no part's evidence or bill.

@@ -1,6 +1,6 @@
 # B55: planning one legal rule holds a worker for 95 s
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,16 @@ A rule of 94 KB was planned for 95 s, and could not be cancelled. Meanwhile 25 o
 
 ## Fix
 
-None has been made. The next thing to try: work out each literal's variables once, and charge for operators.
+An expression's variables, and an operand's slots, are collected in one pass. `BodyOrder` reads each literal once into a `WaitingLiteral`, so a choice costs the same however large the literals are.
+A refinement keeps its body's order, and refinements nest only eight deep. Operators, indexes, modes and rules that are read but not compiled are now paid for in fuel.
 
 ## Test
 
-`acceptance/cases/run.py B55` runs `language/planning_a_rule_freezes_the_node.py`, which CI expects to fail. Any auditor can do the same for 1 to 2 s at a time, with a query of 1,006 characters. The case covers only the rule.
+`PlanningCostTest` plans 14 shapes at the language's limits, each as a rule and as a query. It requires that each fits in one slice's fuel, and allocates under 1,000 bytes for each step that it pays for. Without the fix, 15 of its 28 tests failed.
+In one run the costliest shape took 0.7 million steps and about 0.2 s, the rule of this bug 45 ms, and the short query 2 ms. Both cases pass unchanged.
+
+Two tests in `FormsTest`, and the case `engine/stale_path_fails_a_query.py`, needed rules that are too costly to plan. They now have more copies of the same rules, and assert what they did.
+
+## Cost
+
+After a rule's eighth nested call, later steps run once for each binding and not once for each distinct answer. A relation of many such large rules still holds a worker until it has spent 2 million steps, and then ends with `limit`.

@@ -1,6 +1,6 @@
 # B93: an `=` that is written before a remote call is run after it
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,16 @@ In `BodyOrder`, arithmetic waits for any earlier comparison, even one that needs
 
 ## Fix
 
-None has been made. The next thing to try: let an `=` pass a comparison that can't be applied until after a call which that `=` feeds.
+An `=` that waits for a guard, and that feeds a later call, is now *tried* before that call. Where its arithmetic has no result, another order of the body takes over, in which the guard comes first. So the call gets its value, and [B94](B94-guard-does-not-guard.md)'s promise holds too.
+Stored facts also go before a call that they narrow through an `=`.
+
+An aggregate with arithmetic can't be tried. It waits for its guard, unless a mode has refused the call, and then the query is run again with the aggregate first.
 
 ## Test
 
-`acceptance/cases/run.py B93` runs `language/binding_is_not_passed.py`, which CI expects to fail.
+`BodyOrderTest` checks fixed and random bodies against the reference evaluator, with a mode on the call, and allows no failure. Without the fix, 110 of its first 200 seeds failed. With the fix, 4,000 seeds pass.
+It is a generator of its own, so that the simulation's seeds keep their meaning. Two new tests in `PlannerTest` failed without the fix. The case `binding_is_not_passed.py` passes unchanged.
+
+## Cost
+
+A tried `=` is computed twice. Each try may double a body's orders, so a body gets at most six, and a long body or a plan with many such bodies gets fewer. Beyond that an `=` is treated as an aggregate is.

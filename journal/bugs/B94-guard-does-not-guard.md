@@ -1,6 +1,6 @@
 # B94: a comparison does not always guard later arithmetic
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,14 @@ Status: open
 
 ## Fix
 
-None has been made. The next thing to try: prefer what the waiting guard needs.
+Arithmetic, also inside an aggregate, is held until every comparison written before it has been applied. If only held arithmetic is left, that which the guard needs goes first, and is tried as in [B93](B93-binding-is-not-passed.md).
+So `A > 0, B > 0, A = 10 / N, B = N * 2` gives no error either.
 
 ## Test
 
-`acceptance/cases/run.py B94` runs `language/guard_does_not_guard.py`, which CI expects to fail.
+`BodyOrderTest`, as for B93. Its random bodies put divisions after a guard whose value comes from an `=`, a chain of them, a call or an aggregate, in any order. `anErrorThatNoGuardPreventsIsStillReported` checks that a try hides no error.
+The case `guard_does_not_guard.py` passes unchanged.
+
+## Cost
+
+As for B93. Arithmetic that the guard itself needs runs before it in any order, and is unprotected from other guards if it is in an aggregate or beyond the bound on tries.
