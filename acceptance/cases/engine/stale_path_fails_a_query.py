@@ -22,7 +22,8 @@ one(1).
 source(A, P, M) :- bom(A, P, M).
 source(A, P, M) :- bom(A, C, S), source@S(C, P, M).
 """
-COSTLY = "".join("source(X0, X200, M) :- " + ", ".join(f"bom(X{i}, X{i + 1}, M)" for i in range(200)) + f", M != m{k}.\n" for k in range(150))
+# Each literal of a body is looked at again at each choice, so many small ones cost the most for their memory.
+COSTLY = "no(). " + "".join("source(A, A, M) :- bom(A, _, M), " + "not no(), " * 250 + f"M != m{k}.\n" for k in range(90))
 # The last two calls make the query outlast one round of checks, as any larger audit does.
 QUERY = '?- source@b("%s0", P, M), one@c(A), one@b(A), one@c(B), B = A.'
 
