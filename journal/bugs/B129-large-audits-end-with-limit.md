@@ -28,6 +28,7 @@ What remains: `upstream` had room for 450,000 parts. The maker's node now runs o
 
 `FormsTest.anAuditTakesUnderAKilobyteOfANodesMemoryForEachPart` ended with `limit` without the change. `aMakerThatDefinesTheFormsOwnRelationSpeaksOnlyOfItsOwnEvidence` and `evidenceThatIsWithheldIsNotGivenUnderAnotherName` guard the new relation.
 The case `language/large_audit_ends_with_limit.py` passed with its 250,000 parts. It now has 400,000, with which 534a749 passes, and CI expects it to fail.
+The form has a second call that travels again, so B24's case now forges that call's evidence and count, and tells its other lies when the supplier declines the call. None earned a pass.
 
 ## Cost
 
