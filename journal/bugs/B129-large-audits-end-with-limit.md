@@ -33,3 +33,4 @@ The form has a second call that travels again, so B24's case now forges that cal
 ## Cost
 
 The disclosure log counts a part's count, and the question whether it has a bill, under `evidence`.
+A supplier that breaks the protocol can keep the question from the maker of a part that is reached only through that supplier. The part is then a finding, with `no evidence from its maker`.
