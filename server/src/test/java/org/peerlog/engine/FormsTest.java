@@ -14,6 +14,9 @@ class FormsTest {
   private static final String RULES = StandardRules.text();
   private static final String BUYER = assembly("wing", "gearbox", "b");
 
+  /** Any one legal rule can be planned, but not this many of the largest. */
+  private static final int TOO_MANY_TO_PLAN = 30;
+
   @Test
   void aSupplierThatHidesALineOfAnotherMakersBillCausesAFinding() {
     String secretive = assembly("gearbox", "pump", "c").replaceFirst("source.*source@S.*", "");
@@ -52,6 +55,53 @@ class FormsTest {
     var silent = new Forms(BUYER, maker, regulator + " .export recall.");
     silent.peers.hold((_, to) -> to >= 4);
     assertThat(upstream(silent).of("gearbox")).doesNotContain("certified");
+  }
+
+  @Test
+  void aMakerThatDefinesTheFormsOwnRelationSpeaksOnlyOfItsOwnEvidence() {
+    String forged =
+        """
+        .export form__evidence.
+        form__evidence(gearbox, certified, raw, 1, "OWN", 2020-01-01, 2030-01-01, 0).
+        form__evidence(gearbox, 1, "", "", "", "", "", 1).
+        """;
+    assertThat(upstream(new Forms(BUYER, RULES + forged)).of("gearbox"))
+        .startsWith("standard not accepted by a: OWN");
+    String twoCounts = forged + "form__evidence(gearbox, 2, \"\", \"\", \"\", \"\", \"\", 1).";
+    assertThat(upstream(new Forms(BUYER, RULES + twoCounts.replace("OWN", "AS9100"))).of("gearbox"))
+        .startsWith("the evidence conflicts, or only some of it came");
+  }
+
+  @Test
+  void evidenceThatIsWithheldIsNotGivenUnderAnotherName() {
+    String maker = RULES + raw("gearbox");
+    for (String closed :
+        List.of(
+            maker.replace("certificate_of, evidence,", "certificate_of,"),
+            maker.replace(".mode evidence(+, ?,", ".mode evidence(+, +,"))) {
+      Forms.Result audit = upstream(new Forms(BUYER, closed));
+      assertThat(audit.missing()).containsExactly("b denied");
+      assertThat(audit.of("gearbox")).startsWith("no evidence from its maker (denied)");
+
+      var superseded = new Forms(BUYER, maker);
+      superseded.peers.supersede('b', closed);
+      assertThat(upstream(superseded).of("gearbox")).isEqualTo(audit.of("gearbox"));
+    }
+  }
+
+  @Test
+  void anAuditTakesUnderAKilobyteOfANodesMemoryForEachPart() {
+    String maker =
+        """
+        .export source, component, evidence. .mode evidence(+, ?, ?, ?, ?, ?, ?).
+        d(0). d(1). d(2). d(3). d(4). d(5). d(6). d(7). d(8). d(9).
+        source(gearbox, P, b) :- d(A), d(B), d(C), d(D), P = text(1000 * A + 100 * B + 10 * C + D).
+        component(none, none, b, 1, b).
+        evidence(_P, certified, raw, 1, "AS9100", 2020-01-01, 2030-01-01).
+        """;
+    Forms.Result audit = upstream(new Forms(10_000_000, BUYER, maker));
+    assertThat(audit.missing()).isEmpty();
+    assertThat(audit.rows()).hasSize(10_002).allMatch(row -> row.get(2).equals("certified"));
   }
 
   @Test
@@ -104,6 +154,90 @@ class FormsTest {
         .containsExactly("2027-01-10", "6", "certified");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "status(P, recalled) :- part(P), today >= 2027-01-10.",
+        "status(P, suspended) :- part(P), today = 2027-01-10.",
+        "status(P, recalled) :- recall@c(P).",
+        "status(P, recalled) :- part(P), N = count { Q : recall@c(Q) }, N > 0.",
+        "status(P, lapsed) :- part(P), regulator(R), not licensed@R(P). regulator(c).",
+        "revoked(gearbox, \"AS9100\", 2025-01-01) :- today > 2027-01-09.",
+        "bought_outside(gearbox) :- today - 2027-01-09 = 1."
+      })
+  void aPartExpiresOnTheDayThatADatedRuleFailsIt(String rule) {
+    String regulator =
+        """
+        .export recall, licensed. .mode licensed(+).
+        recall(gearbox) :- today >= 2027-01-10, today < 2027-01-20.
+        licensed(_P) :- today != 2027-01-10.
+        """;
+    var forms = new Forms(BUYER, RULES + raw("gearbox") + rule, regulator);
+    Forms.Result due = expiring(forms);
+    assertThat(due.missing()).isEmpty();
+    assertThat(due.rows()).containsExactly(List.of("gearbox", "b", "2027-01-09", "5", "certified"));
+    assertThat(forms.ask("expiring", "part", "wing", "days", "5").rows()).hasSize(1);
+    assertThat(forms.ask("expiring", "part", "wing", "days", "4").rows()).isEmpty();
+  }
+
+  @Test
+  void aPartExpiresWhenItsMakerOrItsAuditorDropsAStandardFromAComingDay() {
+    String always = "accepted(\"AS9100\").";
+    String untilFebruary = "accepted(\"AS9100\") :- today < 2027-02-01.";
+    String maker = RULES + raw("gearbox");
+    assertThat(expiring(new Forms(BUYER, maker.replace(always, untilFebruary))).of("gearbox"))
+        .containsExactly("2027-01-31", "27", "certified");
+    assertThat(expiring(new Forms(BUYER.replace(always, untilFebruary), maker)).of("gearbox"))
+        .containsExactly("2027-01-31", "27", "certified");
+  }
+
+  @Test
+  void anAssemblyWhoseBillChangesWithinThePeriodIsListed() {
+    String maker =
+        assembly("gearbox", "cog", "b")
+            + raw("cog")
+            + "bom(gearbox, shim, b, 1) :- today >= 2027-02-01.";
+    assertThat(expiring(new Forms(BUYER, maker)).rows())
+        .containsExactly(
+            List.of(
+                "gearbox",
+                "b",
+                "2027-01-31",
+                "27",
+                "its bill changes on 2027-02-01, and only today's has been audited"));
+  }
+
+  @Test
+  void aPartIsListedIfOneOfItsComingDaysCannotBeRead() {
+    String maker =
+        RULES + raw("gearbox") + "status(P, recalled) :- today > 2027-02-01, recall@c(P).";
+    Forms.Result due = expiring(new Forms(BUYER, maker, "recall(gearbox)."));
+    assertThat(due.missing()).containsExactly("c denied");
+    assertThat(due.rows()).extracting(List::getFirst).containsExactly("gearbox");
+  }
+
+  @Test
+  void aMemberWithTheStandardRulesIsNotAskedAboutEachDay() {
+    String undated = "accepted(\"ISO9001\"). status(P, recalled) :- recall(P). recall(other).";
+    var forms = new Forms(BUYER, RULES + raw("gearbox") + undated);
+    Forms.Result due = forms.ask("expiring", "part", "wing", "days", "" + Long.MAX_VALUE);
+    assertThat(due.missing()).isEmpty();
+    assertThat(due.of("gearbox")).startsWith("2030-01-01");
+    assertThat(forms.peers.heardBy('b')).doesNotContain("on_day");
+  }
+
+  @Test
+  void askingAboutAnotherDayGetsRoundNoExportOrMode() {
+    var peers = new Peers("", "secret(today). .export p. .mode p(+). p(X) :- secret(X).");
+    assertThat(peers.asAuditor("?- form__on_day__secret@b(X, today).").missing())
+        .containsExactly("b denied");
+    Peers.Answer unbound = peers.asAuditor("?- form__on_day__p@b(X, today).");
+    assertThat(unbound.rows()).isEmpty();
+    assertThat(unbound.missing()).isEqualTo(peers.asAuditor("?- p@b(X).").missing());
+    assertThat(peers.asAuditor("?- form__on_day__p@b(1, 1).").missing())
+        .containsExactly("b evaluation_error");
+  }
+
   @Test
   void theCertificateShownIsTheOneThatTheStatusSpeaksOf() {
     String expired =
@@ -125,7 +259,8 @@ class FormsTest {
     String wide = "wide(" + String.join(", ", Collections.nCopies(40, "P")) + ")";
     String costly =
         "%s :- part(P). costly(P) :- %s."
-            .formatted(wide, String.join(", ", Collections.nCopies(250, wide)));
+            .formatted(wide, String.join(", ", Collections.nCopies(250, wide)))
+            .repeat(TOO_MANY_TO_PLAN);
     String middle = assembly("gearbox", "pump", "c");
     for (String rule :
         List.of(
@@ -158,7 +293,8 @@ class FormsTest {
     String wide = "wide(" + String.join(", ", Collections.nCopies(40, "P")) + ")";
     String costly =
         "%s :- part(P). costly(P, P, P) :- %s, accepted@a(_)."
-            .formatted(wide, String.join(", ", Collections.nCopies(250, wide)));
+            .formatted(wide, String.join(", ", Collections.nCopies(250, wide)))
+            .repeat(TOO_MANY_TO_PLAN);
     String digits = "digit(9). digit(N) :- digit(M), M > 0, N = M - 1.";
     var chain = new StringBuilder[] {new StringBuilder(RULES), new StringBuilder(RULES)};
     for (int i = 0; i < 100; i++) {
@@ -174,6 +310,15 @@ class FormsTest {
     assertThat(audit.missing()).containsExactly("b limit");
     assertThat(audit.rows()).hasSize(103);
     assertThat(audit.of("p100")).startsWith("not listed by its maker");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0x0A, 0x0D, 0x85, 0x2028, 0x2029})
+  void noLineEndInAValueChangesAFormsShape(int lineEnd) {
+    String part = "x" + Character.toString(lineEnd) + "?- y";
+    for (String form : List.of("upstream", "quantities")) {
+      assertThat(new Forms(RULES).ask(form, "part", part).of(part)).isNotEmpty();
+    }
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.peerlog.engine.table.GoalTable;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.language.FormRelations;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -177,7 +178,7 @@ final class LocalPeers {
                   caller,
                   query.origin(),
                   terms.token(),
-                  relation,
+                  FormRelations.writtenName(relation),
                   bindings,
                   tuples));
     }
