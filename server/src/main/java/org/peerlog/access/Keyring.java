@@ -18,6 +18,16 @@ import org.jspecify.annotations.Nullable;
  * primary's list, with any revocations of its own.
  */
 public final class Keyring {
+  /** How many tokens a peer may make, revoked and expired ones included. */
+  public static final int MOST_MADE = 20_000;
+
+  /**
+   * How many a list from another node may have, and a copy keeps. An honest primary can pass {@link
+   * #MOST_MADE} a little, by requests that come together or by a merge, and its lists must not be
+   * refused then.
+   */
+  static final int MOST_KEPT = 2 * MOST_MADE;
+
   private final TokenFile saved;
   private volatile Map<String, Token> byHash = Map.of();
   private volatile boolean isDropped;
@@ -64,9 +74,15 @@ public final class Keyring {
         .toList();
   }
 
-  /** Durable when it returns. */
+  /** Durable when it returns. A full keyring takes only revocations of the tokens that it has. */
   void merge(Collection<Token> others) throws IOException {
-    become(with(others));
+    Map<String, Token> merged = with(others);
+    for (Token other : others) {
+      if (merged.size() > MOST_KEPT && !byHash.containsKey(other.sha256())) {
+        merged.remove(other.sha256());
+      }
+    }
+    become(merged);
   }
 
   /** From any thread. Ends the requests under way too, which go on checking their token here. */
@@ -94,7 +110,12 @@ public final class Keyring {
   void follow(SignedTokens list) throws IOException {
     var next = new HashMap<String, Token>();
     list.tokens().forEach(token -> next.put(token.sha256(), token));
-    byHash.values().stream().filter(Token::revoked).forEach(t -> next.put(t.sha256(), t));
+    for (Token token : byHash.values()) {
+      // One that is forgotten for want of room is not in the list either, so it lets nobody in.
+      if (token.revoked() && (next.size() < MOST_KEPT || next.containsKey(token.sha256()))) {
+        next.put(token.sha256(), token);
+      }
+    }
     become(next);
     if (primarysList == null
         || !primarysList.tokens().equals(list.tokens())

@@ -51,7 +51,7 @@ record SignedTokens(List<Token> tokens, byte[] signer, byte[] signature) {
    */
   static SignedTokens decode(ByteReader in) {
     var tokens = new ArrayList<Token>();
-    for (int left = in.getCount(); left > 0; left--) {
+    for (int left = in.getInt(Keyring.MOST_KEPT); left > 0; left--) {
       String sha256 = in.getString();
       String name = in.getName();
       Role role = in.getInt(1) == 1 ? Role.OWNER : Role.AUDITOR;

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.peerlog.access.Keyring;
 import org.peerlog.access.Keyrings;
 import org.peerlog.access.Role;
 import org.peerlog.access.Token;
@@ -27,9 +28,6 @@ import org.slf4j.LoggerFactory;
 /** An owner's say over who may ask. */
 public final class TokenRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(TokenRoutes.class);
-
-  /** Revoked and expired ones included. The whole list goes to the other copy as one frame. */
-  private static final int MOST_TOKENS = 20_000;
 
   private final NodeAddress thisNode;
   private final Keyrings keyrings;
@@ -55,9 +53,9 @@ public final class TokenRoutes {
   }
 
   private Future<?> create(Call call, TokenRequest request) {
-    if (tokens(call).size() >= MOST_TOKENS) {
+    if (tokens(call).size() >= Keyring.MOST_MADE) {
       throw Refusal.tooLarge(
-          "a peer may make " + MOST_TOKENS + " tokens; use an identity provider");
+          "a peer may make " + Keyring.MOST_MADE + " tokens; use an identity provider");
     }
     Instant expires = clock.instant().plus(request.lifetime());
     Token.Minted minted =
