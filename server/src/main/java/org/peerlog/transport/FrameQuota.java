@@ -32,6 +32,11 @@ public final class FrameQuota {
     return shares.computeIfAbsent(node, _ -> new Share());
   }
 
+  /** For a sender that has no number. */
+  public Share newShare() {
+    return new Share();
+  }
+
   public long freeBytes() {
     return freeBytes.get();
   }

@@ -6,6 +6,7 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -75,7 +76,18 @@ public record AuthorityChain(List<Link> links, boolean isRotating) {
   }
 
   /**
-   * Reads the chain from a directory whose signature can't be checked without it.
+   * The key that must have signed a directory. The text may be hostile, so this skips the keys
+   * before the known one, and stops at the first that is not endorsed.
+   *
+   * @throws TrustException as {@link #read} does
+   */
+  static X509Certificate signerOf(String directory, X509Certificate known) {
+    int from = directory.indexOf(LINK + Pem.base64(known) + " ");
+    return from < 0 ? known : read(directory.substring(from), known).latest();
+  }
+
+  /**
+   * Reads a directory's chain, and parses every certificate in it.
    *
    * @param known a key that is believed already
    * @throws TrustException unless the chain leads on from that key
@@ -83,8 +95,9 @@ public record AuthorityChain(List<Link> links, boolean isRotating) {
   static AuthorityChain read(String directory, X509Certificate known) {
     var links = new ArrayList<Link>();
     boolean isPastKnown = false;
-    for (String line : directory.lines().filter(line -> line.startsWith(LINK)).toList()) {
-      String[] words = line.split(" ", -1);
+    Iterator<String> lines = directory.lines().filter(line -> line.startsWith(LINK)).iterator();
+    while (lines.hasNext()) {
+      String[] words = lines.next().split(" ", 4);
       if (words.length != 3) {
         throw new TrustException("the directory's list of the authority's keys is damaged");
       }

@@ -47,8 +47,13 @@ public final class SignedDirectory {
    * @param authority a key of the authority's. No earlier one is believed.
    */
   public static SignedDirectory verify(String text, X509Certificate authority) {
-    AuthorityChain chain = AuthorityChain.read(body(text), authority);
-    return new SignedDirectory(text, Register.parse(signedBody(text, chain.latest())), chain);
+    X509Certificate signer = AuthorityChain.signerOf(body(text), authority);
+    String body = signedBody(text, signer);
+    AuthorityChain chain = AuthorityChain.read(body, authority);
+    if (!chain.latest().equals(signer)) {
+      throw new TrustException("the directory's list of the authority's keys is damaged");
+    }
+    return new SignedDirectory(text, Register.parse(body), chain);
   }
 
   /** All that comes before the signature, which must be this signer's. */

@@ -46,7 +46,7 @@ final class Session implements Connection.Owner, IoThread.Watched {
         new Liveness(
             lane.handshaker().suspicionNanos(), lane.handshaker().patienceNanos(), thread.now());
     this.gossip =
-        lane.handshaker().gossip().new Exchange(thread, this::send, chosen.sharedSerial());
+        lane.handshaker().gossip().new Exchange(thread, this::send, share, chosen.sharedSerial());
   }
 
   void begin() {

@@ -107,7 +107,7 @@ public final class TestMesh implements AutoCloseable {
   private final Path folder;
   private final List<Running> running = new ArrayList<>();
 
-  TestMesh(Path folder, int nodes) {
+  public TestMesh(Path folder, int nodes) {
     this.folder = folder;
     List<String> peers = IntStream.range(0, nodes).mapToObj(i -> "p" + i).toList();
     new ClusterInit(folder, peers, ClusterInit.loopback(nodes), freePorts(2 * nodes)).run();
@@ -117,11 +117,11 @@ public final class TestMesh implements AutoCloseable {
     }
   }
 
-  Path home(int node) {
+  public Path home(int node) {
     return folder.resolve("nodes/n" + node);
   }
 
-  Path authority() {
+  public Path authority() {
     return folder.resolve("authority");
   }
 

@@ -2,13 +2,17 @@ package org.peerlog.transport.mesh.handshake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.security.PublicKey;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.mesh.socket.Connection;
 import org.peerlog.transport.mesh.socket.Frame;
 import org.peerlog.transport.mesh.socket.IoThread;
@@ -30,6 +34,15 @@ public final class Gossip {
 
   private static final Logger LOG = LoggerFactory.getLogger(Gossip.class);
 
+  /**
+   * For the texts that arrive during handshakes. It is apart from the links' quota, so that those
+   * who have been removed can't crowd out members' frames.
+   */
+  private final FrameQuota unproven = new FrameQuota(8L * Frame.MAX_DIRECTORY_BYTES);
+
+  /** Only the authority can add to these keys, by signing a certificate. */
+  private final Map<PublicKey, FrameQuota.Share> shares = new ConcurrentHashMap<>();
+
   private final NodeFolder folder;
   private final Executor housekeeper;
   private final AtomicBoolean isDismissing = new AtomicBoolean();
@@ -39,11 +52,26 @@ public final class Gossip {
     this.housekeeper = housekeeper;
   }
 
-  /** Checks and saves a directory, off the I/O threads. Fails if it is not what was claimed. */
-  CompletableFuture<Void> adopt(String text, long claimedSerial) {
+  /** What may be held for the holder of a key, which may be that of a removed member. */
+  FrameQuota.Share shareOf(PublicKey sender) {
+    return shares.computeIfAbsent(sender, _ -> unproven.newShare());
+  }
+
+  /**
+   * Checks and saves a directory, off the I/O threads. Fails if it is not what was claimed.
+   *
+   * @param sender pays for the text until it has been checked, even if its connection ends first
+   * @throws MalformedException if too many of its texts are waiting
+   */
+  CompletableFuture<Void> adopt(byte[] text, long claimedSerial, FrameQuota.Share sender) {
+    if (folder.get().serial() >= claimedSerial) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Runnable release = sender.hold(text);
     return CompletableFuture.runAsync(
         () -> {
-          if (folder.get().serial() < claimedSerial && !folder.offer(text)) {
+          release.run();
+          if (folder.get().serial() < claimedSerial && !folder.offer(new String(text, UTF_8))) {
             throw new TrustException("the directory is older than was claimed");
           }
         },
@@ -66,13 +94,16 @@ public final class Gossip {
   public final class Exchange {
     private final IoThread thread;
     private final Consumer<Frame> send;
+    private final FrameQuota.Share share;
     private long announced;
     private long sent;
     private long wanted;
     private boolean asking;
     private boolean adopting;
 
-    public Exchange(IoThread thread, Consumer<Frame> send, long sharedSerial) {
+    public Exchange(
+        IoThread thread, Consumer<Frame> send, FrameQuota.Share share, long sharedSerial) {
+      this.share = share;
       this.thread = thread;
       this.send = send;
       this.announced = sharedSerial;
@@ -107,7 +138,7 @@ public final class Gossip {
         return;
       }
       adopting = true;
-      adopt(new String(frame.payload(), UTF_8), wanted)
+      adopt(frame.payload(), wanted, share)
           .whenCompleteAsync((_, _) -> adopting = false, thread)
           .exceptionally(
               error -> {

@@ -8,6 +8,7 @@ import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.transport.FrameQuota;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.mesh.socket.Connection;
 import org.peerlog.transport.mesh.socket.Frame;
@@ -97,7 +98,7 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
       if (stage == Stage.HELLO && frame.kind() == Frame.Kind.HELLO) {
         greeted(Hello.read(frame.payload()));
       } else if (stage == Stage.DIRECTORY && frame.kind() == Frame.Kind.DIRECTORY) {
-        adopt(new String(frame.payload(), UTF_8));
+        adopt(frame.payload());
       } else if (stage == Stage.DIRECTORY && frame.kind() == Frame.Kind.DISMISSAL) {
         stage = Stage.DISMISSED;
         handshaker.gossip().takeDismissal(new String(frame.payload(), UTF_8));
@@ -136,17 +137,21 @@ final class Handshake implements Connection.Owner, IoThread.Watched {
       stage = Stage.DIRECTORY;
       handshaker.awaitDirectory(this, certificate());
       connection.allowFrames(Frame.MAX_DIRECTORY_BYTES);
+      connection.chargeTo(share());
     } else {
       handOver();
     }
   }
 
-  private void adopt(String directory) {
+  private FrameQuota.Share share() {
+    return handshaker.gossip().shareOf(certificate().getPublicKey());
+  }
+
+  private void adopt(byte[] directory) {
+    var adoption = handshaker.gossip().adopt(directory, theirSerial, share());
     stage = Stage.ADOPTING;
     connection.disown();
-    handshaker
-        .gossip()
-        .adopt(directory, theirSerial)
+    adoption
         .whenCompleteAsync((_, error) -> adopted(error), handshaker.thread())
         .exceptionally(_ -> null);
   }

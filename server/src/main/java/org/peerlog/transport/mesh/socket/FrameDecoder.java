@@ -36,18 +36,23 @@ public final class FrameDecoder {
 
   /** From now on, a frame that has come in part is held in this share. */
   public void chargeTo(FrameQuota.Share sender) {
+    releaseCharge();
     share = sender;
   }
 
   /** Forgets a frame that has come in part, or whole. */
   public void reset() {
+    releaseCharge();
+    payload = NOTHING;
+    filled = 0;
+    headerBytes = 0;
+  }
+
+  private void releaseCharge() {
     if (share != null && chargedBytes > 0) {
       share.release(chargedBytes);
     }
     chargedBytes = 0;
-    payload = NOTHING;
-    filled = 0;
-    headerBytes = 0;
   }
 
   /** The next whole frame, or null once the input is used up. */
