@@ -23,6 +23,8 @@ final class Holders {
   /** The longest list that a frame may carry. */
   static final int MOST = 64;
 
+  private static final int MOST_STOPPED = 4 * MOST;
+
   private final ReplicatorHost host;
   private CopyRecord record;
   private boolean isSaved;
@@ -148,6 +150,10 @@ final class Holders {
   void stopped(Machine machine, List<Machine> itsOthers) {
     if (formers().stream().noneMatch(machine::isSameAs)) {
       return;
+    }
+    // Each that stops may name another. The next meeting begins a new round.
+    if (stopped.size() >= MOST_STOPPED) {
+      throw new MalformedException("over " + MOST_STOPPED + " machines are said to have stopped");
     }
     stopped.add(machine);
     var others = new ArrayList<>(record.others());

@@ -1,5 +1,6 @@
 package org.peerlog.replication;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
 import org.peerlog.replication.ReplicationMessage.Vacated;
+import org.peerlog.value.Value;
 
 /** The peer is on nodes 0 and 1, under placement 3. It left node 2 under placement 2. */
 class HoldersTest {
@@ -51,6 +53,23 @@ class HoldersTest {
     place(new Moves(6, 0, List.of(left("key2", hasMissedAMove ? 5 : 2), left("key3", 6))));
     primary.event(copy -> copy.receivedFromFormer(3, answers.getLast()));
     assertThat(takesAWrite()).isEqualTo(!hasMissedAMove);
+  }
+
+  @Test
+  void machinesThatEachNameAnotherAsTheyStopDoNotPileUp() {
+    rememberOnlyAtThePrimary(new Machine(3, "key3", "key3"));
+    var asked = new ArrayList<Long>();
+    primary.toFormer = (_, ask) -> asked.add(ReplicationFrame.decode(ask).reconciliation());
+    place(new Moves(6, 0, List.of(left("key2", 2), left("key3", 6))));
+    long round = asked.getLast();
+    for (int n = 3; n < 1000; n++) {
+      var next = new Machine(3, "key" + (n + 1), "key" + (n + 1));
+      var vacated =
+          new ReplicationMessage.Vacated(new Machine(3, "key" + n, "key" + n), List.of(next));
+      byte[] frame = new ReplicationFrame(Value.of("acme"), round, vacated).encode();
+      primary.event(copy -> copy.receivedFromFormer(3, frame));
+    }
+    assertThat(requireNonNull(primary.record).others()).extracting(Machine::key).contains("key259");
   }
 
   /** The placement lists only the latest sixteen, and a new owner's folder lists none. */
