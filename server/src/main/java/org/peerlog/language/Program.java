@@ -27,6 +27,9 @@ public final class Program {
   /** A peer's program before its first write. */
   public static final Program EMPTY = new Program("", List.of(), List.of(), new Kinds());
 
+  private static final long PLAN_BYTES = 1 << 20;
+  private static final long PLAN_BYTES_PER_CHARACTER = 16;
+
   private final String source;
   private final Map<String, Relation> relations = new LinkedHashMap<>();
   private final List<Index> indexes;
@@ -69,6 +72,16 @@ public final class Program {
   /** About how much memory it takes, without its plans. */
   public long bytes() {
     return bytes;
+  }
+
+  /** The most that one planner keeps of its plans. */
+  public long planBytes() {
+    return PLAN_BYTES + PLAN_BYTES_PER_CHARACTER * source.length();
+  }
+
+  /** With all that its two planners may keep. */
+  public long bytesWithPlans() {
+    return bytes + 2 * planBytes();
   }
 
   Kinds kinds() {

@@ -1,6 +1,8 @@
 package org.peerlog.memory;
 
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.fairness.Asker;
@@ -45,10 +47,12 @@ public final class MemoryAccount implements AutoCloseable {
   /** Set once its query has been found too big in itself. */
   volatile boolean isTooLarge;
 
-  private final MemoryBudget budget;
+  final MemoryBudget budget;
+
   private volatile @Nullable Runnable whenRevoked;
 
   private SpillSpace.@Nullable Area spilled;
+  private @Nullable List<SharedMemory> held;
 
   enum State {
     OPEN,
@@ -161,12 +165,29 @@ public final class MemoryAccount implements AutoCloseable {
   @Override
   public void close() {
     budget.close(this);
+    List<SharedMemory> released;
     synchronized (this) {
+      released = held;
+      held = null;
       if (spilled != null) {
         spilled.close();
         spilled = null;
       }
     }
+    if (released != null) {
+      released.forEach(shared -> shared.release(this));
+    }
+  }
+
+  /** False if it is closed already. */
+  synchronized boolean releaseAtClose(SharedMemory shared) {
+    if (state == State.CLOSED) {
+      return false;
+    }
+    if (held == null) {
+      held = new ArrayList<>();
+    }
+    return held.add(shared);
   }
 
   void revoke() {

@@ -125,8 +125,10 @@ public final class MemoryBudget {
     long bytes = deficit + Math.clamp(limitBytes - heldBytes - deficit, 0, stepBytes(account));
     add(account, bytes);
     if (heldBytes > limitBytes && !makeRoomFor(account)) {
-      judgeSize(account);
-      add(account, -bytes);
+      if (account.state == MemoryAccount.State.OPEN) { // Else its close will free the bytes.
+        judgeSize(account);
+        add(account, -bytes);
+      }
       throw account.loss();
     }
     account.spare.addAndGet(bytes);
@@ -146,7 +148,9 @@ public final class MemoryBudget {
     if (account.state == MemoryAccount.State.REVOKED) {
       revokedBytes -= account.taken;
       heldBytes -= account.taken;
-      held.add(account.asker, -account.taken);
+      if (account.taken > 0) {
+        held.add(account.asker, -account.taken);
+      }
       account.taken = 0;
     } else if (account.taken > 0) {
       add(account, -account.taken);
@@ -163,12 +167,25 @@ public final class MemoryBudget {
         return false;
       }
       judgeSize(largest);
-      unlist(largest);
-      revokedBytes += largest.taken;
-      revocations++;
-      largest.revoke();
+      revoke(largest);
+      if (account.state != MemoryAccount.State.OPEN) {
+        return false; // It held the shared memory that was revoked.
+      }
     }
     return heldBytes <= ceiling;
+  }
+
+  /** Does nothing unless the account is open. */
+  synchronized void revoke(MemoryAccount account) {
+    if (account.state != MemoryAccount.State.OPEN) {
+      return;
+    }
+    if (account.taken > 0) {
+      unlist(account);
+    }
+    revokedBytes += account.taken;
+    revocations++;
+    account.revoke();
   }
 
   /**

@@ -2,6 +2,7 @@ package org.peerlog.store;
 
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Value;
 
 /**
@@ -34,6 +35,14 @@ public interface Snapshot {
   default long oldProgramBytes() {
     return program().equals(currentProgram()) ? 0 : program().bytes();
   }
+
+  /**
+   * Says that a request keeps both programs until its account is closed. Rules that are replaced
+   * meanwhile are then charged to their peer, and the account is revoked if they must be freed.
+   *
+   * @param peer the id of the peer whose snapshot this is
+   */
+  default void holdPrograms(MemoryAccount holder, int peer) {}
 
   /**
    * The facts whose first {@code key.length} columns, in the index's order, equal {@code key}. A

@@ -51,6 +51,7 @@ public final class PeerContext {
       Planner planner,
       Consumer<PeerContext> onUnreportedWork) {
     query.memory.reserve(snapshot.oldProgramBytes());
+    snapshot.holdPrograms(query.memory, peer.id());
     this.query = query;
     this.peer = peer;
     this.id = peer.id();

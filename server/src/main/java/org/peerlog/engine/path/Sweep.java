@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.language.ast.Index;
 import org.peerlog.plan.Branch;
 import org.peerlog.plan.Operand;
@@ -48,6 +49,10 @@ final class Sweep {
     Arrays.stream(plan.roots())
         .filter(Sweep::forwards)
         .forEach(root -> findSources(root, slots(IntStream.range(0, plan.bindingWidth())), 0));
+  }
+
+  boolean isOfOtherRulesThan(PeerContext peer) {
+    return goal.peer() == peer.id() && !snapshot.program().equals(peer.snapshot().program());
   }
 
   boolean isOver() {

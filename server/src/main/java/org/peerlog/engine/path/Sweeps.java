@@ -47,6 +47,8 @@ final class Sweeps {
         && !waiting.containsKey(key)
         && !hints.isSwept(key)
         && TailCalls.planOf(peer, goal) instanceof Plan plan) {
+      // Nobody pays for the rules that a waiting sweep holds, so it may not outlast them.
+      waiting.values().removeIf(other -> other.isOfOtherRulesThan(peer));
       waiting.put(key, new Sweep(key, today, peer.snapshot(), plan, context.randomLong()));
     }
   }

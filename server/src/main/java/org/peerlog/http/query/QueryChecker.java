@@ -118,6 +118,7 @@ public final class QueryChecker {
         switch (reading) {
           case Reading.Ready(Snapshot snapshot) -> {
             call.exchange().memory().reserve(snapshot.oldProgramBytes());
+            snapshot.holdPrograms(call.exchange().memory(), call.peer().id());
             yield new CheckedQuery.Sound(
                 request,
                 parse(call, request, snapshot.program()),

@@ -36,13 +36,6 @@ public final class Planner {
   /** The place of what the planner makes up. */
   static final Span NOWHERE = new Span(0, 0);
 
-  /**
-   * A program's plans are kept up to this much, and so much more for each character of its text.
-   */
-  private static final long KEPT_BYTES = 1 << 20;
-
-  private static final long KEPT_BYTES_PER_CHARACTER = 16;
-
   /** What a plan holds apart from its steps, and what is spent on each of its columns. */
   private static final int PLAN_BYTES = 512;
 
@@ -72,7 +65,7 @@ public final class Planner {
 
   private Planner(Program program, boolean asWritten) {
     this.program = program;
-    this.plans = new PlanCache(KEPT_BYTES + KEPT_BYTES_PER_CHARACTER * program.source().length());
+    this.plans = new PlanCache(program.planBytes());
     this.scope =
         new Scope(
             program.relations(),

@@ -13,7 +13,9 @@ import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.fairness.Asker;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
+import org.peerlog.memory.SharedMemory;
 import org.peerlog.plan.Adornment;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
@@ -38,9 +40,12 @@ class EvaluatorTest {
           overdue(Days, N) :- total(N), 1970-01-01 + Days < today.
           """);
 
+  private static final long RULES_BYTES = 100_000;
+
   private final Workspace workspace = new Workspace(new ExpansionCache(1 << 16, 1));
   private final Planner planner = Planner.of(RULES);
   private final MemoryBudget memory = new MemoryBudget(1 << 20);
+  private final SharedMemory rulesMemory = new SharedMemory(RULES_BYTES);
   private Program installed = RULES;
   private int reads;
 
@@ -82,6 +87,16 @@ class EvaluatorTest {
     installed = Program.EMPTY;
     var _ = query(new Stock(1, 1, 6));
     assertThat(memory.heldBytes()).isGreaterThan(2 * usual);
+  }
+
+  @Test
+  void aSiteHoldsItsRulesUntilItsAccountIsClosed() {
+    PeerContext site = query(new Stock(1, 1, 6));
+    long usual = memory.heldBytes();
+    rulesMemory.abandon();
+    assertThat(memory.heldBytes()).isGreaterThanOrEqualTo(usual + RULES_BYTES);
+    site.query.memory.close();
+    assertThat(memory.heldBytes()).isZero();
   }
 
   private PeerContext query(Snapshot snapshot) {
@@ -129,6 +144,11 @@ class EvaluatorTest {
       this.generation = generation;
       this.version = version;
       this.items = items;
+    }
+
+    @Override
+    public void holdPrograms(MemoryAccount holder, int peer) {
+      rulesMemory.hold(holder, peer);
     }
 
     @Override

@@ -1,0 +1,89 @@
+package org.peerlog.memory;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.fairness.Asker;
+
+/**
+ * Something that its owner keeps in memory and that requests use for free, such as a peer's rules.
+ * Once the owner has let go of it, only those requests keep it alive. Safe for many threads.
+ *
+ * <p>Invariant: from then until the last holder's account is closed, it is charged once, to the
+ * member that owned it. If that charge is refused or revoked, every holder is revoked, since
+ * nothing less would free the memory.
+ */
+public final class SharedMemory {
+  /** No token has such a name. */
+  private static final String PAYER = "(replaced)";
+
+  private final long bytes;
+  private final Set<MemoryAccount> holders = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable MemoryBudget budget;
+  private volatile int owner;
+  private volatile boolean isAbandoned;
+
+  /** Guarded by the budget's lock. */
+  private @Nullable MemoryAccount charge;
+
+  public SharedMemory(long bytes) {
+    this.bytes = bytes;
+  }
+
+  /**
+   * The holder uses it until its account is closed. All holders must be of one budget.
+   *
+   * @param member whose it is, as in {@link Asker#member}
+   */
+  public void hold(MemoryAccount holder, int member) {
+    if (budget == null) {
+      owner = member;
+      budget = holder.budget;
+    }
+    if (holders.add(holder)) {
+      if (!holder.releaseAtClose(this)) {
+        holders.remove(holder);
+      }
+      settle();
+    }
+  }
+
+  /** The owner no longer keeps it. */
+  public void abandon() {
+    if (!isAbandoned) {
+      isAbandoned = true;
+      settle();
+    }
+  }
+
+  void release(MemoryAccount holder) {
+    holders.remove(holder);
+    settle();
+  }
+
+  private void settle() {
+    if (!isAbandoned || !(budget instanceof MemoryBudget node)) {
+      return;
+    }
+    synchronized (node) {
+      if (holders.isEmpty()) {
+        if (charge != null) {
+          node.close(charge);
+          charge = null;
+        }
+        return;
+      }
+      if (charge == null) {
+        charge = node.open(new Asker(owner, PAYER));
+        charge.onRevoked(() -> holders.forEach(node::revoke));
+        try {
+          charge.reserve(bytes);
+        } catch (MemoryLimitException _) {
+          node.revoke(charge);
+        }
+      } else if (charge.isRevoked()) {
+        holders.forEach(node::revoke);
+      }
+    }
+  }
+}
