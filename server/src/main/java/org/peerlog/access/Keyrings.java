@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.process.Failures;
+import org.peerlog.transport.LinkNews;
 import org.peerlog.transport.Links;
 import org.peerlog.trust.History;
 import org.peerlog.trust.Keys;
@@ -59,6 +60,8 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   /** The peers that the last directory put here. Guarded by this. */
   private final Set<Text> hosted = new HashSet<>();
 
+  private final LinkNews<Keyrings> news =
+      new LinkNews<>((_, place) -> later(() -> place.accept(this)));
   private final Path nodeFolder;
   private final Path data;
 
@@ -347,7 +350,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
 
   @Override
   public void restored(int node) {
-    later(this::offerUnconfirmed);
+    news.tell(NOBODY, "restored", Keyrings::offerUnconfirmed);
   }
 
   private void take(Exchange exchange, Peer peer, KeyringMessage message) {

@@ -17,6 +17,7 @@ import org.peerlog.node.admission.LoadMonitor;
 import org.peerlog.process.Failures;
 import org.peerlog.process.Heartbeat;
 import org.peerlog.transport.Jobs;
+import org.peerlog.transport.LinkNews;
 import org.peerlog.transport.Links;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ final class Worker implements EngineHost, Jobs.Job {
   private final @Nullable LongSupplier sites;
   private final WorkClock workClock = new WorkClock();
   private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(workClock::nanos);
+  private final LinkNews<Engine> news = new LinkNews<>(this::enqueue);
   private final Jobs.Waker waker;
   private volatile boolean running = true;
   private volatile @Nullable Heartbeat turn;
@@ -100,8 +102,18 @@ final class Worker implements EngineHost, Jobs.Job {
     submit(HERE, event);
   }
 
-  /** A frame from that node, or news of its link. */
+  /** A frame from that node. */
   void submit(int node, Consumer<Engine> event) {
+    news.separate(node);
+    enqueue(node, event);
+  }
+
+  /** News of that node's link. */
+  void tell(int node, String kind, Consumer<Engine> event) {
+    news.tell(node, kind, event);
+  }
+
+  private void enqueue(int node, Consumer<Engine> event) {
     events.add(node, event);
     waker.wake();
   }

@@ -167,8 +167,9 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   @Override
   public void lost(int node) {
     for (Worker worker : workers) {
-      worker.submit(
+      worker.tell(
           node,
+          "lost",
           engine -> {
             worker.monitor().lost(node);
             engine.lost(node);
@@ -178,17 +179,17 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void restored(int node) {
-    workers.forEach(worker -> worker.submit(node, engine -> engine.restored(node)));
+    workers.forEach(worker -> worker.tell(node, "restored", engine -> engine.restored(node)));
   }
 
   @Override
   public void suspected(int node) {
-    workers.forEach(worker -> worker.submit(node, engine -> engine.suspected(node)));
+    workers.forEach(worker -> worker.tell(node, "suspected", engine -> engine.suspected(node)));
   }
 
   @Override
   public void cleared(int node) {
-    workers.forEach(worker -> worker.submit(node, engine -> engine.cleared(node)));
+    workers.forEach(worker -> worker.tell(node, "cleared", engine -> engine.cleared(node)));
   }
 
   /** For each worker, the heartbeat of its turn, or null between turns. */
