@@ -1,22 +1,30 @@
 # B49: a rebuild, or one large write, kills a node at every start
 
-Status: open
+Status: mended
 
 ## How it showed
 
-Twelve peers each took one write of 4 MB. With an empty disk and a heap of 512 MiB, their other node ended with OutOfMemoryError at 10 starts of 10. This breaks P38, P54 of [the promises](../../docs/promise-list.md).
+Twelve peers each took one write of 4 MB. With an empty disk and a heap of 512 MiB, their other node ended with OutOfMemoryError at 10 starts of 10. One write from a primary with a larger heap did the same. This broke P38, P54 of [the promises](../../docs/promise-list.md).
 
 ## Cause
 
-`CatchUpReceiver` appends on up to 16 threads at once, and reserves no memory.
+Entries were applied on up to 16 threads at once, each wholly in the heap, with no memory reserved. `Preparer` judged a write by the primary's heap alone.
 
 ## Fix
 
-None has been made. The next thing to try: reserve the bytes in `StoreState.append`, across the node, and make the largest write a constant.
+- The heaviest write is a constant, 512 MiB with its indexes. A constant that fitted the smallest heap would have refused ordinary bodies of 16 MiB, so the heap that an entry needs no longer depends on its size.
+  One of over 32 MiB is turned into events a slice at a time (`SlicedWriter`), and its atomic write gathers outside the heap (`AtomicWrite`). It is still one write with one sync, and the disk format is the same.
+- All of a node's appends, replays and index builds share a fifth of the heap, and take turns (`AppendBudget`).
+- A copy syncs as soon as 3 MiB of frames have come, and the last of them stays in its sender's quota until then. A frame beyond the quota now ends the link; it used to be dropped in silence.
+- The other copy's rules may take 16 MiB once read, and an entry may name each relation twice. Neither had a limit.
+- A heavier entry from an older log is applied if it is within a fifth of this node's heap, which is what 534a749 allowed. Otherwise it is refused, nothing changes, and the copy's status names the heap that it needs.
 
 ## Test
 
-`acceptance/cases/run.py B49` runs `storage/crash_loop_of_smaller_replica.py`, which CI expects to fail. It shows the second cause: `Preparer` judges a write by the primary's heap alone, so one write kills a replica's node that has a smaller heap, at every start.
-The case of the twelve peers passed in its one run since B48 was mended, which bounds the bytes that one partner sends at once. Nothing is reserved yet, so several partners may still do it.
+`LargeEntriesTest` applies entries in a process with a heap of 96 MiB. Without the fix, one large entry and twelve at once each ended it with OutOfMemoryError, and oversized rules were accepted.
+`ModelTest.soItDoesWhenWritesAreAppliedInSlices` compares random histories with a model, and fails if a later slice may rewrite a bucket. `PartnersFramesTest` failed without the fix.
+The three original cases exit with 0. In `write_kills_replicas_host` that is because the primary refuses the write, which it estimates at 674 MiB.
 
-A reviewer who did not change the case read both. The new one shows only the second cause, and nothing in CI now runs the rebuild of twelve peers.
+## Cost
+
+A node with over 2.5 GiB of heap refuses some writes that it used to take. The heaviest write takes memory outside the heap while it is applied. Each entry is decoded twice, and small heaps apply fewer chunks at once; neither was timed.

@@ -1,19 +1,27 @@
 # B58: replaced programs that queries still hold fill the heap
 
-Status: open
+Status: mended
 
 ## How it showed
 
-48 changes of rules, each followed by a long query, left 180 MB live in a heap of 256 MiB, of which 29 MB were paid for. The node was paused for 69 of 110 s. This breaks P54 of [the promises](../../docs/promise-list.md).
+48 changes of rules, each followed by a long query, left 180 MB live in a heap of 256 MiB, of which 29 MB were paid for. The node was paused for 69 of 110 s. This broke P54 of [the promises](../../docs/promise-list.md).
 
 ## Cause
 
-A program that is replaced while a `Snapshot` holds it is charged to nobody.
+A program that was replaced while a `Snapshot` held it was charged to nobody.
 
 ## Fix
 
-None has been made. The next thing to try: charge the peer for each replaced program that is still held.
+Each query says which rules it holds. Once those are replaced, they are charged to their own peer until the last holder ends, with the most that their plans can take (`SharedMemory`). They are charged once, so an ordinary change of rules under thousands of queries costs a few MiB.
+If a full node takes that memory back, the holders lose theirs too, and get 429 or start again.
+
+Two others kept such programs. The cache of old rules counted 256 KiB for plans that may take far more, and now counts the most. A sweep for paths that was waiting held its rules, and is now dropped when another is asked for under new ones; that was read, and has no test.
 
 ## Test
 
-`acceptance/cases/run.py B58` runs `security/pinned_programs_fill_heap.py`, which CI expects to fail.
+`ReplacedRulesTest` fails if replaced rules are not charged, and `EvaluatorTest.aSiteHoldsItsRulesUntilItsAccountIsClosed` if a site does not say that it holds them.
+In the original case, 122 rounds left 58 MB live, of which 39 MB were paid for, and the node was paused for 6 of 82 s.
+
+## Cost
+
+A query adds itself to a set at each peer that it reaches. The cache holds fewer old programs, so `as_of` across many changes of rules parses more often. Neither was timed.

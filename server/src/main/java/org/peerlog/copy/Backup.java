@@ -9,7 +9,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Scanner;
@@ -68,9 +67,7 @@ public final class Backup implements AutoCloseable {
     zip.putNextEntry(new ZipEntry(LABEL));
     zip.write("peer %s\nversion %d\n".formatted(peer, checkpoint.version()).getBytes(UTF_8));
     zip.putNextEntry(new ZipEntry(EPOCHS));
-    for (Map.Entry<Long, Long> epoch : checkpoint.epochs().entrySet()) {
-      zip.write((epoch.getKey() + " " + epoch.getValue() + "\n").getBytes(UTF_8));
-    }
+    Files.copy(checkpoint.epochs(), zip);
     for (Path file : checkpoint.files()) {
       zip.putNextEntry(new ZipEntry(STORE + file.getFileName()));
       Files.copy(file, zip);

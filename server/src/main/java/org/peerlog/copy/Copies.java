@@ -227,20 +227,26 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
 
   @Override
   public void received(int node, byte[] frame) {
+    HostedCopy copy;
     try {
       Text name = Replicator.peerOf(frame);
-      HostedCopy copy = byName.get(name);
-      if (copy != null && (copy.partner() == node || Handover.isPartOfOne(frame))) {
-        resources.meters().bytesReceived.increment(frame.length);
-        copy.received(node, frame);
-      } else if (Handover.isPartOfOne(frame)) {
-        answerHandover(node, name, frame);
-      } else {
-        resources.meters().framesRejected.increment();
+      copy = byName.get(name);
+      if (copy == null || copy.partner() != node) {
+        if (!Handover.isPartOfOne(frame)) {
+          resources.meters().framesRejected.increment();
+          return;
+        }
+        if (copy == null) {
+          answerHandover(node, name, frame);
+          return;
+        }
       }
     } catch (MalformedException _) {
       resources.meters().framesRejected.increment();
+      return;
     }
+    resources.meters().bytesReceived.increment(frame.length);
+    copy.received(node, frame); // Over its quota, it must lose its link and not just this frame.
   }
 
   @Override

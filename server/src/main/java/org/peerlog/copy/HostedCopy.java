@@ -30,6 +30,7 @@ import org.peerlog.store.Store;
 import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Write;
+import org.peerlog.transport.LinkNews;
 import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,9 +52,18 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private static final long REOPEN_SECONDS = 1;
   private static final String STUCK =
       "a query worker is stuck, as on a disk that hangs; the copy serves again once it is free";
+  /**
+   * What frames bring stays in memory until the flush. Beyond this much the flush comes at once,
+   * and the frame counts in its sender's quota until then.
+   */
+  private static final int MOST_UNFLUSHED_BYTES = 3 << 20;
+
+  /** News of all nodes keeps its order here, so it counts as that of one source. */
+  private static final int ANY_NODE = 0;
 
   private final CopyResources node;
   private final Mailbox mailbox;
+  private final LinkNews<HostedCopy> news;
   private final AtomicBoolean wantsTick = new AtomicBoolean();
   private final Readers readers = new Readers();
 
@@ -66,6 +76,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private @Nullable Replicator replicator;
 
   private int rebuilds;
+  private long unflushedBytes;
 
   /** Null before the start, and once closed. */
   private @Nullable Path home;
@@ -78,6 +89,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     this.node = node;
     this.status = without(CopyState.WAITING_FOR_PARTNER, "opening its store");
     this.mailbox = new Mailbox(node.pool(), this);
+    this.news = new LinkNews<>((_, place) -> mailbox.post(() -> place.accept(this)));
   }
 
   static String nameOf(Peer peer) {
@@ -218,6 +230,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   /** The directory may have moved this peer's other copy, or swapped their roles. */
   void assign(Peer placed, Assignment next) {
+    news.separate(ANY_NODE);
     mailbox.post(
         () -> {
           if (placed.equals(peer) && next.continues(assignment)) {
@@ -240,9 +253,15 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   void received(int from, byte[] frame) {
     Runnable release = node.links().quota().of(from).hold(frame);
+    news.separate(ANY_NODE);
     mailbox.post(
         () -> {
-          release.run();
+          unflushedBytes += frame.length;
+          if (unflushedBytes > MOST_UNFLUSHED_BYTES) {
+            mailbox.endTurn(release);
+          } else {
+            release.run();
+          }
           try {
             if (replicator != null && from == partner()) {
               replicator.received(frame);
@@ -257,15 +276,19 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   }
 
   void departed(String key) {
-    post(copy -> copy.departed(key));
+    tell("departed " + key, copy -> copy.departed(key));
   }
 
   void lost() {
-    post(Replicator::lost);
+    tell("lost", Replicator::lost);
   }
 
   void restored() {
-    post(Replicator::restored);
+    tell("restored", Replicator::restored);
+  }
+
+  private void tell(String kind, Consumer<Replicator> event) {
+    news.tell(ANY_NODE, kind, _ -> runIfOpen(event));
   }
 
   /** At most one tick is ever queued, so a long sync here is not held against the partner. */
@@ -299,16 +322,18 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   }
 
   private void post(Consumer<Replicator> event) {
-    mailbox.post(
-        () -> {
-          if (replicator != null) {
-            event.accept(replicator);
-          }
-        });
+    mailbox.post(() -> runIfOpen(event));
+  }
+
+  private void runIfOpen(Consumer<Replicator> event) {
+    if (replicator != null) {
+      event.accept(replicator);
+    }
   }
 
   @Override
   public boolean flush() {
+    unflushedBytes = 0;
     boolean more = false;
     if (replicator != null) {
       more = replicator.flush();

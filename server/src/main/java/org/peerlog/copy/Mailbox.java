@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.peerlog.process.Failures;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one copy's events one at a time on a shared pool, so that an idle copy costs no thread.
@@ -31,6 +32,9 @@ final class Mailbox {
   private final Executor pool;
   private final Owner owner;
 
+  /** Set by an event that ends its turn. */
+  private @Nullable Runnable afterFlush;
+
   Mailbox(Executor pool, Owner owner) {
     this.pool = pool;
     this.owner = owner;
@@ -39,6 +43,11 @@ final class Mailbox {
   void post(Runnable event) {
     events.add(event);
     wake();
+  }
+
+  /** For an event: the flush comes next, and then this, even if the flush throws. */
+  void endTurn(Runnable then) {
+    afterFlush = then;
   }
 
   private void wake() {
@@ -57,7 +66,7 @@ final class Mailbox {
   private void takeTurn() {
     boolean wantsAnother = true;
     try {
-      for (int i = 0; i < EVENTS_IN_A_TURN && !events.isEmpty(); i++) {
+      for (int i = 0; i < EVENTS_IN_A_TURN && afterFlush == null && !events.isEmpty(); i++) {
         events.remove().run();
       }
       wantsAnother = owner.flush();
@@ -65,6 +74,10 @@ final class Mailbox {
       Failures.stopIfFatal(bug);
       owner.crashed(bug);
     } finally {
+      if (afterFlush != null) {
+        afterFlush.run();
+        afterFlush = null;
+      }
       inTurn.set(false);
       if (wantsAnother || !events.isEmpty()) {
         wake();

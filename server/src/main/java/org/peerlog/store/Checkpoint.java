@@ -3,7 +3,6 @@ package org.peerlog.store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.NavigableMap;
 
 /**
  * A store's whole state at one version, as files that do not change. They hold disk space until
@@ -15,8 +14,8 @@ public interface Checkpoint extends AutoCloseable {
   /** All in one folder. Some may be empty. */
   List<Path> files();
 
-  /** The epoch of every version up to this one's, by the first version of each epoch. */
-  NavigableMap<Long, Long> epochs();
+  /** Not one of its files. It has a line for each epoch: its first version, and its number. */
+  Path epochs();
 
   /**
    * Reads all the files, and checks every checksum.

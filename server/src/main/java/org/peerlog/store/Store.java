@@ -11,7 +11,8 @@ import org.peerlog.language.error.InvalidException;
  *
  * <p>Any thread may call any method. Those that change the disk block, take turns, and throw {@link
  * StoreFailedException} once the store has stopped. {@link #prepare} may run during an {@link
- * #append}. {@link #snapshot} and the methods that return a number never block.
+ * #append}. {@link #snapshot} and the methods that return a number never block, but for {@link
+ * #epochAt} of a version that is over a thousand epochs old.
  */
 public interface Store extends AutoCloseable {
   /** The version of the last entry that is synced; 0 if there is none. */

@@ -12,6 +12,12 @@ import org.peerlog.value.Value;
 /** One change that an owner asks for. Each becomes one version, or is refused whole. */
 public sealed interface Write {
   /**
+   * The heaviest write, by {@link #bytesToSave(long, long, int)}. It is a constant, since a replica
+   * must apply whatever its primary has logged, whatever the heap of each.
+   */
+  long MOST_BYTES_TO_SAVE = 512L << 20;
+
+  /**
    * About the most memory that saving some rows of one relation takes, at either copy. Each index
    * makes an entry for each row, and the write batch and the log hold several copies of their
    * bytes.

@@ -1,5 +1,7 @@
 package org.peerlog.store.entry;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.peerlog.language.Program;
@@ -17,7 +19,17 @@ public sealed interface Change {
   record Rules(Program program) implements Change {}
 
   /** Removals come before additions. */
-  record Facts(List<FactRows> parts) implements Change {}
+  record Facts(List<FactRows> parts) implements Change {
+    /** See {@link org.peerlog.store.Write#bytesToSave(long, long, int)}. */
+    public long bytesToSave(Program program) {
+      long bytes = 0;
+      for (FactRows part : parts) {
+        var declaration = requireNonNull(FactRows.declaration(program, part.relation()));
+        bytes += part.bytesToSave(declaration.indexes().size());
+      }
+      return bytes;
+    }
+  }
 
   default byte[] encode() {
     return switch (this) {
@@ -64,7 +76,8 @@ public sealed interface Change {
 
   private static Facts decodeFacts(byte[] payload, ByteReader in, Program program) {
     List<FactRows> parts = new ArrayList<>();
-    for (int left = in.getCount(); left > 0; left--) {
+    // A write names a relation at most twice: to remove facts, and to add some.
+    for (int left = in.getInt(2 * program.relations().size()); left > 0; left--) {
       parts.add(FactRows.decode(payload, in, program));
     }
     return new Facts(parts);

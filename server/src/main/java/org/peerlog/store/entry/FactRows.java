@@ -1,5 +1,6 @@
 package org.peerlog.store.entry;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
@@ -102,6 +103,24 @@ public final class FactRows {
   /** See {@link Write#bytesToSave(long, long, int)}. */
   public long bytesToSave(int indexes) {
     return Write.bytesToSave(count, bytes(), indexes);
+  }
+
+  /** The same rows, in runs that each take about so much memory to save in one index. */
+  public List<FactRows> split(int arity, long bytesToSave) {
+    List<FactRows> runs = new ArrayList<>();
+    ByteReader in = cells();
+    for (int left = count; left > 0; ) {
+      int start = in.position();
+      int rows = 0;
+      do {
+        for (int column = 0; column < arity; column++) {
+          in.skipValue();
+        }
+      } while (++rows < left && Write.bytesToSave(rows, in.position() - start, 1) < bytesToSave);
+      runs.add(new FactRows(relation, added, rows, array, start, in.position()));
+      left -= rows;
+    }
+    return runs;
   }
 
   int bytes() {

@@ -1,7 +1,5 @@
 package org.peerlog.store.entry;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,12 +36,6 @@ import org.peerlog.value.Value;
  * an entry never fails.
  */
 public final class Preparer {
-  /**
-   * The replica can't refuse an entry, so it must have this much to spare whatever else it holds.
-   */
-  private static final long MOST_BYTES_TO_SAVE =
-      Math.max(48 << 20, Runtime.getRuntime().maxMemory() / 5);
-
   /**
    * @param program the rules after the change
    */
@@ -105,23 +97,18 @@ public final class Preparer {
     List<FactRows> parts = new ArrayList<>();
     facts.remove().forEach((name, rows) -> parts.add(checkRows(program, name, false, rows)));
     facts.add().forEach((name, rows) -> parts.add(checkRows(program, name, true, rows)));
-    long bytes = 0;
-    for (FactRows part : parts) {
-      bytes +=
-          part.bytesToSave(
-              requireNonNull(FactRows.declaration(program, part.relation())).indexes().size());
-    }
-    checkBytesToSave(bytes);
-    return new Change.Facts(parts);
+    var change = new Change.Facts(parts);
+    checkBytesToSave(change.bytesToSave(program));
+    return change;
   }
 
   private static void checkBytesToSave(long bytes) {
-    if (bytes > MOST_BYTES_TO_SAVE) {
+    if (bytes > Write.MOST_BYTES_TO_SAVE) {
       throw invalid(
           "write_too_large",
           null,
           "with all its indexes, this write needs %d MiB of memory, and one write may have %d"
-              .formatted(bytes >> 20, MOST_BYTES_TO_SAVE >> 20),
+              .formatted(bytes >> 20, Write.MOST_BYTES_TO_SAVE >> 20),
           "split it, or load the facts as CSV");
     }
   }

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
 import java.util.List;
 import org.peerlog.language.ast.Declaration;
+import org.peerlog.store.Write;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
@@ -20,9 +21,6 @@ import org.peerlog.value.Value;
  * Every retained version's {@link Schema}. The newest is at hand; older ones are read on demand.
  */
 final class Catalog {
-  /** An allowance for the plans that gather on a program. */
-  private static final int PLAN_BYTES = 256 << 10;
-
   /** It holds the catalog's identity and not the catalog, which may be closed and dropped. */
   private record Key(Object catalog, long version) {}
 
@@ -33,12 +31,9 @@ final class Catalog {
   private static final Cache<Key, Schema> PARSED =
       Caffeine.newBuilder()
           .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
-          .weigher((Key _, Schema schema) -> PLAN_BYTES + Math.toIntExact(schema.program().bytes()))
+          .weigher((Key _, Schema schema) -> Math.toIntExact(schema.program().bytesWithPlans()))
           .executor(Runnable::run)
           .build();
-
-  /** How much of a relation is in memory at once while an index is built. */
-  private static final int BUILD_BYTES = 2 << 20;
 
   private final Database database;
   private final Object identity = new Object();
@@ -55,13 +50,19 @@ final class Catalog {
 
   Schema at(long version) {
     Schema schema = newest;
-    return schema.version() <= version ? schema : read(version);
+    if (schema.version() <= version) {
+      return schema;
+    }
+    Schema older = read(version);
+    older.memory().abandon();
+    return older;
   }
 
   /** To be called once the schema is on disk, and before its version is shown. */
   void installed(Schema schema) {
-    remember(newest);
+    Schema replaced = remember(newest);
     newest = schema;
+    replaced.memory().abandon();
   }
 
   private Schema read(long version) {
@@ -87,18 +88,23 @@ final class Catalog {
    * all its indexes anew, and earlier versions go on reading the old ones. Until that schema is
    * saved, nothing refers to their ids, so a crash leaves only litter, which the next call clears.
    */
-  void buildIndexes(Schema next) {
+  void buildIndexes(Schema next, AppendBudget budget) {
     database.clear(MetadataKeys.space(newest.nextId()), MetadataKeys.space(Integer.MAX_VALUE));
     for (StoredIndex index : next.indexes()) {
       Declaration old = FactRows.declaration(newest.program(), index.relation());
       Declaration shape = requireNonNull(FactRows.declaration(next.program(), index.relation()));
       if (index.id() >= newest.nextId() && old != null && shape.conflictWith(old) == null) {
-        copy(newest.indexes(index.relation()).getFirst(), index, shape, next.version());
+        copy(newest.indexes(index.relation()).getFirst(), index, shape, next.version(), budget);
       }
     }
   }
 
-  private void copy(StoredIndex source, StoredIndex target, Declaration shape, long version) {
+  private void copy(
+      StoredIndex source,
+      StoredIndex target,
+      Declaration shape,
+      long version,
+      AppendBudget budget) {
     byte[] prefix = MetadataKeys.space(source.id());
     var cells = new ByteWriter(4096);
     int arity = source.arity();
@@ -110,8 +116,8 @@ final class Catalog {
       List<Value> page = Arrays.asList(scan.cells(source));
       for (int row = 0; row < scan.events().size(); row++) {
         // For each row, since defaults can make a page thousands of times larger.
-        if (cells.size() >= BUILD_BYTES) {
-          save(target, FactRows.of(target.relation(), true, count, cells), version, seed++);
+        if (Write.bytesToSave(count, cells.size(), 1) >= budget.unslicedBytes() / 2) {
+          save(target, FactRows.of(target.relation(), true, count, cells), version, seed++, budget);
           cells.clear();
           count = 0;
         }
@@ -121,12 +127,17 @@ final class Catalog {
       }
       from = scan.resume();
     }
-    save(target, FactRows.of(target.relation(), true, count, cells), version, seed);
+    save(target, FactRows.of(target.relation(), true, count, cells), version, seed, budget);
   }
 
-  private void save(StoredIndex index, FactRows rows, long version, long seed) {
-    var writer = new FactWriter(database, 0, seed);
-    writer.add(index, rows, version);
-    database.writeUnsynced(writer::writeTo);
+  private void save(
+      StoredIndex index, FactRows rows, long version, long seed, AppendBudget budget) {
+    budget.run(
+        rows.bytesToSave(1),
+        () -> {
+          var writer = new FactWriter(database, 0, seed);
+          writer.add(index, rows, version);
+          database.writeUnsynced(writer::writeTo);
+        });
   }
 }

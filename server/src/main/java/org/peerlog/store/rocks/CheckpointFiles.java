@@ -4,20 +4,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.stream.Stream;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.rocks.database.Database;
-import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.database.StoreFolder;
 
 /**
  * RocksDB's checkpoint, which is mostly hard links, and a list of its contents. RocksDB's checksums
  * show a damaged file, but only the list shows every short or missing one.
  */
-record CheckpointFiles(
-    Path scratch, long version, List<Path> files, NavigableMap<Long, Long> epochs, Database source)
+record CheckpointFiles(Path scratch, long version, List<Path> files, Path epochs, Database source)
     implements Checkpoint {
   static final String CONTENTS = "CONTENTS";
   private static final String FOLDER = "checkpoint";
@@ -37,12 +34,9 @@ record CheckpointFiles(
                   return state.progress().lastVersion();
                 });
     Files.writeString(folder.resolve(CONTENTS), describe(folder, version));
-    return new CheckpointFiles(
-        scratch,
-        version,
-        list(folder),
-        state.database().numbers(MetadataKeys.EPOCH),
-        state.database());
+    Path epochs = scratch.resolve("epochs");
+    state.log().writeEpochs(epochs);
+    return new CheckpointFiles(scratch, version, list(folder), epochs, state.database());
   }
 
   @Override

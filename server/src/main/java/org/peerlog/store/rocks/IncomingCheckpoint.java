@@ -24,10 +24,16 @@ final class IncomingCheckpoint implements Installation {
   private static final Pattern FILE_NAME =
       Pattern.compile("CONTENTS|CURRENT|(MANIFEST|OPTIONS)-\\d{1,20}|\\d{1,20}\\.(sst|log)");
 
+  /** Their names are in memory while they are checked. So many tables hold some 500 GiB. */
+  private static final int MOST_FILES = 1 << 17;
+
+  private static final int LAST_LINE_BYTES = 64;
+
   private final Path folder;
   private final Tuning tuning;
   private final StoreHealth health;
   private final Consumer<Path> adopt;
+  private int fileCount;
 
   IncomingCheckpoint(Path folder, Tuning tuning, StoreHealth health, Consumer<Path> adopt) {
     this.folder = folder;
@@ -40,6 +46,9 @@ final class IncomingCheckpoint implements Installation {
   public void write(String file, byte[] bytes, int offset, int length) {
     if (!FILE_NAME.matcher(file).matches()) {
       throw new MalformedException("no checkpoint has a file called %.60s".formatted(file));
+    }
+    if (Files.notExists(folder.resolve(file)) && ++fileCount > MOST_FILES) {
+      throw new MalformedException("a checkpoint has at most " + MOST_FILES + " files");
     }
     try (OutputStream out =
         Files.newOutputStream(
@@ -66,8 +75,10 @@ final class IncomingCheckpoint implements Installation {
 
   private void verify() throws IOException {
     Path list = folder.resolve(CheckpointFiles.CONTENTS);
-    String contents = Files.exists(list) ? new String(Files.readAllBytes(list), UTF_8) : "";
     String files = CheckpointFiles.describeFiles(folder);
+    boolean isPlausible =
+        Files.exists(list) && Files.size(list) <= files.length() + LAST_LINE_BYTES;
+    String contents = isPlausible ? new String(Files.readAllBytes(list), UTF_8) : "";
     if (!contents.startsWith(files + "version ")) {
       throw new MalformedException("the checkpoint is incomplete, or of another disk format");
     }

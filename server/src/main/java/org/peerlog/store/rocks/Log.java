@@ -1,6 +1,10 @@
 package org.peerlog.store.rocks;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,22 +15,71 @@ import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.SizeLimits;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 
 /** The recent entries, for a partner that is behind; and the epoch of every version there was. */
 final class Log {
+  /** A hostile partner can give each entry of a catch-up an epoch of its own. */
+  private static final int EPOCHS_IN_MEMORY = 1024;
+
   private final Database database;
 
-  /** By the version of each one's first entry. */
+  /** The latest epochs, by the version of each one's first entry. The others are read from disk. */
   private final ConcurrentNavigableMap<Long, Long> epochs = new ConcurrentSkipListMap<>();
+
+  private volatile boolean hasOlderEpochs;
 
   Log(Database database) {
     this.database = database;
-    epochs.putAll(database.numbers(MetadataKeys.EPOCH));
+    database.iterate(
+        iterator -> {
+          iterator.seekForPrev(MetadataKeys.EPOCH.at(Long.MAX_VALUE));
+          for (; isAtEpoch(iterator) && epochs.size() < EPOCHS_IN_MEMORY; iterator.prev()) {
+            epochs.put(MetadataKeys.version(iterator.key()), epochOf(iterator));
+          }
+          return epochs;
+        });
+    hasOlderEpochs = epochs.size() == EPOCHS_IN_MEMORY;
   }
 
   long epochAt(long version) {
     Map.Entry<Long, Long> start = epochs.floorEntry(version);
-    return start == null ? 0 : start.getValue();
+    if (start != null || !hasOlderEpochs) {
+      return start == null ? 0 : start.getValue();
+    }
+    return database.iterate(
+        iterator -> {
+          iterator.seekForPrev(MetadataKeys.EPOCH.at(version));
+          return isAtEpoch(iterator) ? epochOf(iterator) : 0;
+        });
+  }
+
+  /** A line for each epoch: its first version, and its number. */
+  void writeEpochs(Path file) throws IOException {
+    try (var out = Files.newBufferedWriter(file)) {
+      database.iterate(
+          iterator -> {
+            for (iterator.seek(MetadataKeys.EPOCH.prefix()); isAtEpoch(iterator); iterator.next()) {
+              try {
+                out.write(MetadataKeys.version(iterator.key()) + " " + epochOf(iterator) + "\n");
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            }
+            return out;
+          });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private static boolean isAtEpoch(RocksIterator iterator) throws RocksDBException {
+    return Database.isAt(iterator, MetadataKeys.EPOCH.prefix());
+  }
+
+  private static long epochOf(RocksIterator iterator) {
+    return ByteBuffer.wrap(iterator.value()).getLong();
   }
 
   /** If the batch is not written the store stops, so the epochs need no undoing. */
@@ -35,6 +88,10 @@ final class Log {
     if (entry.epoch() != epochAt(entry.version())) {
       batch.put(MetadataKeys.EPOCH.at(entry.version()), Database.number(entry.epoch()));
       epochs.put(entry.version(), entry.epoch());
+      if (epochs.size() > EPOCHS_IN_MEMORY) {
+        hasOlderEpochs = true;
+        epochs.pollFirstEntry();
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
 import org.peerlog.process.Heartbeat;
+import org.peerlog.memory.MemoryAccount;
 import org.peerlog.store.KeyHashes;
 import org.peerlog.store.Page;
 import org.peerlog.store.Snapshot;
@@ -46,7 +47,11 @@ final class RocksSnapshot implements Snapshot {
 
   @Override
   public long epoch() {
-    return state.log().epochAt(version);
+    try {
+      return state.log().epochAt(version);
+    } catch (StoreFailedException e) {
+      throw e.asUnreadable();
+    }
   }
 
   @Override
@@ -57,6 +62,14 @@ final class RocksSnapshot implements Snapshot {
   @Override
   public Program currentProgram() {
     return currentSchema.program();
+  }
+
+  @Override
+  public void holdPrograms(MemoryAccount holder, int peer) {
+    schema.memory().hold(holder, peer);
+    if (!currentSchema.equals(schema)) {
+      currentSchema.memory().hold(holder, peer);
+    }
   }
 
   @Override

@@ -41,6 +41,7 @@ final class RocksStore implements Store {
   private final StoreSettings settings;
   private final Tuning tuning;
   private final ReadResources reads;
+  private final AppendBudget appends;
   private final Consumer<RocksStore> onClose;
   private final StoreHealth health;
   private final StoreFolder folder;
@@ -62,10 +63,12 @@ final class RocksStore implements Store {
       StoreSettings settings,
       Tuning tuning,
       ReadResources reads,
+      AppendBudget appends,
       Consumer<RocksStore> onClose) {
     this.settings = settings;
     this.tuning = tuning;
     this.reads = reads;
+    this.appends = appends;
     this.onClose = onClose;
     this.health = new StoreHealth(root);
     this.folder = new StoreFolder(root, health);
@@ -89,7 +92,7 @@ final class RocksStore implements Store {
   private StoreState open(Path path) {
     var database = new Database(path, tuning, health);
     try {
-      var opened = new StoreState(database, reads, folder.hashIndexes(), settings.logBytes());
+      var opened = new StoreState(database, reads, folder.hashIndexes(), settings.logBytes(), appends);
       opened.servedTimes().recover(folder.readServed(), opened.progress().lastVersion());
       return opened;
     } catch (RuntimeException e) {

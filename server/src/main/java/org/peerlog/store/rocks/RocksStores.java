@@ -27,6 +27,7 @@ public final class RocksStores implements Stores {
   private final StoreSettings settings;
   private final Tuning tuning;
   private final ReadResources reads;
+  private final AppendBudget appends;
   private final Set<RocksStore> open = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService upkeep =
       Executors.newSingleThreadScheduledExecutor(
@@ -38,7 +39,12 @@ public final class RocksStores implements Stores {
           Thread.ofPlatform().name("store-checker").daemon().factory());
 
   public RocksStores(StoreSettings settings) {
+    this(settings, AppendBudget.ofThisHeap());
+  }
+
+  RocksStores(StoreSettings settings, AppendBudget appends) {
     NativeLibrary.load();
+    this.appends = appends;
     this.settings = settings;
     long memory = settings.memoryBytes();
     this.reads = new ReadResources(settings, open::size);
@@ -69,12 +75,12 @@ public final class RocksStores implements Stores {
 
   @Override
   public Store open(Path folder) {
-    return watch(new RocksStore(folder, settings, tuning, reads, open::remove));
+    return watch(new RocksStore(folder, settings, tuning, reads, appends, open::remove));
   }
 
   @Override
   public Store openAgain(Path folder) {
-    var store = new RocksStore(folder, settings, tuning, reads, open::remove);
+    var store = new RocksStore(folder, settings, tuning, reads, appends, open::remove);
     try {
       store.takeBackIfSound();
     } catch (RuntimeException e) {

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
+import org.peerlog.memory.SharedMemory;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.entry.Programs;
 import org.peerlog.store.rocks.facts.StoredIndex;
@@ -32,6 +33,7 @@ final class Schema {
   private final List<StoredIndex> distinct;
   private final Map<String, List<StoredIndex>> byRelation;
   private final int nextId;
+  private final SharedMemory memory;
 
   private Schema(long version, Program program, List<StoredIndex> indexes, int nextId) {
     this.version = version;
@@ -40,6 +42,7 @@ final class Schema {
     this.distinct = indexes.stream().distinct().toList();
     this.byRelation = distinct.stream().collect(Collectors.groupingBy(StoredIndex::relation));
     this.nextId = nextId;
+    this.memory = new SharedMemory(program.bytesWithPlans());
   }
 
   static Schema empty() {
@@ -106,6 +109,11 @@ final class Schema {
 
   Program program() {
     return program;
+  }
+
+  /** To be abandoned once this is not its store's newest schema. */
+  SharedMemory memory() {
+    return memory;
   }
 
   /** No id from this one on has been given. */

@@ -3,7 +3,6 @@ package org.peerlog.store.rocks;
 import static org.peerlog.value.Invariants.check;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -19,11 +18,13 @@ import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.LogDamagedException;
 import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.store.rocks.facts.FactWriter;
+import org.peerlog.store.rocks.facts.SlicedWriter;
 import org.peerlog.store.rocks.facts.StoredIndex;
 import org.peerlog.store.rocks.read.ChangeFeed;
 import org.peerlog.store.rocks.read.HashIndexes;
 import org.peerlog.store.rocks.read.ReadResources;
 import org.peerlog.store.rocks.read.ScanCache;
+import org.peerlog.value.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,11 +43,12 @@ final class StoreState {
 
   private static final int REPLAY_BYTES = 64 << 10;
 
-  /** Entries share an atomic write until saving them takes this much memory. */
-  private static final long ATOMIC_WRITE_BYTES = 16 << 20;
+  /** In place of the weight of an entry that changes the rules. */
+  private static final long RULES = -1;
 
   private final Database database;
   private final long logBudgetBytes;
+  private final AppendBudget budget;
   private final Log log;
   private final ServedTimes servedTimes;
   private final Catalog catalog;
@@ -65,7 +67,13 @@ final class StoreState {
   /** A copy of the progress's, which every read checks; this one is seldom written. */
   private volatile long oldestVersion;
 
-  StoreState(Database database, ReadResources node, Path hashIndexFolder, long logBudgetBytes) {
+  StoreState(
+      Database database,
+      ReadResources node,
+      Path hashIndexFolder,
+      long logBudgetBytes,
+      AppendBudget budget) {
+    this.budget = budget;
     this.database = database;
     this.logBudgetBytes = logBudgetBytes;
     this.log = new Log(database);
@@ -108,28 +116,51 @@ final class StoreState {
     for (long version = after; version < progress.lastVersion(); ) {
       List<Entry> entries = log.read(version + 1, progress.lastVersion(), REPLAY_BYTES);
       check(!entries.isEmpty(), "the log lacks version %s, at %s", version + 1, progress);
-      var writer = new FactWriter(database, 0, 0);
       for (Entry entry : entries) {
+        replayIntoFeed(entry);
         version = entry.version();
-        Schema schema = catalog.at(version);
-        if (schema.version() != version) {
-          addEvents(writer, schema, Change.decode(entry.payload(), schema.program()), version);
-        }
       }
-      feed.add(writer.events(), version);
     }
   }
 
-  /** Returns about how much memory it will take to save them. */
-  private static long addEvents(FactWriter writer, Schema schema, Change change, long version) {
-    long bytes = 0;
-    for (FactRows rows : ((Change.Facts) change).parts()) {
+  private void replayIntoFeed(Entry entry) {
+    Schema schema = catalog.at(entry.version());
+    if (schema.version() == entry.version()) {
+      feed.add(Map.of(), entry.version());
+      return;
+    }
+    Change.Facts facts = factsOf(entry, schema);
+    long bytes = facts.bytesToSave(schema.program());
+    if (bytes > budget.unslicedBytes()) {
+      feed.addAnyKeyOf(indexesOf(facts, schema), entry.version());
+      return;
+    }
+    budget.run(
+        bytes,
+        () -> {
+          var writer = new FactWriter(database, 0, 0);
+          addEvents(writer, schema, facts, entry.version());
+          feed.add(writer.events(), entry.version());
+        });
+  }
+
+  private static Change.Facts factsOf(Entry entry, Schema schema) {
+    return (Change.Facts) Change.decode(entry.payload(), schema.program());
+  }
+
+  private static List<StoredIndex> indexesOf(Change.Facts facts, Schema schema) {
+    return facts.parts().stream()
+        .flatMap(rows -> schema.indexes(rows.relation()).stream())
+        .toList();
+  }
+
+  private static void addEvents(
+      FactWriter writer, Schema schema, Change.Facts facts, long version) {
+    for (FactRows rows : facts.parts()) {
       for (StoredIndex index : schema.indexes(rows.relation())) {
         writer.add(index, rows, version);
       }
-      bytes += rows.bytesToSave(schema.indexes(rows.relation()).size());
     }
-    return bytes;
   }
 
   Database database() {
@@ -178,43 +209,59 @@ final class StoreState {
   }
 
   void append(List<Entry> entries) {
-    List<Change> changes = decode(entries);
-    for (int from = 0, to = 0; from < entries.size(); from = to) {
-      if (changes.get(from) instanceof Change.Rules(var program)) {
-        appendRules(entries.get(to++), program);
+    long[] weights = weigh(entries);
+    for (int from = 0, to = 1; from < entries.size(); from = to++) {
+      Entry first = entries.get(from);
+      long bytes = weights[from];
+      if (bytes == RULES) {
+        var rules = (Change.Rules) Change.decode(first.payload(), catalog.newest().program());
+        appendRules(first, rules.program());
+      } else if (bytes > budget.unslicedBytes()) {
+        budget.run(bytes, () -> appendInSlices(first));
       } else {
-        var writer = new FactWriter(database, oldestVersion, entries.get(from).version());
-        for (long bytes = 0;
-            to < entries.size()
-                && bytes < ATOMIC_WRITE_BYTES
-                && changes.get(to) instanceof Change.Facts;
-            to++) {
-          bytes += addEvents(writer, catalog.newest(), changes.get(to), entries.get(to).version());
+        while (to < entries.size()
+            && weights[to] != RULES
+            && bytes + weights[to] <= budget.unslicedBytes() / 2) {
+          bytes += weights[to++];
         }
-        appendFacts(entries.subList(from, to), writer);
+        List<Entry> group = entries.subList(from, to);
+        budget.run(bytes, () -> appendFacts(group));
       }
     }
   }
 
-  /** Decodes them all first, so that a malformed one changes nothing. */
-  private List<Change> decode(List<Entry> entries) {
-    List<Change> changes = new ArrayList<>();
+  /**
+   * The memory that it takes to save each entry, or {@link #RULES}. It decodes them all before any
+   * is saved, so that a malformed one changes nothing, and keeps none, since each may be large.
+   */
+  private long[] weigh(List<Entry> entries) {
+    var weights = new long[entries.size()];
     Program program = catalog.newest().program();
-    long version = progress.lastVersion();
-    for (Entry entry : entries) {
+    for (int i = 0; i < weights.length; i++) {
+      Entry entry = entries.get(i);
+      long version = progress.lastVersion() + i;
       check(entry.version() == version + 1, "appending %s after %s", entry.version(), version);
-      version++;
-      changes.add(Change.decode(entry.payload(), program));
-      if (changes.getLast() instanceof Change.Rules(var next)) {
-        program = next;
+      switch (Change.decode(entry.payload(), program)) {
+        case Change.Rules(var next) -> {
+          program = next;
+          weights[i] = RULES;
+        }
+        case Change.Facts facts -> weights[i] = facts.bytesToSave(program);
+      }
+      if (weights[i] > budget.heaviestEntryBytes()) {
+        throw new MalformedException(
+            ("version %d needs %d MiB with its indexes, which is more than one write may. If an"
+                    + " earlier release wrote it, start the receiving node once with six times"
+                    + " that much heap")
+                .formatted(entry.version(), weights[i] >> 20));
       }
     }
-    return changes;
+    return weights;
   }
 
   private void appendRules(Entry entry, Program program) {
     Schema schema = catalog.newest().followedBy(program, entry.version());
-    catalog.buildIndexes(schema);
+    catalog.buildIndexes(schema, budget);
     Progress next =
         commit(
             List.of(entry),
@@ -224,9 +271,34 @@ final class StoreState {
     progress = next;
   }
 
-  private void appendFacts(List<Entry> entries, FactWriter writer) {
+  private void appendFacts(List<Entry> entries) {
+    Schema schema = catalog.newest();
+    var writer = new FactWriter(database, oldestVersion, entries.getFirst().version());
+    for (Entry entry : entries) {
+      addEvents(writer, schema, factsOf(entry, schema), entry.version());
+    }
     Progress next = commit(entries, writer::writeTo);
     feed.add(writer.events(), next.lastVersion());
+    progress = next;
+  }
+
+  /** It is still one atomic write, which gathers outside the heap. */
+  private void appendInSlices(Entry entry) {
+    Schema schema = catalog.newest();
+    Change.Facts facts = factsOf(entry, schema);
+    Progress next =
+        commit(
+            List.of(entry),
+            batch -> {
+              var writer =
+                  new SlicedWriter(
+                      database, batch, oldestVersion, entry.version(), budget.sliceBytes());
+              for (FactRows rows : facts.parts()) {
+                schema.indexes(rows.relation()).forEach(index -> writer.add(index, rows));
+              }
+              writer.flush();
+            });
+    feed.addAnyKeyOf(indexesOf(facts, schema), entry.version());
     progress = next;
   }
 
@@ -251,6 +323,7 @@ final class StoreState {
   void close() {
     database.close();
     hashIndexes.close();
+    catalog.newest().memory().abandon();
   }
 
   void keepLogAfter(long version) {

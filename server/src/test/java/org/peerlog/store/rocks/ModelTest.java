@@ -60,6 +60,16 @@ class ModelTest {
     }
   }
 
+  /** Slices of a few rows, so that most writes reach a bucket several times. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soItDoesWhenWritesAreAppliedInSlices(long seed, @TempDir Path folder) throws IOException {
+    var settings = new StoreSettings(32 << 20, seed % 3 != 0, Fixtures.RETENTION, 64 << 10);
+    try (var stores = new RocksStores(settings, new AppendBudget(1 << 20, 500L << seed % 6))) {
+      new Run(new Random(seed), stores, folder).play(60);
+    }
+  }
+
   @Tag("long")
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("moreSeeds")

@@ -223,7 +223,7 @@ class RocksStoreTest {
         var database = new Database(root.resolve("a/db"), tuning, new StoreHealth(root))) {
       var catalog = new Catalog(database);
       var indexed = Program.parse(RULES + " .index e(y).");
-      catalog.buildIndexes(catalog.newest().followedBy(indexed, 3));
+      catalog.buildIndexes(catalog.newest().followedBy(indexed, 3), AppendBudget.ofThisHeap());
     }
     reopen();
     write(store, remove("e", row(1, "gone")));

@@ -4,16 +4,28 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.value.ByteWriter;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /**
  * One atomic write, built in RocksDB's serialized form and handed over in one call: a native call
  * for each record was a tenth of a bulk load. That form is also RocksDB's log format, which every
  * release must read.
+ *
+ * <p>One that outgrows {@link #MOST_HEAP_BYTES} is handed over early, and gets its other records by
+ * native calls. So the heap that it takes is bounded, whatever its size.
  */
-public final class AtomicWrite {
+public final class AtomicWrite implements AutoCloseable {
+  private static final int MOST_HEAP_BYTES = 12 << 20;
+  private static final byte[] NOTHING = {};
+
   // Kinds of record, in the column family of facts.
   private static final int DELETE = 0x0;
 
@@ -50,49 +62,60 @@ public final class AtomicWrite {
           .putBytes(new byte[1]);
 
   private final int longFamily;
+  private final IntFunction<ColumnFamilyHandle> families;
   private final Consumer<byte[]> onLongKey;
+  private final BooleanSupplier takeTurn;
   private int count;
+
+  /** Null until it has been handed over. */
+  private @Nullable WriteBatch handedOver;
 
   /**
    * @param longFamily the id of the column family for long keys
+   * @param families by id
+   * @param takeTurn keeps other writes from the log until this one is in it, and says whether every
+   *     earlier write is durable. If so, and this write is ever found in a log, that proves that no
+   *     power cut can have harmed those
    */
-  AtomicWrite(int longFamily, Consumer<byte[]> onLongKey) {
+  AtomicWrite(
+      int longFamily,
+      IntFunction<ColumnFamilyHandle> families,
+      Consumer<byte[]> onLongKey,
+      BooleanSupplier takeTurn) {
     this.longFamily = longFamily;
+    this.families = families;
     this.onLongKey = onLongKey;
+    this.takeTurn = takeTurn;
   }
 
   public void put(byte[] key, byte[] value) {
-    start(PUT, PUT_IN, key).putBytes(value);
+    add(PUT, PUT_IN, familyOf(key), key, value, value.length);
   }
 
   /** Appends to the key's value. */
   public void merge(byte[] key, ByteWriter more) {
-    start(MERGE, MERGE_IN, key).putVarint(more.size()).putRaw(more.array(), 0, more.size());
+    add(MERGE, MERGE_IN, familyOf(key), key, more.array(), more.size());
   }
 
   public void delete(byte[] key) {
-    start(DELETE, DELETE_IN, key);
+    add(DELETE, DELETE_IN, familyOf(key), key, NOTHING, 0);
   }
 
   void deleteRange(byte[] from, byte[] until) {
-    start(DELETE_RANGE).putBytes(from).putBytes(until);
+    deleteRangeIn(0, from, until);
     deleteRangeIn(longFamily, from, until);
   }
 
   public void putIn(int family, byte[] key, byte[] value) {
-    start(PUT_IN).putVarint(family).putBytes(key).putBytes(value);
+    add(PUT, PUT_IN, family, key, value, value.length);
   }
 
   public void deleteRangeIn(int family, byte[] from, byte[] until) {
-    start(DELETE_RANGE_IN).putVarint(family).putBytes(from).putBytes(until);
+    add(DELETE_RANGE, DELETE_RANGE_IN, family, from, until, until.length);
   }
 
   public int count() {
     return count;
-  }
-
-  int bytes() {
-    return out.size();
   }
 
   /** The sequence number of a logged write's first record. The buffer is little-endian. */
@@ -116,27 +139,54 @@ public final class AtomicWrite {
     return new String(tail, ISO_8859_1).contains(PUT_OF_PROGRESS);
   }
 
-  /**
-   * @param followsSync whether every earlier write is durable. If this write is ever found in a
-   *     log, that proves that no power cut can have harmed those
-   */
-  WriteBatch toNative(boolean followsSync) {
-    byte[] bytes = out.toArray();
-    bytes[FOLLOWS_SYNC] = (byte) (followsSync ? 1 : 0);
-    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, count);
-    return new WriteBatch(bytes);
+  WriteBatch toNative() {
+    if (handedOver == null) {
+      byte[] bytes = out.toArray();
+      bytes[FOLLOWS_SYNC] = (byte) (takeTurn.getAsBoolean() ? 1 : 0);
+      ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, count);
+      handedOver = new WriteBatch(bytes);
+    }
+    return handedOver;
   }
 
-  private ByteWriter start(int kind, int kindIfLong, byte[] key) {
+  @Override
+  public void close() {
+    if (handedOver != null) {
+      handedOver.close();
+    }
+  }
+
+  private int familyOf(byte[] key) {
     if (!Tuning.isLong(key)) {
-      return start(kind).putBytes(key);
+      return 0;
     }
     onLongKey.accept(key);
-    return start(kindIfLong).putVarint(longFamily).putBytes(key);
+    return longFamily;
   }
 
-  private ByteWriter start(int kind) {
+  private void add(int kind, int kindIn, int family, byte[] key, byte[] value, int length) {
+    if (handedOver != null || out.size() + key.length + length > MOST_HEAP_BYTES) {
+      addNatively(kind, family, key, length == value.length ? value : Arrays.copyOf(value, length));
+    } else {
+      (family == 0 ? out.putByte(kind) : out.putByte(kindIn).putVarint(family)).putBytes(key);
+      if (kind != DELETE) {
+        out.putVarint(length).putRaw(value, 0, length);
+      }
+    }
     count++;
-    return out.putByte(kind);
+  }
+
+  private void addNatively(int kind, int family, byte[] key, byte[] value) {
+    ColumnFamilyHandle handle = families.apply(family);
+    try {
+      switch (kind) {
+        case PUT -> toNative().put(handle, key, value);
+        case MERGE -> toNative().merge(handle, key, value);
+        case DELETE -> toNative().delete(handle, key);
+        default -> toNative().deleteRange(handle, key, value);
+      }
+    } catch (RocksDBException e) {
+      throw new IllegalStateException("only a record of over 4 GiB is refused", e);
+    }
   }
 }

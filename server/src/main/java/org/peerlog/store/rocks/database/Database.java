@@ -368,24 +368,38 @@ public final class Database implements AutoCloseable {
     long bytes =
         call(
             db -> {
-              var batch = new AtomicWrite(longFamily().getID(), this::noteLongKey);
-              changes.writeTo(batch);
-              if (batch.count() == 0 && !options.sync()) {
-                return 0L; // Its sequence number would name a record that does not exist.
-              }
-              logging.lock();
-              try (WriteBatch whole = batch.toNative(isAllSynced)) {
+              int longId = longFamily().getID();
+              try (var batch =
+                  new AtomicWrite(
+                      longId,
+                      id ->
+                          id == 0 ? families.getFirst() : id == longId ? longFamily() : logFamily(),
+                      this::noteLongKey,
+                      this::takeTurnToLog)) {
+                changes.writeTo(batch);
+                if (batch.count() == 0 && !options.sync()) {
+                  return 0L; // Its sequence number would name a record that does not exist.
+                }
+                WriteBatch whole = batch.toNative();
+                long size = whole.getDataSize();
                 isAllSynced = false;
                 db.write(options, whole);
                 isAllSynced = options.sync();
+                return size + (long) RECORD_OVERHEAD * batch.count();
               } finally {
-                logging.unlock();
+                if (logging.isHeldByCurrentThread()) {
+                  logging.unlock();
+                }
               }
-              return batch.bytes() + (long) RECORD_OVERHEAD * batch.count();
             });
     bufferedBytes.addAndGet(bytes);
     lastWriteNanos = System.nanoTime();
     tuning.writeBuffers().wrote(this, bytes);
+  }
+
+  private boolean takeTurnToLog() {
+    logging.lock();
+    return isAllSynced;
   }
 
   /** Deletes a range. It looks first, since even a tombstone over nothing slows reads. */

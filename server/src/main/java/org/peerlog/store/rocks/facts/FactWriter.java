@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
@@ -59,6 +60,13 @@ public final class FactWriter {
   }
 
   public void writeTo(AtomicWrite batch) {
+    writeTo(batch, _ -> true);
+  }
+
+  /**
+   * @param mayRewrite is asked once about each bucket
+   */
+  void writeTo(AtomicWrite batch, Predicate<byte[]> mayRewrite) {
     for (var each : events.entrySet()) {
       byte[][] sorted = EventSorter.sorted(each.getValue());
       int leastBytes = SMALL_WRITE_BYTES / Math.max(1, sorted.length);
@@ -75,7 +83,7 @@ public final class FactWriter {
             bytes += packedBytes(event, key);
           }
         }
-        if (isSampled(bytes, leastBytes)) {
+        if (mayRewrite.test(key) && isSampled(bytes, leastBytes)) {
           byte[] stored = database.get(key);
           rewrite(batch, each.getKey(), key, stored == null ? NO_VALUE : stored, distinct);
         } else {

@@ -194,6 +194,17 @@ public final class ChangeFeed {
     lastVersion = through;
   }
 
+  /** As {@link #add}, for a write so large that any key of these indexes may have changed. */
+  public void addAnyKeyOf(List<StoredIndex> indexes, long through) {
+    if (through - table.base() > Integer.MAX_VALUE) {
+      startAt(through);
+      return;
+    }
+    indexes.stream().mapToInt(ChangeFeed::groupOf).distinct().forEach(g -> forget(g, through));
+    lastEvents = new LastEvents(through, List.of());
+    lastVersion = through;
+  }
+
   private static int countThatFit(List<byte[]> newestFirst) {
     int count = 0;
     long bytes = 0;
