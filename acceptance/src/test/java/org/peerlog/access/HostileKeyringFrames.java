@@ -16,4 +16,14 @@ public final class HostileKeyringFrames {
     return new KeyringMessage(peer, false, 1, SignedTokens.sign(peer.toString(), tokens, keys))
         .encode();
   }
+
+  /** As from a primary, whose replica keeps the revoked tokens of earlier lists. */
+  public static byte[] revokedTokens(Text peer, KeyPair keys, int count) {
+    List<Token> tokens =
+        Stream.generate(() -> Token.mint("x", Role.AUDITOR, null).token().revoke())
+            .limit(count)
+            .toList();
+    SignedTokens list = SignedTokens.sign(peer.toString(), tokens, keys);
+    return new KeyringMessage(peer, true, true, 1, list).encode();
+  }
 }

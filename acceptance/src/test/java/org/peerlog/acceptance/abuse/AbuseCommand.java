@@ -39,7 +39,7 @@ public final class AbuseCommand implements Callable<Integer> {
   private int attackers = 2;
 
   @Option(names = "--only", split = ",", description = "The kinds of attack.")
-  private List<String> kinds = Attacker.allKinds();
+  private List<String> kinds = Attacker.allAndLaterKinds();
 
   @Option(names = "--java-options", description = "For the nodes.")
   private String javaOptions = "-Xmx512m -XX:ActiveProcessorCount=2";
@@ -60,8 +60,8 @@ public final class AbuseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    if (!Attacker.allKinds().containsAll(kinds)) {
-      System.err.println("abuse: the kinds are " + String.join(", ", Attacker.allKinds()));
+    if (!Attacker.allAndLaterKinds().containsAll(kinds)) {
+      System.err.println("abuse: the kinds are " + String.join(", ", Attacker.allAndLaterKinds()));
       return 2;
     }
     if (!nodeCores.isEmpty() && nodeCores.size() != Target.NODES) {

@@ -25,7 +25,7 @@ import org.peerlog.client.Cluster;
  *
  * @param alone how long the client is timed by itself, after as long again to warm the nodes up
  * @param attackers how many volleys are under way at once
- * @param kinds see {@link Attacker#allKinds}
+ * @param kinds see {@link Attacker#allAndLaterKinds}
  * @param nodeCores for each node, the cores that it may use; empty if they all share the machine
  */
 record AbuseRun(
@@ -78,7 +78,7 @@ record AbuseRun(
                   return attacker;
                 }));
       }
-      List<String> frames = kinds.stream().filter(HostileFrames.KINDS::containsKey).toList();
+      List<String> frames = kinds.stream().filter(HostileNode::sends).toList();
       running.add(threads.submit(() -> member.runUntil(end, frames, seed, findings)));
       Bystander.Times timesAttacked = bystander.runFor(attack, findings);
       for (Future<?> attacker : running) {

@@ -2,6 +2,7 @@ package org.peerlog.acceptance.abuse;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -11,6 +12,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -28,6 +30,8 @@ import org.peerlog.client.Cluster;
  */
 final class Attacker {
   static final String CONNECTIONS = "connections";
+  private static final String WAITING = "waiting";
+  private static final String REPLACED_RULES = "replaced-rules";
 
   private static final Set<String> DOCUMENTED = Set.of("200", "400", "404", "413", "429", "503");
   private static final Pattern REASON = Pattern.compile("\"reason\":\"(\\w+)\"");
@@ -60,12 +64,28 @@ final class Attacker {
       Findings findings) {
     this.peer = peer;
     this.auditorTokens = auditorTokens;
-    this.kinds = kinds.stream().filter(kind -> !HostileFrames.KINDS.containsKey(kind)).toList();
+    this.kinds = kinds.stream().filter(kind -> !HostileNode.sends(kind)).toList();
     this.random = new Random(seed);
     this.attacks = new Attacks(random);
     this.findings = findings;
   }
 
+  /** Those of {@link #allKinds}, and those that were added later. */
+  static List<String> allAndLaterKinds() {
+    return Stream.concat(allKinds().stream(), laterKinds().stream()).toList();
+  }
+
+  static List<String> laterKinds() {
+    return Stream.of(
+            Attacks.LATER_KINDS.keySet(),
+            List.of(WAITING, REPLACED_RULES, FalseDirectories.KIND),
+            Stranger.KINDS.keySet(),
+            HostileFrames.LATER_KINDS.keySet())
+        .flatMap(Collection::stream)
+        .toList();
+  }
+
+  /** All that {@link AbuseIT} sends, whose workload must not change. */
   static List<String> allKinds() {
     return Stream.of(Attacks.KINDS.keySet(), Set.of(CONNECTIONS), HostileFrames.KINDS.keySet())
         .flatMap(Set::stream)
@@ -83,6 +103,14 @@ final class Attacker {
       findings.began(kind);
       if (Attacks.KINDS.get(kind) instanceof Function<Attacks, Request> make) {
         volley(kind, make.apply(attacks));
+      } else if (Attacks.LATER_KINDS.get(kind) instanceof Function<Attacks, Request> make) {
+        volley(kind, make.apply(attacks));
+      } else if (Stranger.KINDS.get(kind) instanceof Function<Attacks, String> make) {
+        hold(kind, anyCopy(), Stranger.bytesOf(make, attacks), attacks.size(500, 4000));
+      } else if (kind.equals(WAITING)) {
+        hold(kind, anyCopy(), whole(attacks.waiting()), attacks.size(100, 2000));
+      } else if (kind.equals(REPLACED_RULES)) {
+        replaceRulesUnderQueries();
       } else {
         holdConnections();
       }
@@ -195,23 +223,61 @@ final class Attacker {
 
   /** Some have shown a token and are idle, some have sent half a header, and some nothing. */
   private void holdConnections() throws InterruptedException {
-    URI url = (random.nextBoolean() ? peer.primary() : peer.replica()).url();
+    URI url = anyCopy();
     byte[] bytes =
         switch (random.nextInt(3)) {
           case 0 -> head("GET /status", auditorTokens.getFirst(), "Content-Length: 0");
           case 1 -> ("GET / HTTP/1.1\r\nX: " + "x".repeat(15_000)).getBytes(ISO_8859_1);
           default -> new byte[0];
         };
+    hold(CONNECTIONS, url, bytes, attacks.size(1000, 6000));
+  }
+
+  private URI anyCopy() {
+    return (random.nextBoolean() ? peer.primary() : peer.replica()).url();
+  }
+
+  /** Each query holds the rules that the next round replaces. */
+  private void replaceRulesUnderQueries() throws InterruptedException {
+    URI url = anyCopy();
     List<Socket> held = new ArrayList<>();
     try {
-      for (int left = attacks.size(1000, 6000); left > 0; left--) {
+      for (int left = attacks.size(5, 60); left > 0; left--) {
+        Request rules = attacks.largeRules();
+        send(REPLACED_RULES, rules, Manner.PROPER, peer.primary().url(), peer.ownerToken());
+        held.add(connect(url));
+        held.getLast().getOutputStream().write(whole(attacks.waiting()));
+      }
+    } catch (IOException _) {
+      findings.count(REPLACED_RULES, "cut short");
+    }
+    closeAfterHolding(held);
+  }
+
+  private byte[] whole(Request request) {
+    var bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(
+        head(request.line(), auditorTokens.getFirst(), "Content-Length: " + request.body().length));
+    bytes.writeBytes(request.body());
+    return bytes.toByteArray();
+  }
+
+  /** Sends the same bytes on so many connections, and reads nothing. */
+  private void hold(String kind, URI url, byte[] bytes, int count) throws InterruptedException {
+    List<Socket> held = new ArrayList<>();
+    try {
+      for (int left = count; left > 0; left--) {
         held.add(connect(url));
         held.getLast().getOutputStream().write(bytes);
       }
-      findings.count(CONNECTIONS, "held");
+      findings.count(kind, "held");
     } catch (IOException _) {
-      findings.count(CONNECTIONS, "cut short");
+      findings.count(kind, "cut short");
     }
+    closeAfterHolding(held);
+  }
+
+  private static void closeAfterHolding(List<Socket> held) throws InterruptedException {
     Thread.sleep(HOLD);
     for (Socket socket : held) {
       try (socket) {

@@ -51,10 +51,93 @@ final class Attacks {
     KINDS.put("download", Attacks::download);
   }
 
+  /** Those that {@link AbuseIT} does not send. Each has once stopped or stalled a node. */
+  static final SequencedMap<String, Function<Attacks, Request>> LATER_KINDS = new LinkedHashMap<>();
+
+  static {
+    LATER_KINDS.put("hub", Attacks::hub);
+    LATER_KINDS.put("heavy-write", Attacks::heavyWrite);
+    LATER_KINDS.put("defaults", Attacks::defaults);
+    LATER_KINDS.put("planning", Attacks::planning);
+  }
+
   private final Random random;
 
   Attacks(Random random) {
     this.random = random;
+  }
+
+  /** Many seeds reach one subgoal, which has as many children. */
+  private Request hub() {
+    int side = size(10, 250);
+    return query(
+        list(side, "", i -> "d(" + i + ").")
+            + """
+            r(0,A,B,Y) :- d(A), d(B), r(1,0,0,Y).
+            r(1,0,0,7).
+            r(1,0,0,Y) :- d(A), d(B), r(2,A,B,Y).
+            r(2,A,B,Y) :- d(A), d(B), r(3,0,0,Y).
+            r(L,0,0,Y) :- d(L), L > 2, L < %1$d, M = L + 1, r(M,0,0,Y).
+            r(%1$d,0,0,7).
+            ?- d(A), d(B), r(0,A,B,Y).\
+            """
+                .formatted(side - 1));
+  }
+
+  /** A modest body that its twelve indexes make about as heavy as a write may be. */
+  private Request heavyWrite() {
+    int rows = size(100, 30_000);
+    String value = "x".repeat(Math.min(SizeLimits.TEXT_BYTES, size(1 << 16, 10 << 20) / rows));
+    return Request.ofOwner(
+        "POST /facts",
+        "{\"%s\": {\"indexed\": [%s]}}"
+            .formatted(
+                pick(List.of("add", "remove")),
+                list(rows, ",", i -> "[%d,%d,2,\"%s\"]".formatted(i % 100, i / 100, value))));
+  }
+
+  /** New columns whose defaults would make each of 100,000 facts too long. */
+  private Request defaults() {
+    String columns =
+        list(size(5, 60), "", i -> ", c%d: text = \"%s\"".formatted(i, "d".repeat(8000)));
+    return Request.ofOwner(
+        "PUT /rules", Target.RULES.replace("quantity: int)", "quantity: int" + columns + ")"));
+  }
+
+  /** Each call has the planner order the rest of the body again. */
+  private Request planning() {
+    int calls = size(2, 50);
+    return query(
+        "?- %s, %s."
+            .formatted(
+                list(calls, ",", i -> "r@%s(X%d,X%d)".formatted(peer(), i, i + 1)),
+                list(size(1, 190), ",", i -> "0+".repeat(190) + "X" + calls + "!=" + i)));
+  }
+
+  /** It names many peers that are nobody, and waits for one whose node never answers. */
+  Request waiting() {
+    return Request.ofAuditor(
+        "POST /query",
+        list(10, "", i -> "d(\"" + i + "\").")
+            + """
+            r(X) :- one@oscar(X).
+            r(X) :- d(A), d(B), d(C), Name = concat(concat(A, B), concat(C, "%s")), one@Name(X).
+            ?- r(X).\
+            """
+                .formatted("\u0436".repeat(124)),
+        Request.fields(),
+        Duration.ofMinutes(10));
+  }
+
+  /** Large rules, of which no two are the same. */
+  Request largeRules() {
+    return Request.ofOwner(
+        "PUT /rules",
+        Target.RULES
+            + list(size(1000, 10_000), "", i -> "k(%1$d,%1$d,%1$d,%1$d).".formatted(i))
+            + "%"
+            + random.nextLong()
+            + "x".repeat(700_000));
   }
 
   private Request manyRows() {

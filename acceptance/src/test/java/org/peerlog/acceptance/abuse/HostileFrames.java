@@ -3,6 +3,7 @@ package org.peerlog.acceptance.abuse;
 import static java.util.Collections.nCopies;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -16,7 +17,9 @@ import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.peerlog.access.HostileKeyringFrames;
+import org.peerlog.access.Keyring;
 import org.peerlog.config.NodeFolder;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
@@ -37,9 +40,13 @@ import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.Adornment;
 import org.peerlog.plan.Evidence;
 import org.peerlog.plan.Goal;
+import org.peerlog.replication.HostileCatchUp;
 import org.peerlog.replication.HostileReplicationFrames;
 import org.peerlog.store.Pin;
+import org.peerlog.store.entry.Change;
+import org.peerlog.store.entry.FactRows;
 import org.peerlog.transport.Lane;
+import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Date;
 import org.peerlog.value.Row;
 import org.peerlog.value.SizeLimits;
@@ -71,6 +78,20 @@ final class HostileFrames {
     KINDS.put("member-walks", HostileFrames::walks);
   }
 
+  /** Those that {@link AbuseIT} does not send. Each has once stopped or stalled a node. */
+  static final SequencedMap<String, Function<HostileFrames, Volley>> LATER_KINDS =
+      new LinkedHashMap<>();
+
+  static {
+    LATER_KINDS.put("member-idle-sites", HostileFrames::idleSites);
+    LATER_KINDS.put("member-collisions", HostileFrames::collisions);
+    LATER_KINDS.put("member-addresses", HostileFrames::returnAddresses);
+    LATER_KINDS.put("member-revoked", HostileFrames::revokedTokens);
+    LATER_KINDS.put("member-entries", HostileFrames::entries);
+    LATER_KINDS.put("member-checkpoints", HostileFrames::checkpoint);
+    LATER_KINDS.put("member-confirmations", HostileFrames::confirmations);
+  }
+
   /** Any number of frames for one link. */
   record Volley(Lane lane, int node, Supplier<byte[]> frames) {}
 
@@ -81,11 +102,17 @@ final class HostileFrames {
   private final Random random;
   private final Attacks sizes;
   private final IntToLongFunction reconciliationAt;
+  private final HostileCatchUp catchUp;
   private final Peer origin;
   private final Route route;
   private final Codec codec = new Codec();
 
-  HostileFrames(NodeFolder folder, Random random, IntToLongFunction reconciliationAt) {
+  HostileFrames(
+      NodeFolder folder,
+      Random random,
+      IntToLongFunction reconciliationAt,
+      HostileCatchUp catchUp) {
+    this.catchUp = catchUp;
     this.folder = folder;
     this.random = random;
     this.sizes = new Attacks(random);
@@ -96,7 +123,7 @@ final class HostileFrames {
   }
 
   Volley volley(String kind) {
-    return requireNonNull(KINDS.get(kind)).apply(this);
+    return requireNonNull(KINDS.getOrDefault(kind, LATER_KINDS.get(kind))).apply(this);
   }
 
   /** A report for a query that does not exist, whose failures take four bytes each. */
@@ -259,6 +286,102 @@ final class HostileFrames {
     return new Volley(Lane.ACCESS, shared.partnerOf(folder.id()), repeat(frame));
   }
 
+  /** Sites in an honest member's name, with the longest life, and perhaps with padded terms. */
+  private Volley idleSites() {
+    Peer named = peer(sizes.pick(Target.PEERS));
+    var forged =
+        new Route(named.primary(), named.id(), IntSet.of(), IntSet.of(), IntSet.of(), LongSet.of());
+    byte[] exact = terms(forged, "dana", IntStream.empty());
+    int padding = random.nextBoolean() ? 0 : sizes.size(1, ROOM_BYTES / 2);
+    return pins(Arrays.copyOf(exact, exact.length + padding), Integer.MAX_VALUE);
+  }
+
+  /** Pins for peers whose numbers share a few runs of slots in a table with no secret. */
+  private Volley collisions() {
+    IntStream colliding =
+        IntStream.range(0, 1 << 19)
+            .map(n -> HashCommon.invMix(n % (1 << 13) << 19 | n >> 13))
+            .filter(key -> key > 0)
+            .limit(sizes.size(100, SizeLimits.LIST_ITEMS / 4));
+    return pins(terms(route, "dana", colliding), deadline());
+  }
+
+  private Volley pins(byte[] terms, int deadline) {
+    return queryVolley(
+        callee().node,
+        () -> {
+          long query = random.nextLong();
+          return new Message.VersionPins(
+              query, Terms.attemptId(query, terms), terms, deadline, List.of());
+        });
+  }
+
+  /** Tail calls, each to be answered at another node, of which most do not exist. */
+  private Volley returnAddresses() {
+    Callee callee = callee();
+    MemoryAccount memory = new MemoryBudget(1L << 40).open(new Asker(0, ""));
+    var headers = new CallHeaders(memory);
+    var batch = new BatchWriter(memory);
+    var goal = new Goal("n", new Adornment(new byte[] {Adornment.BOUND}), Evidence.NONE);
+    for (int node = sizes.size(10, 60_000); node > 0; node--) {
+      var address =
+          new ReturnAddress(node, origin.id(), 0, new LongArrayList(), false, false, null);
+      CallHeader header = headers.of(CallHeader.Kind.FORWARD, goal, address);
+      batch.call(header, origin.id(), callee.peer.id(), 0, Row.of(Value.of(1)));
+    }
+    return newQueries(callee, terms("dana", 0), batch.finish(), deadline());
+  }
+
+  private Volley revokedTokens() {
+    int count = sizes.around(2 * Keyring.MOST_MADE, 100_000);
+    return new Volley(
+        Lane.ACCESS,
+        origin.replica(),
+        () ->
+            HostileKeyringFrames.revokedTokens(origin.name(), folder.credentials().keys(), count));
+  }
+
+  /** Very many empty entries, or heavy ones, or rules that no owner could install. */
+  private Volley entries() {
+    String rules =
+        ".decl h(a: int, b: int, c: int, d: text). .index h(b). .index h(c). .index h(d). .index"
+            + " h(a, c).";
+    int kind = random.nextInt(4);
+    int rows = kind == 0 ? 0 : sizes.size(1000, 1_000_000);
+    Value text = Value.of("x".repeat(Math.min(8000, sizes.size(1 << 20, 12 << 20) / (rows + 1))));
+    var cells = new ByteWriter(1024);
+    for (int row = 0; row < rows; row++) {
+      cells.putValue(Value.of(row)).putValue(Value.of(1)).putValue(Value.of(1)).putValue(text);
+    }
+    String source = rules + (kind == 1 ? "p(1,1,1,1,1,1,1,1).".repeat(sizes.size(1, 50_000)) : "");
+    return catchingUp(
+        catchUp.entries(
+            reconciliationId(),
+            new ByteWriter(64).putByte(Change.RULES).putString(source).toArray(),
+            new Change.Facts(List.of(FactRows.of("h", true, rows, cells))).encode(),
+            kind == 0 ? sizes.around(SizeLimits.LIST_ITEMS, SizeLimits.LIST_ITEMS) : 1));
+  }
+
+  private Volley checkpoint() {
+    return catchingUp(
+        random.nextBoolean()
+            ? catchUp.checkpoint(reconciliationId(), sizes.size(1, 600), 1 << 20, true)
+            : catchUp.checkpoint(reconciliationId(), sizes.size(1, 200_000), 1, false));
+  }
+
+  private Volley confirmations() {
+    return catchingUp(
+        catchUp.confirmations(reconciliationId(), sizes.pick(List.of(1L, 4L, 1L << 30))));
+  }
+
+  private Volley catchingUp(Supplier<byte[]> frames) {
+    return new Volley(Lane.REPLICATION, origin.replica(), frames);
+  }
+
+  private long reconciliationId() {
+    return random.nextLong() >>> 2 | 1;
+  }
+
   private Volley newQueries(Callee callee, byte[] terms, byte[] batch, int deadline) {
     return queryVolley(callee.node, () -> work(random.nextLong(), terms, deadline, batch));
   }
@@ -279,10 +402,12 @@ final class HostileFrames {
   }
 
   private byte[] terms(String token, int pins) {
+    return terms(route, token, IntStream.range(0, pins));
+  }
+
+  private static byte[] terms(Route route, String token, IntStream pins) {
     var pinned = new Int2ObjectOpenHashMap<Pin>();
-    for (int peer = 0; peer < pins; peer++) {
-      pinned.put(peer, new Pin.Latest());
-    }
+    pins.forEach(peer -> pinned.put(peer, new Pin.Latest()));
     return new Terms(1, route, token, MOST_DEADLINE_MILLIS, TODAY, pinned, false, true).encode();
   }
 

@@ -1,5 +1,7 @@
 package org.peerlog.acceptance.abuse;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,11 +15,15 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.peerlog.acceptance.harness.LocalNode;
 import org.peerlog.config.NodeFolder;
+import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
+import org.peerlog.replication.HostileCatchUp;
 import org.peerlog.replication.HostileReplicationFrames;
 import org.peerlog.transport.Lane;
 import org.peerlog.transport.Links;
 import org.peerlog.transport.mesh.Mesh;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.Value;
 
 /**
  * Takes the place of a member's node, with its keys and the server's own links, and sends whatever
@@ -29,6 +35,7 @@ final class HostileNode implements AutoCloseable {
 
   private final NodeFolder folder;
   private final Mesh mesh;
+  private final HostileCatchUp catchUp;
   private final AtomicInteger losses = new AtomicInteger();
 
   /** By node, the reconciliation that its copy last spoke of. */
@@ -41,6 +48,8 @@ final class HostileNode implements AutoCloseable {
   HostileNode(LocalNode process) {
     process.kill();
     folder = NodeFolder.open(process.folder());
+    Peer own = requireNonNull(folder.get().peer(Value.of(Target.ON_HOSTILE_NODE.getLast())));
+    catchUp = new HostileCatchUp(folder.get(), own);
     mesh = new Mesh(folder, new SimpleMeterRegistry());
     for (Lane lane : Lane.values()) {
       mesh.listen(lane, new Listener(lane));
@@ -48,8 +57,15 @@ final class HostileNode implements AutoCloseable {
     mesh.start();
   }
 
+  static boolean sends(String kind) {
+    return HostileFrames.KINDS.containsKey(kind)
+        || HostileFrames.LATER_KINDS.containsKey(kind)
+        || kind.equals(FalseDirectories.KIND);
+  }
+
   HostileFrames frames(Random random) {
-    return new HostileFrames(folder, random, node -> reconciliations.getOrDefault(node, 0L));
+    return new HostileFrames(
+        folder, random, node -> reconciliations.getOrDefault(node, 0L), catchUp);
   }
 
   /** Goes through the kinds in a random order, again and again. */
@@ -62,6 +78,14 @@ final class HostileNode implements AutoCloseable {
         left.addAll(kinds);
       }
       String kind = left.remove(random.nextInt(left.size()));
+      if (kind.equals(FalseDirectories.KIND)) {
+        findings.began(kind);
+        NodeAddress to = requireNonNull(folder.get().node(random.nextInt(Target.NODES)));
+        int sent = FalseDirectories.sendUntil(Instant.now().plus(VOLLEY), folder, to, random);
+        findings.count(kind, sent > 0 ? "taken" : "refused");
+        findings.ended(kind);
+        continue;
+      }
       HostileFrames.Volley volley = frames.volley(kind);
       findings.began(kind);
       findings.note("volley of %s to node %d".formatted(kind, volley.node()));
@@ -107,6 +131,7 @@ final class HostileNode implements AutoCloseable {
       try {
         if (lane == Lane.REPLICATION) {
           reconciliations.put(node, HostileReplicationFrames.reconciliationOf(frame));
+          catchUp.received(frame);
         }
       } catch (MalformedException _) {
         // It holds the frames of several copies, and a later one will do.

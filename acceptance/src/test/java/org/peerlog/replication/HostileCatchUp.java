@@ -1,0 +1,111 @@
+package org.peerlog.replication;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
+import org.peerlog.store.Entry;
+import org.peerlog.transport.FrameQuota;
+
+/**
+ * A hostile primary that meets its replica properly, so that what it sends next is acted on. Each
+ * supplier gives the frames of one meeting.
+ */
+public final class HostileCatchUp {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final int AHEAD_BYTES = 16 << 20;
+
+  /** By reconciliation, the version at which the replica has said that its log ends. */
+  private final Map<Long, Long> ends = new ConcurrentHashMap<>();
+
+  private final Map<Long, Long> confirmed = new ConcurrentHashMap<>();
+  private final Directory directory;
+  private final Peer peer;
+
+  public HostileCatchUp(Directory directory, Peer peer) {
+    this.directory = directory;
+    this.peer = peer;
+  }
+
+  public void received(byte[] bytes) {
+    ReplicationFrame frame = ReplicationFrame.decode(bytes);
+    if (frame.message() instanceof ReplicationMessage.Welcome welcome) {
+      ends.put(frame.reconciliation(), welcome.summary().end().version());
+    } else if (frame.message() instanceof ReplicationMessage.Confirm confirm) {
+      confirmed.put(frame.reconciliation(), confirm.taken());
+    }
+  }
+
+  /** The rules, and then frames of so many entries, each of which has an epoch of its own. */
+  public Supplier<byte[]> entries(long id, byte[] rules, byte[] payload, int count) {
+    return meeting(
+        id,
+        2,
+        frame -> {
+          long end = ends.getOrDefault(id, 0L);
+          long first = frame == 0 ? end + 1 : end + 2 + (frame - 1) * count;
+          return new ReplicationMessage.Entries(
+              LongStream.range(first, first + (frame == 0 ? 1 : count))
+                  .mapToObj(version -> new Entry(version, version, frame == 0 ? rules : payload))
+                  .toList());
+        });
+  }
+
+  /** A checkpoint of so many pieces, which are all of one file or each of its own. */
+  public Supplier<byte[]> checkpoint(long id, int pieces, int bytesEach, boolean isOneFile) {
+    var bytes = new byte[bytesEach];
+    return meeting(
+        id,
+        AHEAD_BYTES / (bytesEach + FrameQuota.OVERHEAD_BYTES),
+        frame ->
+            frame >= pieces
+                ? new ReplicationMessage.Install(pieces)
+                : new ReplicationMessage.Piece(
+                    frame, new Transfer.Part(isOneFile ? "CONTENTS" : frame + ".sst", bytes)));
+  }
+
+  /** Asks for all that the replica has, and confirms frames without reading them. */
+  public Supplier<byte[]> confirmations(long id, long step) {
+    return meeting(
+        id,
+        Long.MAX_VALUE,
+        frame ->
+            frame == 0
+                ? new ReplicationMessage.Fetch(Position.START)
+                : new ReplicationMessage.Confirm(frame * step, Position.START));
+  }
+
+  /** It sends only so many frames ahead, since a dropped link would end the meeting. */
+  private Supplier<byte[]> meeting(
+      long id, long ahead, LongFunction<ReplicationMessage> afterHello) {
+    var next = new AtomicLong(-1);
+    return () -> {
+      long frame = next.getAndIncrement();
+      Instant limit = Instant.now().plus(PATIENCE);
+      while ((frame == 0 ? !ends.containsKey(id) : frame - confirmed.getOrDefault(id, 0L) > ahead)
+          && Instant.now().isBefore(limit)) {
+        LockSupport.parkNanos(1_000_000);
+      }
+      return new ReplicationFrame(peer.name(), id, frame < 0 ? hello() : afterHello.apply(frame))
+          .encode();
+    };
+  }
+
+  private ReplicationMessage hello() {
+    String key = directory.keyOf(peer.primary());
+    return new ReplicationMessage.Hello(
+        LogSummary.UNKNOWN,
+        new ReplicationMessage.Introduction(
+            directory.moves(peer).placedAtMillis(),
+            new Machine(peer.primary(), key, key),
+            List.of()));
+  }
+}
