@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -13,14 +14,17 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.KnownBug;
 import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Installation;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Change;
 import org.peerlog.store.entry.FactRows;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
@@ -133,6 +137,24 @@ class LargeEntriesTest {
     }
   }
 
+  @Test
+  @KnownBug(id = "B143", cause = "A checkpoint's values are read whole, whatever their size.")
+  void aCheckpointWithOneHugeValueFillsNoHeap() throws Exception {
+    try (var stores = new RocksStores(Fixtures.SMALL);
+        Store forger = stores.open(folder.resolve("forger"))) {
+      ((RocksStore) forger)
+          .database()
+          .write(batch -> batch.put(MetadataKeys.SCHEMA.at(1), new byte[100 << 20]));
+      try (Checkpoint checkpoint = forger.checkpoint()) {
+        Path sent = Files.createDirectory(folder.resolve("sent"));
+        for (Path file : checkpoint.files()) {
+          Files.copy(file, sent.resolve(file.getFileName()));
+        }
+      }
+    }
+    runInSmallHeap(ForgedCheckpoint.class, 1);
+  }
+
   private void runInSmallHeap(int copies, int rows) throws Exception {
     Files.write(folder.resolve("payload"), entry(rows).payload());
     runInSmallHeap(Replica.class, copies);
@@ -197,6 +219,25 @@ class LargeEntriesTest {
                   .mapToObj(version -> new Entry(version, 3 * version, nothing))
                   .toList());
         }
+      }
+    }
+  }
+
+  static final class ForgedCheckpoint {
+    private ForgedCheckpoint() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (var stores = new RocksStores(Fixtures.SMALL);
+          Store store = stores.open(Path.of(arguments[0], "copy0"));
+          Installation installation = store.install()) {
+        for (Path file : CheckpointFiles.list(Path.of(arguments[0], "sent"))) {
+          try (InputStream in = Files.newInputStream(file)) {
+            for (byte[] piece; (piece = in.readNBytes(1 << 20)).length > 0; ) {
+              installation.write(file.getFileName().toString(), piece, 0, piece.length);
+            }
+          }
+        }
+        assertThatThrownBy(installation::commit).isInstanceOf(MalformedException.class);
       }
     }
   }
