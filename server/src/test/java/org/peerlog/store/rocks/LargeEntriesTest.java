@@ -232,7 +232,8 @@ class LargeEntriesTest {
           Installation installation = store.install()) {
         for (Path file : CheckpointFiles.list(Path.of(arguments[0], "sent"))) {
           try (InputStream in = Files.newInputStream(file)) {
-            for (byte[] piece; (piece = in.readNBytes(1 << 20)).length > 0; ) {
+            while (in.available() > 0) {
+              byte[] piece = in.readNBytes(1 << 20);
               installation.write(file.getFileName().toString(), piece, 0, piece.length);
             }
           }
