@@ -158,6 +158,16 @@ For the second, the launcher now has the JVM call `malloc_trim` every 30 s (`-XX
 second 840. That is 30 MiB lower than without, but still about 3 MiB a minute against 4, at 1,000 writes a second for each node. One node was level for its last four minutes, and the others were not.
 So the creep is explained, and we have not seen it stop. Fewer `malloc` arenas (`MALLOC_ARENA_MAX`), or another allocator, is the next thing to try.
 
+The launcher has since limited the arenas to the cores, and set glibc's thresholds. At 69696fc we watched two nodes with four peers and a heap of 256 MiB, touched in advance, take about 950 writes of four new facts a second, with no queries.
+This is the first node's anonymous resident memory, in MiB. The second's was within 8 MiB of it at these times.
+
+| writes, in millions | 0.1 | 0.4 | 0.8 | 1.0 | 1.2 | 1.4 | 2.05 |
+|---|---|---|---|---|---|---|---|
+| one core and one arena | 388 | 403 | 412 | 412 | 412 | 412 | 412 |
+| two cores and eight arenas | 393 | 405 | 419 | 418 | 419 | | |
+
+The earlier creep would have added 62 and 20 MiB after the first 0.8 million. These nodes are smaller than the earlier ones, and each row is one run.
+
 ## Tests
 
 We planted ten bugs. Eight were caught at once, among them an empty feed after a restart, a checksum without the bin's number or the file's id, an ignored floor, and keys with one hash taken

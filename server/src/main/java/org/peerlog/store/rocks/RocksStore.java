@@ -92,7 +92,8 @@ final class RocksStore implements Store {
   private StoreState open(Path path) {
     var database = new Database(path, tuning, health);
     try {
-      var opened = new StoreState(database, reads, folder.hashIndexes(), settings.logBytes(), appends);
+      var opened =
+          new StoreState(database, reads, folder.hashIndexes(), settings.logBytes(), appends);
       opened.servedTimes().recover(folder.readServed(), opened.progress().lastVersion());
       return opened;
     } catch (RuntimeException e) {
