@@ -52,6 +52,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private static final long REOPEN_SECONDS = 1;
   private static final String STUCK =
       "a query worker is stuck, as on a disk that hangs; the copy serves again once it is free";
+
   /**
    * What frames bring stays in memory until the flush. Beyond this much the flush comes at once,
    * and the frame counts in its sender's quota until then.

@@ -5,8 +5,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.peerlog.process.Failures;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.process.Failures;
 
 /**
  * Runs one copy's events one at a time on a shared pool, so that an idle copy costs no thread.
