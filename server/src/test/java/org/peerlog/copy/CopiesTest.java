@@ -281,7 +281,10 @@ class CopiesTest {
     assertThatThrownBy(() -> primary.write(RULES).join()).hasMessageContaining("--former-is-off");
 
     rack.reconnect(0);
-    await(() -> !primary.status().reason().contains("--former-is-off"));
+    // Each hears for itself, and one that has not would name the former copy again when they meet.
+    for (int node : List.of(2, 3)) {
+      await(() -> !rack.copy(node, back).status().reason().contains("--former-is-off"));
+    }
     assertThat(primary.write(RULES).join()).isOne();
   }
 
