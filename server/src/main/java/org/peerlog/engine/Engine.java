@@ -182,11 +182,24 @@ public final class Engine {
   }
 
   public Footprint footprint() {
-    return new Footprint(ownQueries.size(), sites.size());
+    return new Footprint(ownQueries.size(), sites.size(), sites.failedSize());
   }
 
-  /** What an engine holds. All of it is zero once its queries are over. */
-  public record Footprint(int coordinators, int sites) {}
+  /**
+   * What an engine holds. All of it is zero once its queries are over.
+   *
+   * @param failedSites those of the sites that have dropped their tables, and keep only the reason
+   */
+  public record Footprint(int coordinators, int sites, int failedSites) {
+    public Footprint(int coordinators, int sites) {
+      this(coordinators, sites, 0);
+    }
+
+    /** Only these are load. */
+    public int openSites() {
+      return sites - failedSites;
+    }
+  }
 
   private void dispatch(int node, Message message, int bytes) {
     switch (message) {
@@ -216,6 +229,7 @@ public final class Engine {
         }
       }
       case Message.Check check -> sites.check(node, check);
+      case Message.Renew renew -> sites.renew(node, renew);
       case Message.Finish finish -> sites.finish(node, finish);
       case Message.Poll poll -> answer(node, poll);
       case Message.Serving serving ->

@@ -29,6 +29,9 @@ final class SiteSlot {
   /** When the client asked, by this node's clock and on its origin's word. */
   long askedAt;
 
+  /** When its first message came, which may be before its first work. */
+  long createdAt;
+
   long openedAt;
   long wasHeavyAt = Long.MIN_VALUE;
   long workedMillis;
@@ -50,10 +53,13 @@ final class SiteSlot {
   /** Removes the slot, should the origin never say that the query is over. */
   TimerQueue.@Nullable Timer expiry;
 
-  /**
-   * Set if pins came before any work, since they may be a late copy from an attempt that is over.
-   */
-  TimerQueue.@Nullable Timer reminder;
+  /** Asks the origin to renew the site's lease, for as long as the site is open. */
+  TimerQueue.@Nullable Timer lease;
+
+  /** How often it has asked since the last renewal. */
+  int unansweredAsks;
+
+  boolean hasAsked;
 
   /** The site has work, but gets no turn until a congested link has drained. */
   boolean isHeldBack;
@@ -137,6 +143,9 @@ final class SiteSlot {
 
   void closeSite() {
     reports.clear();
+    if (lease != null) {
+      lease.cancel();
+    }
     if (site != null) {
       site.close();
       site = null;

@@ -35,6 +35,10 @@ import org.peerlog.value.MalformedException;
  *
  * <p>Invariant: a site is found by its attempt's id, which fixes its terms, and only the origin
  * that those terms name can finish it. So it does not matter whose message reaches this node first.
+ *
+ * <p>A site lives on a lease, which only that origin can renew. A site whose lease runs out has
+ * failed like any other: it drops its tables and says so, and an origin that was only slow starts
+ * another attempt.
  */
 final class Sites {
   /** How long a site outlives its query's deadline, so that the origin, not the site, decides. */
@@ -46,8 +50,23 @@ final class Sites {
    */
   private static final long TOMBSTONE_MILLIS = 5000;
 
-  /** A site that has had only pins sends no report, so after this long it speaks up by itself. */
+  /** A site asks for its lease this often, so most queries are over before any has asked. */
+  static final int LEASE_ASK_MILLIS = 5000;
+
+  /**
+   * The lease is counted in requests and not in time, so that a pause of this node does not use it
+   * up before the origin could have replied.
+   */
+  static final int MOST_UNANSWERED_ASKS = 5;
+
+  /** A site that has had no work sends no report, so it first asks after this long. */
   private static final int UNUSED_MILLIS = 500;
+
+  /** Anybody may have named its origin, so a site that is sent this much first asks at once. */
+  private static final long LARGE_UNCONFIRMED_BYTES = 1 << 20;
+
+  /** No client can ask for a later deadline. */
+  private static final long LONGEST_MILLIS = 24 * 3_600_000;
 
   /** Terms are kept both as they came and decoded. */
   private static final long TERMS_EXPANSION = 8;
@@ -171,10 +190,16 @@ final class Sites {
         && slot.originNode == origin
         && slot.site != null) {
       slot.site.pin(pins.versions());
-      if (!slot.hasHadWork && slot.reminder == null) {
-        slot.reminder = timers.newTimer(() -> remindIfUnused(slot));
-        slot.reminder.runNoLaterThan(host.nowMillis() + UNUSED_MILLIS);
+      if (!slot.hasHadWork
+          && !slot.hasAsked) { // They may be a late copy, of an attempt that is over.
+        requireNonNull(slot.lease).runNoLaterThan(host.nowMillis() + UNUSED_MILLIS);
       }
+    }
+  }
+
+  void renew(int origin, Message.Renew renew) {
+    if (find(origin, renew) instanceof SiteSlot slot) {
+      slot.unansweredAsks = 0;
     }
   }
 
@@ -241,6 +266,7 @@ final class Sites {
    * speaks of an attempt that has ended.
    */
   void restored(int node) {
+    failed.stream().filter(slot -> slot.originNode == node).forEach(this::reportFault);
     keptVersions
         .lastAttemptsByQuery(node)
         .forEach(
@@ -304,6 +330,10 @@ final class Sites {
     return slots.size();
   }
 
+  int failedSize() {
+    return failed.size();
+  }
+
   private @Nullable SiteSlot find(Message message) {
     SiteSlot slot = slots.get(message.attempt());
     return slot != null && slot.query == message.query() ? slot : null;
@@ -328,6 +358,9 @@ final class Sites {
   private @Nullable SiteSlot open(int sender, Message.Opening first) {
     Terms terms = Terms.decode(first.terms());
     Route route = terms.route();
+    if (sender != route.originNode() && !(first instanceof Message.Work)) {
+      return null; // Only work is passed from site to site, and it is reported to the origin.
+    }
     if (tombstones.get(new Tombstone(first.attempt(), route.originNode())) instanceof Long expiresAt
         && expiresAt > host.nowMillis()) {
       return null;
@@ -342,11 +375,17 @@ final class Sites {
       return null;
     }
 
-    long deadline = host.nowMillis() + first.millisLeft();
+    long deadline = host.nowMillis() + Math.min(first.millisLeft(), LONGEST_MILLIS);
     var asker = new Asker(origin.id(), terms.token());
     var slot = new SiteSlot(first.query(), first.attempt(), route.originNode(), asker, deadline);
+    slot.createdAt = host.nowMillis();
     slot.askedAt = deadline - terms.allowedMillis();
     slot.memory = accounts.open(slot.query, asker, loss -> outOfMemory(slot, loss));
+    if (sender != context.node()) {
+      slot.memory.causedBy(sender, slot.originNode);
+    }
+    slot.lease = timers.newTimer(() -> tendLease(slot));
+    slot.lease.runNoLaterThan(host.nowMillis() + LEASE_ASK_MILLIS);
     slot.expiry = timers.newTimer(() -> remove(slot));
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
     slots.put(first.attempt(), slot);
@@ -374,27 +413,41 @@ final class Sites {
           scheduler.extendPath(slot, work.criticalPath());
         }
         scheduler.schedule(slot);
+        if (!slot.hasAsked
+            && !slot.hasHadTurn
+            && sender != slot.originNode
+            && requireNonNull(slot.memory).reservedBytes() > LARGE_UNCONFIRMED_BYTES) {
+          askForLease(slot);
+        }
       }
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
     }
   }
 
-  private void remindIfUnused(SiteSlot slot) {
-    if (!slot.hasHadWork) {
-      sink.send(
-          slot.originNode,
-          new Message.Fault(slot.query, slot.attempt, Cause.UNUSED, UNUSED_MILLIS));
+  private void tendLease(SiteSlot slot) {
+    if (slot.unansweredAsks >= MOST_UNANSWERED_ASKS) {
+      giveUp(slot, Cause.LINK_LOST, slot.originNode);
+      return;
     }
+    long now = host.nowMillis();
+    if (!slot.hasHadWork || now - slot.createdAt >= LEASE_ASK_MILLIS) {
+      askForLease(slot);
+    }
+    requireNonNull(slot.lease).runNoLaterThan(now + LEASE_ASK_MILLIS);
+  }
+
+  private void askForLease(SiteSlot slot) {
+    slot.hasAsked = true;
+    slot.unansweredAsks++;
+    int age = (int) Math.min(host.nowMillis() - slot.createdAt, Integer.MAX_VALUE);
+    sink.send(slot.originNode, new Message.Fault(slot.query, slot.attempt, Cause.LEASE_DUE, age));
   }
 
   private void remove(SiteSlot slot) {
     slots.remove(slot.attempt);
     failed.remove(slot);
     requireNonNull(slot.expiry).cancel();
-    if (slot.reminder != null) {
-      slot.reminder.cancel();
-    }
     close(slot);
   }
 

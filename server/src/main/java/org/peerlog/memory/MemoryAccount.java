@@ -45,6 +45,11 @@ public final class MemoryAccount implements AutoCloseable {
   /** Set once its query has been found too big in itself. */
   volatile boolean isTooLarge;
 
+  /** See {@link #causedBy}. Negative for this node's own work. */
+  int sender = -1;
+
+  int originNode = -1;
+
   private final MemoryBudget budget;
   private volatile @Nullable Runnable whenRevoked;
 
@@ -64,6 +69,15 @@ public final class MemoryAccount implements AutoCloseable {
   /** One query may have several accounts on a node, and its size is that of them all. */
   public void partOf(long queryId) {
     query = queryId;
+  }
+
+  /**
+   * Names the node that sent the work, and the one on whose behalf. Call it before reserving. A
+   * node can name many members, so {@link MemoryBudget#isCrowded} needs to know.
+   */
+  public void causedBy(int senderNode, int origin) {
+    sender = senderNode;
+    originNode = origin;
   }
 
   /**

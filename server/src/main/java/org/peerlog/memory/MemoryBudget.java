@@ -49,6 +49,11 @@ public final class MemoryBudget {
   /** Those that hold anything and are not revoked. A member may open very many. */
   private final Map<Asker, TreeSet<MemoryAccount>> accounts = new HashMap<>();
 
+  /** The same bytes as {@link #shares}, by the other nodes that caused them. */
+  private final Map<Integer, Long> bySender = new HashMap<>();
+
+  private final Map<Integer, Long> byOriginNode = new HashMap<>();
+
   private long serials;
   private volatile long heldBytes;
   private volatile long revocations;
@@ -86,11 +91,17 @@ public final class MemoryBudget {
     return revocations;
   }
 
-  /** Whether others than the largest member hold so much that new queries should wait. */
+  /**
+   * Whether others than the largest member hold so much that new queries should wait. What one
+   * other node has caused counts as one member's, in whatever names it has asked.
+   */
   public synchronized boolean isCrowded() {
     long largest =
         shares.largest(_ -> true) instanceof Asker asker ? shares.ofMember(asker.member()) : 0;
-    return heldBytes - revokedBytes - largest > limitBytes / 3 * 2;
+    long excess = heldBytes - revokedBytes - limitBytes / 3 * 2;
+    return largest < excess
+        && bySender.values().stream().allMatch(bytes -> bytes < excess)
+        && byOriginNode.values().stream().allMatch(bytes -> bytes < excess);
   }
 
   /** See {@link MemoryAccount#shouldHoldBack}. */
@@ -209,13 +220,21 @@ public final class MemoryBudget {
     heldBytes += bytes;
     held.add(account.asker, bytes);
     if (account.taken > 0) {
-      shares.add(account.asker, account.taken);
+      addToShares(account, account.taken);
       accounts.computeIfAbsent(account.asker, _ -> new TreeSet<>(LARGEST_FIRST)).add(account);
     }
   }
 
+  private void addToShares(MemoryAccount account, long bytes) {
+    shares.add(account.asker, bytes);
+    if (account.sender >= 0) {
+      bySender.merge(account.sender, bytes, Long::sum);
+      byOriginNode.merge(account.originNode, bytes, Long::sum);
+    }
+  }
+
   private void unlist(MemoryAccount account) {
-    shares.add(account.asker, -account.taken);
+    addToShares(account, -account.taken);
     Set<MemoryAccount> listed = requireNonNull(accounts.get(account.asker));
     if (listed.remove(account) && listed.isEmpty()) {
       accounts.remove(account.asker);

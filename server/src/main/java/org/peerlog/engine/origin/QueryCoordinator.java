@@ -196,6 +196,9 @@ public final class QueryCoordinator {
 
   public void receive(int node, Message.Fault fault) {
     Attempt attempt = runningAttempt();
+    if (fault.cause() == Message.Fault.Cause.LEASE_DUE) {
+      results.addFrame(context.send(node, new Message.Renew(query, attempt.id)));
+    }
     if (!attempt.hasOnlyChecked(node)) {
       attempt.involve(node);
     } else if (!fault.cause().isAboutLoad()) {
@@ -239,7 +242,7 @@ public final class QueryCoordinator {
       case NODE_FULL -> awaitMemory(blame.attribute(blame.outOfMemory(subject, false), node), now);
       case BACKLOG -> listener.busy(node, subject, /* isOverShare= */ false);
       case OVER_SHARE -> listener.busy(node, subject, /* isOverShare= */ true);
-      case UNUSED -> {} // Work may yet reach it.
+      case LEASE_DUE -> {} // Renewed above, also for a node that has only been checked.
     }
   }
 

@@ -37,6 +37,7 @@ public final class Codec {
 
   // 13 and 14 passed a query to the other copy, up to wire version 12.
   private static final int FINISH_ATTEMPT = 15;
+  private static final int RENEW = 20;
 
   private static final List<Missing.Reason> REASONS = List.of(Missing.Reason.values());
   private static final List<Message.Fault.Cause> CAUSES = List.of(Message.Fault.Cause.values());
@@ -88,6 +89,7 @@ public final class Codec {
               .putVarint(CAUSES.indexOf(trouble.cause()))
               .putVarint(trouble.subject());
       case Message.Check _ -> out.putByte(CHECK);
+      case Message.Renew _ -> out.putByte(RENEW);
       case Message.Finish finish -> out.putByte(finish.mayRetry() ? FINISH_ATTEMPT : FINISH);
       case Message.Poll poll -> out.putByte(POLL).putVarint(poll.peer());
       case Message.Serving _ -> out.putByte(SERVING);
@@ -137,6 +139,7 @@ public final class Codec {
             query, attempt, cause, in.getInt(cause.isAboutNode() ? MAX_NODE : Integer.MAX_VALUE));
       }
       case CHECK -> new Message.Check(query, attempt);
+      case RENEW -> new Message.Renew(query, attempt);
       case FINISH -> new Message.Finish(query, attempt);
       case FINISH_ATTEMPT -> new Message.Finish(query, attempt, /* mayRetry= */ true);
       case POLL -> new Message.Poll(query, attempt, in.getInt());

@@ -180,8 +180,11 @@ public sealed interface Message {
       BACKLOG,
       /** The same, but only for this asker, which has had more than its share. */
       OVER_SHARE,
-      /** The site has had pins and no work for that many milliseconds. Is the attempt over? */
-      UNUSED;
+      /**
+       * The site has been open for that many milliseconds, and asks whether the attempt is over.
+       * The origin replies with {@link Renew} or {@link Finish}.
+       */
+      LEASE_DUE;
 
       public boolean isAboutLoad() {
         return this == BACKLOG || this == OVER_SHARE;
@@ -198,6 +201,9 @@ public sealed interface Message {
 
   /** From the origin, when nothing has moved for a while: probe the links that you have used. */
   record Check(long query, long attempt) implements Message {}
+
+  /** From the origin, to a site that has asked: the attempt goes on, so keep its tables. */
+  record Renew(long query, long attempt) implements Message {}
 
   /**
    * From the origin: drop this attempt's state.

@@ -126,6 +126,9 @@ public record Terms(
             default -> new Pin.NotBefore(in.getVarint(), in.getVarint());
           });
     }
+    if (in.remaining() > 0) {
+      throw new MalformedException("terms with bytes to spare");
+    }
     return terms;
   }
 

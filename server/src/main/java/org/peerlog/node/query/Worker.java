@@ -259,7 +259,7 @@ final class Worker implements EngineHost, Jobs.Job {
           case NODE_FULL -> "other requests needed its memory at peer";
           case BACKLOG, OVER_SHARE -> "its queue has been long for this many ms:";
           case INTERNAL_ERROR -> "it met a bug at peer";
-          case UNUSED -> "it has had no work for this many ms:";
+          case LEASE_DUE -> "it has been open for this many ms:";
         },
         fault.subject());
   }

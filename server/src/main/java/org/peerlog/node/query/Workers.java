@@ -94,7 +94,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             Worker::clockMillis,
             () -> !memory.isCrowded(),
             metrics);
-    LongSupplier sites = () -> total(Engine.Footprint::sites);
+    LongSupplier sites = () -> total(Engine.Footprint::openSites);
     for (int i = 0; i < settings.threads(); i++) {
       workers.add(
           new Worker(
@@ -114,7 +114,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     Gauge.builder("peerlog.query.running", () -> total(Engine.Footprint::coordinators))
         .description("Queries asked at this node")
         .register(metrics);
-    Gauge.builder("peerlog.query.sites", () -> total(Engine.Footprint::sites))
+    Gauge.builder("peerlog.query.sites", () -> total(Engine.Footprint::openSites))
         .description("Queries with tables on this node")
         .register(metrics);
     measure(settings.hints(), metrics);
