@@ -14,7 +14,11 @@ import org.peerlog.value.Value;
 
 /** The membership at one moment. Immutable: a change is a new directory with a higher serial. */
 public final class Directory {
+  /** How far the numbers of a newer directory's nodes may be ahead of this one's. */
+  private static final int UNHEARD_OF_NODES = 1024;
+
   private final long serial;
+  private final int lastNode;
   private final long offCopiesDigest;
   private final List<NodeAddress> nodes;
   private final List<Peer> peers;
@@ -44,6 +48,7 @@ public final class Directory {
     this.offCopiesDigest =
         moves.entrySet().stream().mapToLong(each -> digest(each.getKey(), each.getValue())).sum();
     this.serial = serial;
+    this.lastNode = nodes.stream().mapToInt(NodeAddress::id).max().orElse(-1);
     this.nodes = List.copyOf(nodes);
     this.peers = List.copyOf(peers);
     nodes.forEach(node -> nodesById.put(node.id(), node));
@@ -74,6 +79,11 @@ public final class Directory {
 
   public @Nullable NodeAddress node(int id) {
     return nodesById.get(id);
+  }
+
+  /** Whether a node has this number, or could have it in a newer directory. */
+  public boolean mayHaveJoined(int node) {
+    return node <= lastNode + UNHEARD_OF_NODES;
   }
 
   /**

@@ -1,9 +1,10 @@
 package org.peerlog.disclosure;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.value.ByteReader;
@@ -23,7 +24,10 @@ final class DisclosureBlock {
 
   private final long startMillis;
   private final ByteWriter body = new ByteWriter(256);
-  private final Object2IntOpenHashMap<Object> names = new Object2IntOpenHashMap<>();
+
+  /** This kind of map stays fast if a member chooses askers' names that collide. */
+  private final Map<Object, Integer> names = new HashMap<>();
+
   private int lines;
 
   DisclosureBlock(long startMillis) {
@@ -58,7 +62,7 @@ final class DisclosureBlock {
   }
 
   private void putName(Object name) {
-    int known = names.getInt(name);
+    int known = names.getOrDefault(name, 0);
     body.putVarint(known);
     if (known == 0) {
       names.put(name, names.size() + 1);

@@ -27,7 +27,15 @@ final class KeptVersions {
   private final Map<Key, Entry> entries = new HashMap<>();
 
   /** Only the origin's node can end a query, so a member that names itself gets another entry. */
-  private record Key(long query, int originNode) {}
+  private record Key(long query, int originNode) implements Comparable<Key> {
+    /** A hash map needs this to stay fast if a member chooses ids that collide. */
+    @Override
+    public int compareTo(Key other) {
+      return query != other.query
+          ? Long.compare(query, other.query)
+          : Integer.compare(originNode, other.originNode);
+    }
+  }
 
   static final class Entry {
     private final Key key;

@@ -28,6 +28,7 @@ import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.SecretSeed;
 
 /**
  * Opens and closes the sites of all the queries that pass through one engine, and gives them their
@@ -69,7 +70,7 @@ final class Sites {
   private static final long LONGEST_MILLIS = 24 * 3_600_000;
 
   /** Terms are kept both as they came and decoded. */
-  private static final long TERMS_EXPANSION = 8;
+  private static final long TERMS_EXPANSION = 16;
 
   /** What an idle site takes, besides its terms. */
   private static final long SITE_BYTES = 4096;
@@ -91,7 +92,7 @@ final class Sites {
   private final Tags tags;
   private final SiteScheduler scheduler;
 
-  /** By attempt. */
+  /** By {@link #keyOf} their attempts. */
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
 
   /** The slots whose sites have given up, oldest first. */
@@ -101,7 +102,7 @@ final class Sites {
   private final SequencedMap<Tombstone, Long> tombstones = new LinkedHashMap<>();
 
   /** That node has said that the attempt is over, which counts only if it is the origin. */
-  private record Tombstone(long attempt, int node) {}
+  private record Tombstone(long attemptKey, int node) {}
 
   /** Tells a node that an attempt which was coordinated here is over. */
   interface Finisher {
@@ -246,7 +247,7 @@ final class Sites {
         && (tombstones.size() >= MOST_TOMBSTONES || tombstones.firstEntry().getValue() <= now)) {
       tombstones.pollFirstEntry();
     }
-    tombstones.putIfAbsent(new Tombstone(finish.attempt(), sender), now + TOMBSTONE_MILLIS);
+    tombstones.putIfAbsent(new Tombstone(keyOf(finish.attempt()), sender), now + TOMBSTONE_MILLIS);
   }
 
   /**
@@ -316,12 +317,12 @@ final class Sites {
   }
 
   boolean hasDeferredReports(long attempt) {
-    return slots.get(attempt) instanceof SiteSlot slot && !slot.reports.isEmpty();
+    return slots.get(keyOf(attempt)) instanceof SiteSlot slot && !slot.reports.isEmpty();
   }
 
   /** See {@link SiteScheduler#countWork}. */
   void countWork(long attempt, long millis) {
-    if (millis > 0 && slots.get(attempt) instanceof SiteSlot slot) {
+    if (millis > 0 && slots.get(keyOf(attempt)) instanceof SiteSlot slot) {
       scheduler.countWork(slot, millis);
     }
   }
@@ -334,8 +335,12 @@ final class Sites {
     return failed.size();
   }
 
+  private static long keyOf(long attempt) {
+    return SecretSeed.scramble(attempt);
+  }
+
   private @Nullable SiteSlot find(Message message) {
-    SiteSlot slot = slots.get(message.attempt());
+    SiteSlot slot = slots.get(keyOf(message.attempt()));
     return slot != null && slot.query == message.query() ? slot : null;
   }
 
@@ -345,8 +350,13 @@ final class Sites {
 
   /** Null if that attempt is over, or can't have a site here, which the origin will hear of. */
   private @Nullable SiteSlot findOrOpen(int sender, Message.Opening message) {
-    if (slots.containsKey(message.attempt()) || message.terms().length == 0) {
+    if (slots.containsKey(keyOf(message.attempt())) || message.terms().length == 0) {
       return find(message);
+    }
+    if (message.terms().length > Terms.mostBytes(context.directory().get())) {
+      // If they are honest, then they come from a much larger directory than this node's.
+      sink.send(sender, originUnknown(message));
+      return null;
     }
     if (message.attempt() != Terms.attemptId(message.query(), message.terms())) {
       throw new MalformedException("terms that are not those of their attempt");
@@ -361,15 +371,15 @@ final class Sites {
     if (sender != route.originNode() && !(first instanceof Message.Work)) {
       return null; // Only work is passed from site to site, and it is reported to the origin.
     }
-    if (tombstones.get(new Tombstone(first.attempt(), route.originNode())) instanceof Long expiresAt
+    if (tombstones.get(new Tombstone(keyOf(first.attempt()), route.originNode()))
+            instanceof Long expiresAt
         && expiresAt > host.nowMillis()) {
       return null;
     }
     if (!(context.directory().get().peer(route.originPeer()) instanceof Peer origin
         && origin.livesOn(route.originNode())
         && terms.offCopiesDigest() == context.directory().get().offCopiesDigest())) {
-      var fault =
-          new Message.Fault(first.query(), first.attempt(), Cause.ORIGIN_UNKNOWN, context.node());
+      Message.Fault fault = originUnknown(first);
       host.gaveUp(route.originNode(), fault);
       sink.send(sender, fault);
       return null;
@@ -388,7 +398,7 @@ final class Sites {
     slot.lease.runNoLaterThan(host.nowMillis() + LEASE_ASK_MILLIS);
     slot.expiry = timers.newTimer(() -> remove(slot));
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
-    slots.put(first.attempt(), slot);
+    slots.put(keyOf(first.attempt()), slot);
     try {
       // Otherwise each site of a flood would displace an older one, and keep the collector busy.
       if (slot.memory.shouldHoldBack()) {
@@ -403,6 +413,10 @@ final class Sites {
       giveUp(slot, causeOf(e), origin.id());
     }
     return slot;
+  }
+
+  private Message.Fault originUnknown(Message first) {
+    return new Message.Fault(first.query(), first.attempt(), Cause.ORIGIN_UNKNOWN, context.node());
   }
 
   private void deliver(SiteSlot slot, int sender, Message.Ledgered message) {
@@ -445,7 +459,7 @@ final class Sites {
   }
 
   private void remove(SiteSlot slot) {
-    slots.remove(slot.attempt);
+    slots.remove(keyOf(slot.attempt));
     failed.remove(slot);
     requireNonNull(slot.expiry).cancel();
     close(slot);

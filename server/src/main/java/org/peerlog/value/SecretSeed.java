@@ -1,5 +1,6 @@
 package org.peerlog.value;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.security.SecureRandom;
 
 /**
@@ -10,4 +11,12 @@ public final class SecretSeed {
   public static final long VALUE = new SecureRandom().nextLong();
 
   private SecretSeed() {}
+
+  /**
+   * A stand-in for a key that another node chose, for a table whose own hash has no secret. No two
+   * keys have the same.
+   */
+  public static long scramble(long key) {
+    return HashCommon.murmurHash3(HashCommon.murmurHash3(key ^ VALUE) + VALUE);
+  }
 }

@@ -34,6 +34,9 @@ final class Attempt {
   /** Among more nodes, the news of a good end is worth holding until it can share packets. */
   private static final int FEW_NODES = 16;
 
+  /** Of the awaited peers that are not in the directory, since a member can make up any number. */
+  private static final int MOST_UNLISTED_PEERS = 64;
+
   final long id;
   final Route route;
   final long startedAt;
@@ -220,10 +223,15 @@ final class Attempt {
   /** The peers that have been sent work and have not reported it done, each with a witness. */
   Int2IntMap awaitedPeers() {
     Int2IntMap peers = new Int2IntLinkedOpenHashMap();
-    ledger
-        .outstanding()
-        .forEach(each -> peers.putIfAbsent(each.message().peer(), ledger.witnessOf(each)));
-    peers.remove(ANY_PEER);
+    int unlisted = 0;
+    for (Ledger.Outstanding each : ledger.outstanding()) {
+      int peer = each.message().peer();
+      if (peer != ANY_PEER
+          && !peers.containsKey(peer)
+          && (context.directory().peer(peer) != null || unlisted++ < MOST_UNLISTED_PEERS)) {
+        peers.put(peer, ledger.witnessOf(each));
+      }
+    }
     return peers;
   }
 

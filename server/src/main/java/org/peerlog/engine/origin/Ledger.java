@@ -3,9 +3,9 @@ package org.peerlog.engine.origin;
 import static org.peerlog.value.Invariants.check;
 
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.collection.LevelCounts;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.value.SecretSeed;
 
 /**
  * Termination detection for one attempt: which messages are known to be produced, and not yet known
@@ -28,7 +29,9 @@ import org.peerlog.engine.wire.Message;
  * So whatever a member reports, a message between two honest nodes stays here until it is done.
  */
 final class Ledger {
+  /** By their scrambled names, since members choose those. */
   private final Long2ObjectMap<Outstanding> outstanding = new Long2ObjectLinkedOpenHashMap<>();
+
   private final LevelCounts outstandingByLevel = new LevelCounts();
   private final Int2ObjectMap<SiteReports> sites = new Int2ObjectLinkedOpenHashMap<>();
 
@@ -50,7 +53,7 @@ final class Ledger {
   private static final class SiteReports {
     final int node;
     final long site;
-    final Int2ObjectMap<Message.Report> held = new Int2ObjectOpenHashMap<>(2);
+    final Int2ObjectMap<Message.Report> held = new Int2ObjectAVLTreeMap<>();
     int next;
     int[] waitingLevels = {};
 
@@ -65,7 +68,8 @@ final class Ledger {
 
   void produce(int sender, Message.Produced message) {
     long name = Message.nameOf(sender, message.id());
-    if (outstanding.put(name, new Outstanding(sender, message)) instanceof Outstanding repeated) {
+    if (outstanding.put(SecretSeed.scramble(name), new Outstanding(sender, message))
+        instanceof Outstanding repeated) {
       outstandingByLevel.add(repeated.message.level(), -1);
     }
     outstandingByLevel.add(message.level(), 1);
@@ -176,7 +180,7 @@ final class Ledger {
 
   private boolean causesAreKnown(SiteReports reports, Message.Report report) {
     for (long name : report.consumed()) {
-      if (!(outstanding.get(name) instanceof Outstanding sent
+      if (!(outstanding.get(SecretSeed.scramble(name)) instanceof Outstanding sent
           && sent.message.node() == reports.node)) {
         reports.blockedBy = name;
         return false;
@@ -187,7 +191,7 @@ final class Ledger {
 
   private void apply(SiteReports reports, Message.Report report) {
     for (long name : report.consumed()) {
-      if (outstanding.remove(name) instanceof Outstanding done) {
+      if (outstanding.remove(SecretSeed.scramble(name)) instanceof Outstanding done) {
         outstandingByLevel.add(done.message.level(), -1);
       }
     }
@@ -205,6 +209,8 @@ final class Ledger {
             return nodes.isEmpty() ? null : nodes;
           });
     }
+    heldBytes +=
+        (long) Message.ENTRY_BYTES * (report.waiting().length - reports.waitingLevels.length);
     reports.waitingLevels = report.waiting();
     for (int level : report.waiting()) {
       waiting

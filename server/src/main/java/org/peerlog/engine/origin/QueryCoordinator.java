@@ -2,6 +2,7 @@ package org.peerlog.engine.origin;
 
 import static org.peerlog.value.Invariants.check;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -47,6 +48,10 @@ public final class QueryCoordinator {
   /** The client is told whom the query waits for once nothing has moved for this long. */
   private static final long SLOW_MILLIS = 700;
 
+  // Others may have a newer directory, so they may name a few nodes and copies that this one lacks.
+  private static final int MOST_UNLISTED_NODES = 64;
+  private static final int MOST_UNLISTED_COPIES = 64;
+
   public final MemoryAccount memory;
 
   private final CoordinatorContext context;
@@ -63,6 +68,9 @@ public final class QueryCoordinator {
 
   /** The nodes that keep this query's versions for a later attempt, until told that it is over. */
   private final IntSet keepers = new IntLinkedOpenHashSet(0);
+
+  private final IntSet unlistedNodes = new IntArraySet();
+  private int unlistedCopies;
 
   private CoordinatorState state;
   private int attempts;
@@ -169,7 +177,7 @@ public final class QueryCoordinator {
   public void receive(int node, Message.Report report, int bytes) {
     Attempt attempt = runningAttempt();
     results.addFrame(bytes);
-    if (!isAboutItsOwnPeers(node, report)) {
+    if (!isAboutItsOwnPeers(node, report) || !namesRealNodes(report)) {
       routePlanner.linkLost(context.node(), node, context.nowMillis());
       retry();
       return;
@@ -206,6 +214,11 @@ public final class QueryCoordinator {
     }
     int subject = fault.subject();
     long now = context.nowMillis();
+    if (isMadeUp(node, fault)) {
+      routePlanner.linkLost(context.node(), node, now);
+      retry();
+      return;
+    }
     switch (fault.cause()) {
       case LINK_SILENT -> {
         probeUnlessSilent(subject);
@@ -372,6 +385,41 @@ public final class QueryCoordinator {
       }
     }
     return true;
+  }
+
+  /** The origin probes each node that a report names, and sends it the terms. */
+  private boolean namesRealNodes(Message.Report report) {
+    for (Message.Produced message : report.produced()) {
+      if (!mayExist(message.node())) {
+        return false;
+      }
+    }
+    for (Message.SealedBatch sealedBatch : report.sealedBatches()) {
+      if (!mayExist(sealedBatch.node())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** What a fault names is avoided by later attempts, and so makes their terms longer. */
+  private boolean isMadeUp(int node, Message.Fault fault) {
+    int subject = fault.subject();
+    if (fault.cause() == Message.Fault.Cause.COPY_UNAVAILABLE) {
+      return !(context.directory().peer(subject) instanceof Peer peer && peer.livesOn(node))
+          && ++unlistedCopies > MOST_UNLISTED_COPIES;
+    }
+    return fault.cause().isAboutNode() && !mayExist(subject);
+  }
+
+  private boolean mayExist(int node) {
+    Directory directory = context.directory();
+    if (directory.node(node) != null || unlistedNodes.contains(node)) {
+      return true;
+    }
+    return directory.mayHaveJoined(node)
+        && unlistedNodes.size() < MOST_UNLISTED_NODES
+        && unlistedNodes.add(node);
   }
 
   /** The attempt has done all that it can. An unreachable peer is awaited until the deadline. */

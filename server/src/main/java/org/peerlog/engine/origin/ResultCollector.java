@@ -1,7 +1,5 @@
 package org.peerlog.engine.origin;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +23,10 @@ final class ResultCollector {
 
   private final MemoryAccount memory;
   private final DistinctRows rows;
-  private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** By peer. This kind of map stays fast if a member reports numbers that collide. */
+  private final Map<Integer, Share> shares = new LinkedHashMap<>();
+
   private long rowsDelivered;
   private long messages;
   private long bytes;
@@ -133,10 +134,10 @@ final class ResultCollector {
    */
   List<Message.Version> versionsToPin(Directory directory) {
     List<Message.Version> versions = new ArrayList<>(shares.size());
-    for (Int2ObjectMap.Entry<Share> entry : shares.int2ObjectEntrySet()) {
+    for (Map.Entry<Integer, Share> entry : shares.entrySet()) {
       Share share = entry.getValue();
-      if (share.isConfirmed || hosts(share.witness, entry.getIntKey(), directory)) {
-        versions.add(new Message.Version(entry.getIntKey(), share.version));
+      if (share.isConfirmed || hosts(share.witness, entry.getKey(), directory)) {
+        versions.add(new Message.Version(entry.getKey(), share.version));
       }
     }
     return versions;
@@ -148,8 +149,8 @@ final class ResultCollector {
     Map<String, Verdict.Work> work = new LinkedHashMap<>();
     long factsRead = 0;
     long tuplesShipped = 0;
-    for (Int2ObjectMap.Entry<Share> entry : shares.int2ObjectEntrySet()) {
-      String name = nameOf.apply(entry.getIntKey());
+    for (Map.Entry<Integer, Share> entry : shares.entrySet()) {
+      String name = nameOf.apply(entry.getKey());
       Share share = entry.getValue();
       versions.put(name, share.version);
       work.put(name, new Verdict.Work(share.factsRead, share.tuplesShipped));

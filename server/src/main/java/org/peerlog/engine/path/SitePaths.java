@@ -23,6 +23,7 @@ import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Date;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
+import org.peerlog.value.SecretSeed;
 
 /** One site's part in hints, checks and starts. */
 public final class SitePaths {
@@ -63,9 +64,9 @@ public final class SitePaths {
   public record Caller(CallHeader header, long tag) {}
 
   /** A subgoal is evaluated once for each of these. */
-  private record Arrival(int address, long tag, long id) {
+  private record Arrival(int address, long scrambledTag, long id) {
     Arrival(CallHeader header, long tag, long id) {
-      this(header.addressNumber(), header.address().traced() ? 0 : tag, id);
+      this(header.addressNumber(), header.address().traced() ? 0 : SecretSeed.scramble(tag), id);
     }
   }
 

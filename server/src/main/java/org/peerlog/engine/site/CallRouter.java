@@ -2,6 +2,8 @@ package org.peerlog.engine.site;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -44,6 +46,12 @@ import org.peerlog.value.Row;
  * meets the same checks.
  */
 final class CallRouter implements Router {
+  /** A frame may hold a million entries, so a site gives way after so many. */
+  private static final int ENTRIES_PER_SLICE = 4096;
+
+  /** Answers may be for a few nodes that have joined since this node's directory was made. */
+  private static final int MOST_UNLISTED_NODES = 8;
+
   private final int node;
   private final Directory directory;
   private final Route route;
@@ -56,6 +64,8 @@ final class CallRouter implements Router {
   private final long firstInbox;
   private final Batch local;
   private final Row peerName = new Row();
+  private final IntSet unlistedNodes = new IntArraySet();
+  private @Nullable BatchReader unfinished;
   private int lastCallee;
 
   /** The parts of a site that the router connects. */
@@ -86,9 +96,15 @@ final class CallRouter implements Router {
     return lastCallee;
   }
 
-  /** Takes in a batch from another node. */
+  /** Takes in a batch from another node. If {@link #isInBatch} then, it must be given again. */
   void receive(int sender, byte[] batch) {
-    BatchReader.read(batch, tables.headers(), new Receiver(sender));
+    BatchReader reader = unfinished != null ? unfinished : new BatchReader(batch, tables.headers());
+    unfinished = reader.readSome(new Receiver(sender), ENTRIES_PER_SLICE) ? null : reader;
+  }
+
+  /** Whether a long batch has been only partly read. */
+  boolean isInBatch() {
+    return unfinished != null;
   }
 
   /** Calls the links that one of this site's calls is now known to lead to. */
@@ -284,6 +300,9 @@ final class CallRouter implements Router {
           && (header.address().peer() != callerId || header.address().node() != sender)) {
         throw new MalformedException("a peer's own call with another's return address");
       }
+      if (directory.node(header.address().node()) == null) {
+        admitUnlisted(header.address().node());
+      }
       add(limitEvidence(header, callerId), caller, callee, tag, binding);
       if (paths.pathBeyond(header, callee, tag, binding) instanceof Row path) {
         ReturnAddress address = header.address();
@@ -350,6 +369,14 @@ final class CallRouter implements Router {
     @Override
     public void complete(long inbox, long tag) {
       inbox(inbox).complete(sender, tag);
+    }
+
+    /** Each node that is answered costs a frame with the terms, and a link. */
+    private void admitUnlisted(int other) {
+      if (!directory.mayHaveJoined(other)
+          || (unlistedNodes.add(other) && unlistedNodes.size() > MOST_UNLISTED_NODES)) {
+        throw new MalformedException("return addresses at nodes that do not exist");
+      }
     }
 
     /** A proof may show what the asker may read only if it goes straight to the origin. */

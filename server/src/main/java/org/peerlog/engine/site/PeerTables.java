@@ -1,8 +1,9 @@
 package org.peerlog.engine.site;
 
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.table.AnswerTable;
@@ -11,23 +12,36 @@ import org.peerlog.engine.table.TableContext;
 import org.peerlog.plan.Plan;
 
 /** One peer's part in an attempt: its pinned snapshot, and a table for each goal and level. */
-record PeerTables(PeerContext peer, List<GoalTable> tables) {
+final class PeerTables {
+  private final PeerContext peer;
+  private final Map<Key, GoalTable> tables = new LinkedHashMap<>(4);
+
+  private record Key(Plan plan, int level) {}
+
   PeerTables(PeerContext peer) {
-    this(peer, new ArrayList<>(2));
+    this.peer = peer;
+  }
+
+  PeerContext peer() {
+    return peer;
+  }
+
+  Collection<GoalTable> tables() {
+    return tables.values();
   }
 
   /** The plan's table at the level below these negations. */
   GoalTable table(TableContext context, Plan plan, LongList negated) {
-    for (int i = tables.size() - 1; i >= 0; i--) {
-      if (tables.get(i).plan() == plan && tables.get(i).level() == negated.size()) {
-        return tables.get(i);
-      }
+    var key = new Key(plan, negated.size());
+    GoalTable table = tables.get(key);
+    if (table == null) {
+      var evaluator = new Evaluator(peer, plan);
+      table =
+          plan.forwards()
+              ? new GoalTable(context, evaluator, negated)
+              : new AnswerTable(context, evaluator, negated);
+      tables.put(key, table);
     }
-    var evaluator = new Evaluator(peer, plan);
-    tables.add(
-        plan.forwards()
-            ? new GoalTable(context, evaluator, negated)
-            : new AnswerTable(context, evaluator, negated));
-    return tables.getLast();
+    return table;
   }
 }

@@ -34,6 +34,7 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.plan.Plan;
 import org.peerlog.store.Pin;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.SecretSeed;
 
 /**
  * One attempt of one query at one node, with all the peers that the attempt uses there. Confined to
@@ -136,14 +137,14 @@ public final class Site {
     if (!terms.pins().isEmpty()) { // Without pins, the terms are too short to be worth leaving out.
       reporter.informed(sender);
     }
-    if (seen.add(Message.nameOf(sender, message.id()))) {
+    if (seen.add(SecretSeed.scramble(Message.nameOf(sender, message.id())))) {
       memory.reserve(MESSAGE_BYTES + batchBytes(message));
       arrivals.add(new Arrival(sender, message));
     }
   }
 
   public boolean hasReceived(int sender, long messageId) {
-    return seen.contains(Message.nameOf(sender, messageId));
+    return seen.contains(SecretSeed.scramble(Message.nameOf(sender, messageId)));
   }
 
   /** Queues the origin's checks of these links. */
@@ -171,7 +172,7 @@ public final class Site {
     agenda.refuel(limits.sliceFuel());
     // Messages first: a release or an answer must not wait behind a recursion that never ends.
     do {
-      if (arrivals.poll() instanceof Arrival arrival) {
+      if (arrivals.peek() instanceof Arrival arrival) {
         take(arrival);
       } else if (checks.poll() instanceof SubgoalId link) {
         runCheck(link);
@@ -179,7 +180,8 @@ public final class Site {
         runNextTask();
       }
     } while (hasWork() && agenda.hasFuel());
-    if (!hasWork() || agenda.spent() >= flushAtFuel) {
+    // A report must not show what a batch has led to before it shows that batch as consumed.
+    if (!router.isInBatch() && (!hasWork() || agenda.spent() >= flushAtFuel)) {
       flushAtFuel = agenda.spent() + limits.flushFuel();
       int messages = peers.takeMessages();
       var progress =
@@ -233,7 +235,7 @@ public final class Site {
     if (arrival.sender != node) {
       lastSender = arrival.sender;
     }
-    reporter.consume(arrival.sender, arrival.message.id());
+    boolean wasInBatch = router.isInBatch();
     agenda.spend(1);
     try {
       switch (arrival.message) {
@@ -248,7 +250,14 @@ public final class Site {
     } catch (MalformedException _) {
       throw new FaultException(Message.Fault.Cause.LINK_LOST, arrival.sender);
     }
-    memory.release(batchBytes(arrival.message));
+    if (wasInBatch || router.isInBatch()) {
+      agenda.refuel(0);
+    }
+    if (!router.isInBatch()) {
+      arrivals.remove();
+      reporter.consume(arrival.sender, arrival.message.id());
+      memory.release(batchBytes(arrival.message));
+    }
   }
 
   private void runCheck(SubgoalId name) {

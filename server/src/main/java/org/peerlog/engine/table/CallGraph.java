@@ -12,6 +12,7 @@ import org.peerlog.engine.collection.RowSet;
 import org.peerlog.engine.collection.SparseBitSet;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
+import org.peerlog.value.SecretSeed;
 
 /**
  * The shape of a traced call. The peers evaluate each subgoal once, and say only which subgoal
@@ -122,10 +123,11 @@ final class CallGraph {
   }
 
   private Vertex vertex(long tag) {
-    Vertex vertex = vertices.get(tag);
+    long key = SecretSeed.scramble(tag);
+    Vertex vertex = vertices.get(key);
     if (vertex == null) {
       vertex = new Vertex(vertices.size());
-      vertices.put(tag, vertex);
+      vertices.put(key, vertex);
       memory.reserve(VERTEX_BYTES);
     }
     return vertex;

@@ -13,10 +13,11 @@ public final class BatchReader {
   private final CallHeaders interned;
   private final List<CallHeader> headers = new ArrayList<>(2);
   private final Row row = new Row();
+  private long site;
   private long lastTag;
   private long lastDigest;
 
-  private BatchReader(byte[] batch, CallHeaders interned) {
+  public BatchReader(byte[] batch, CallHeaders interned) {
     this.in = new ByteReader(batch);
     this.interned = interned;
   }
@@ -28,12 +29,12 @@ public final class BatchReader {
    * @throws MalformedException perhaps after some entries were given
    */
   public static void read(byte[] batch, CallHeaders interned, Batch receiver) {
-    new BatchReader(batch, interned).read(receiver);
+    new BatchReader(batch, interned).readSome(receiver, Integer.MAX_VALUE);
   }
 
-  private void read(Batch receiver) {
-    long site = 0;
-    while (in.remaining() > 0) {
+  /** As {@link #read}, for at most so many more entries. Returns whether all have been read. */
+  public boolean readSome(Batch receiver, int entries) {
+    for (int left = entries; left > 0 && in.remaining() > 0; left--) {
       int start = in.getInt();
       int subject = start >> BatchWriter.ENTRY_BITS;
       switch (start & ((1 << BatchWriter.ENTRY_BITS) - 1)) {
@@ -52,6 +53,7 @@ public final class BatchReader {
         default -> throw new MalformedException("an unknown kind of entry");
       }
     }
+    return in.remaining() == 0;
   }
 
   private CallHeader header(int number) {

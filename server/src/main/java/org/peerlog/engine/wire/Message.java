@@ -190,7 +190,7 @@ public sealed interface Message {
         return this == BACKLOG || this == OVER_SHARE;
       }
 
-      boolean isAboutNode() {
+      public boolean isAboutNode() {
         return this == LINK_LOST
             || this == LINK_SILENT
             || this == ORIGIN_UNKNOWN

@@ -1,8 +1,8 @@
 package org.peerlog.engine.wire;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.peerlog.directory.Peer;
 import org.peerlog.value.ByteReader;
@@ -70,13 +70,14 @@ public record Route(
     unavailable.forEach(out::putVarint);
   }
 
+  /** The sets are trees, since a member could choose keys that collide in a table. */
   static Route readFrom(ByteReader in) {
     int originNode = in.getInt(Codec.MAX_NODE);
     int originPeer = in.getInt();
     IntSet down = readNodes(in);
     IntSet suspected = readNodes(in);
     IntSet shunned = readNodes(in);
-    LongSet unavailable = new LongOpenHashSet(0);
+    LongSet unavailable = new LongAVLTreeSet();
     for (int left = in.getCount(); left > 0; left--) {
       unavailable.add(in.getVarint());
     }
@@ -89,7 +90,7 @@ public record Route(
   }
 
   private static IntSet readNodes(ByteReader in) {
-    IntSet nodes = new IntOpenHashSet(0);
+    IntSet nodes = new IntAVLTreeSet();
     for (int left = in.getCount(); left > 0; left--) {
       nodes.add(in.getInt(Codec.MAX_NODE));
     }

@@ -5,9 +5,21 @@ import java.util.Collection;
 import java.util.List;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.SecretSeed;
 
 /** Names one of a peer's subgoals without showing its goal or its binding. The peer chooses it. */
 public record SubgoalId(int peer, long id) {
+  /** Members choose ids, and must not be able to choose ones that collide. */
+  @Override
+  public int hashCode() {
+    return (int) SecretSeed.scramble(SecretSeed.scramble(id) + peer);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof SubgoalId that && peer == that.peer && id == that.id;
+  }
+
   public ByteWriter writeTo(ByteWriter out) {
     return out.putVarint(peer).putLong(id);
   }

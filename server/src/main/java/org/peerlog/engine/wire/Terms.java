@@ -1,7 +1,8 @@
 package org.peerlog.engine.wire;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.store.Pin;
 import org.peerlog.value.ByteReader;
@@ -64,6 +65,14 @@ public record Terms(
     return Digests.of(new ByteWriter(terms.length + 32).putLong(query).putBytes(terms));
   }
 
+  /**
+   * More than an honest origin needs to name every peer, copy and node. Terms are repeated in the
+   * frames to each node, so a site must not take longer ones.
+   */
+  public static int mostBytes(Directory directory) {
+    return (16 << 10) + 32 * directory.peers().size() + 9 * directory.nodes().size();
+  }
+
   public Pin pinOf(Peer peer) {
     return pins.getOrDefault(peer.id(), LATEST);
   }
@@ -112,7 +121,7 @@ public record Terms(
             token,
             allowedMillis,
             today,
-            new Int2ObjectOpenHashMap<>(pins),
+            new Int2ObjectAVLTreeMap<>(), // A member could choose keys that collide in a table.
             (flags & AS_WRITTEN) != 0,
             (flags & NO_RELAY) == 0,
             offCopiesDigest);
