@@ -5,7 +5,7 @@ import org.peerlog.directory.Peer;
 
 /**
  * A peer that was called and could not answer. Long texts are cut short, since any value may be
- * used as a peer's name, and no budget pays for a verdict.
+ * used as a peer's name.
  */
 public record Missing(String peer, Reason reason, String detail) {
   private static final int LONGEST_NAME = 128;
@@ -27,6 +27,11 @@ public record Missing(String peer, Reason reason, String detail) {
   public static Missing unreachable(Peer peer) {
     return new Missing(
         peer.name().toString(), Reason.UNREACHABLE, "neither of its copies could be reached");
+  }
+
+  /** With its two strings, at two bytes a character, and its place in a set. */
+  public int memoryBytes() {
+    return 192 + 2 * (peer.length() + detail.length());
   }
 
   public boolean isUnreachable() {

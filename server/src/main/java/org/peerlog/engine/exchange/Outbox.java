@@ -107,6 +107,7 @@ public final class Outbox {
   public void fail(int level, Missing missing) {
     var failure = new Message.Failure(level, missing);
     if ((everFailed.size() < MAX_FAILURES || level > deepestFailure) && everFailed.add(failure)) {
+      memory.reserve(missing.memoryBytes());
       failures.add(failure);
       deepestFailure = Math.max(deepestFailure, level);
     }

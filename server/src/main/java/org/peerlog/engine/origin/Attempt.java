@@ -182,7 +182,10 @@ final class Attempt {
   }
 
   long memoryBytes() {
-    return ledger.memoryBytes() + batchRelay.memoryBytes() + paths.memoryBytes();
+    return ledger.memoryBytes()
+        + batchRelay.memoryBytes()
+        + paths.memoryBytes()
+        + missing.memoryBytes();
   }
 
   /** Whether nothing is in flight, no negation or aggregate is undecided, and no call failed. */

@@ -19,6 +19,7 @@ final class MissingPeers {
 
   private final Set<Missing> kept = new LinkedHashSet<>();
   private final Set<Cause> membersNamed = new HashSet<>();
+  private long bytes;
 
   private record Cause(String peer, Missing.Reason reason) {}
 
@@ -26,9 +27,13 @@ final class MissingPeers {
     boolean isFirstOfMember =
         directory.peer(Value.of(missing.peer())) != null
             && membersNamed.add(new Cause(missing.peer(), missing.reason()));
-    if (isFirstOfMember || kept.size() < MOST_KEPT) {
-      kept.add(missing);
+    if ((isFirstOfMember || kept.size() < MOST_KEPT) && kept.add(missing)) {
+      bytes += missing.memoryBytes();
     }
+  }
+
+  long memoryBytes() {
+    return bytes;
   }
 
   boolean isEmpty() {

@@ -48,6 +48,9 @@ public final class QueryCoordinator {
   /** The client is told whom the query waits for once nothing has moved for this long. */
   private static final long SLOW_MILLIS = 700;
 
+  /** About what a coordinator takes between attempts, besides its lists. */
+  private static final long WAITING_BYTES = 2048;
+
   // Others may have a newer directory, so they may name a few nodes and copies that this one lacks.
   private static final int MOST_UNLISTED_NODES = 64;
   private static final int MOST_UNLISTED_COPIES = 64;
@@ -78,6 +81,9 @@ public final class QueryCoordinator {
 
   /** What is reserved for the attempt's reports and sealed batches. */
   private long attemptBytes;
+
+  /** What is reserved for the entries of {@code missing} that outlast their attempt. */
+  private long absentBytes;
 
   /** A site has lost its tables or read another version, so pins must now travel in the terms. */
   private boolean sawInconsistency;
@@ -432,6 +438,10 @@ public final class QueryCoordinator {
     blame.settledWithout(missing);
     long pause = Math.min(BACKOFF_MILLIS * attempts, MAX_BACKOFF_MILLIS);
     become(new AwaitingPeer(context.nowMillis() + pause));
+    // A query that waits has left admission, so only memory limits how many there are.
+    long needed = WAITING_BYTES + missing.stream().mapToLong(Missing::memoryBytes).sum();
+    memory.resize(absentBytes, needed);
+    absentBytes = needed;
     listener.awaitsPeer();
   }
 

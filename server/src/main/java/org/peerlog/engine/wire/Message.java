@@ -149,7 +149,7 @@ public sealed interface Message {
         total += sealedBatch.memoryBytes();
       }
       for (Failure failure : failures) {
-        total += ENTRY_BYTES + failure.missing.peer().length() + failure.missing.detail().length();
+        total += failure.missing.memoryBytes();
       }
       return total;
     }
