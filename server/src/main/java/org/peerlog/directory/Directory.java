@@ -81,6 +81,12 @@ public final class Directory {
     return nodesById.get(id);
   }
 
+  /** Whether all that the older one says of who is where still holds. Members may have joined. */
+  public boolean keepsPlacesOf(Directory older) {
+    return offCopiesDigest == older.offCopiesDigest
+        && older.peers.stream().allMatch(each -> each.equals(peer(each.id())));
+  }
+
   /** Whether a node has this number, or could have it in a newer directory. */
   public boolean mayHaveJoined(int node) {
     return node <= lastNode + UNHEARD_OF_NODES;

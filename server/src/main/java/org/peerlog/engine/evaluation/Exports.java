@@ -8,6 +8,7 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.plan.Callee;
 import org.peerlog.plan.Evidence;
@@ -71,6 +72,18 @@ public final class Exports {
   /** Null unless any peer at all may call the goal. */
   public static @Nullable Plan planIfPublic(PeerContext peer, Goal goal) {
     return planForOutsider(peer, goal) instanceof Plan plan && isPublic(peer, plan) ? plan : null;
+  }
+
+  /** Whether the newer rules may refuse a call from another peer that the older ones allow. */
+  public static boolean isNarrowed(String relation, Program older, Program newer) {
+    if (!(older.relation(relation) instanceof Relation was)
+        || was.export() instanceof Export.Private) {
+      return false;
+    }
+    return !(newer.relation(relation) instanceof Relation now
+        && (now.export() instanceof Export.Public || now.export().equals(was.export()))
+        && (now.modes().equals(Modes.ANY)
+            || (now.modes().equals(was.modes()) && now.arity() == was.arity())));
   }
 
   /** Says why {@link #planOwnCall} gave null. */

@@ -77,6 +77,7 @@ public final class QueryCoordinator {
 
   private CoordinatorState state;
   private int attempts;
+  private int outdatedSites;
   private long reviewHedgeAt;
 
   /** What is reserved for the attempt's reports and sealed batches. */
@@ -255,6 +256,13 @@ public final class QueryCoordinator {
         } else {
           retry(routePlanner.lacksOrigin(subject, node));
         }
+      }
+      case OUTDATED -> {
+        // Such changes are rare, so a node that keeps saying so is avoided, and in the end named.
+        if (++outdatedSites > PROMPT_ATTEMPTS && node != context.node()) {
+          routePlanner.linkLost(context.node(), node, now);
+        }
+        retry();
       }
       case TOO_BIG -> giveUp(blame.attribute(blame.outOfMemory(subject, true), node));
       case INTERNAL_ERROR -> giveUp(blame.attribute(blame.internalError(subject), node));

@@ -3,6 +3,7 @@ package org.peerlog.engine.path;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -184,6 +185,10 @@ public final class SitePaths {
     arrivals.forEach(arrival -> called.add(arrival.id));
     checked.keySet().removeIf(name -> called.contains(name.id()));
     return List.copyOf(checked.values());
+  }
+
+  public Collection<Call> checkedCalls() {
+    return checked.values();
   }
 
   /** What the next report is to tell the origin. */

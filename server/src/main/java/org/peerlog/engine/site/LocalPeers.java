@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
@@ -22,6 +24,7 @@ import org.peerlog.engine.table.GoalTable;
 import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.language.Program;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -139,6 +142,55 @@ final class LocalPeers {
     }
     unreported.clear();
     return work;
+  }
+
+  /**
+   * Calls were allowed by the exports that were current when their peer was opened, and the tables
+   * that they made go on answering. So nothing may be sent until this has compared those exports
+   * with today's. A new attempt then reads the same versions, and meets the refusal.
+   *
+   * @param checkedCalls the subgoals that the origin has checked
+   * @throws FaultException if a relation that was used is no longer open to the same calls
+   */
+  void confirmExports(Collection<Call> checkedCalls) {
+    for (PeerTables each : peers.values()) {
+      if (newerRules(each.peer()) instanceof Program newer) {
+        for (GoalTable table : each.tables()) {
+          confirm(each.peer(), table.plan().goal().relation(), newer);
+        }
+        if (each.peer().id() == query.origin().id() && query.ownReads() instanceof OwnReads own) {
+          own.totals().forEach(read -> confirm(each.peer(), read.relation(), newer));
+        }
+      }
+    }
+    for (PeerContext peer : checked.values()) {
+      if (newerRules(peer) instanceof Program newer) {
+        checkedCalls.stream()
+            .filter(call -> call.peer() == peer.id())
+            .forEach(call -> confirm(peer, call.goal().relation(), newer));
+      }
+    }
+  }
+
+  /** Null if the rules have not changed since the peer was opened. */
+  private @Nullable Program newerRules(PeerContext peer) {
+    if (!(context.snapshots().open(peer.peer(), new Pin.Latest())
+        instanceof Reading.Ready(Snapshot latest))) {
+      // A copy that is not serving can't know what its peer exports.
+      throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peer.id());
+    }
+    Snapshot pinned = peer.snapshot();
+    // The partner may have served a version that is not yet this copy's latest.
+    return latest.version() < pinned.version()
+            || latest.currentProgram().equals(pinned.currentProgram())
+        ? null
+        : latest.currentProgram();
+  }
+
+  private static void confirm(PeerContext peer, String relation, Program newer) {
+    if (Exports.isNarrowed(relation, peer.snapshot().currentProgram(), newer)) {
+      throw new FaultException(Message.Fault.Cause.OUTDATED, peer.id());
+    }
   }
 
   /** Tells each peer's owner what this attempt took. */

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.EngineLimits;
@@ -39,6 +40,9 @@ import org.peerlog.value.SecretSeed;
 /**
  * One attempt of one query at one node, with all the peers that the attempt uses there. Confined to
  * one worker, and never saved: after a fault it is recomputed.
+ *
+ * <p>Invariant: however long it has been open, it takes in nothing once a peer has moved, and sends
+ * nothing once an export that it has used is withdrawn.
  */
 public final class Site {
   private static final int MESSAGE_BYTES = 64;
@@ -65,6 +69,12 @@ public final class Site {
   /** They are kept off the agenda, which the ledger counts. */
   private final ArrayDeque<SubgoalId> checks = new ArrayDeque<>(0);
 
+  private final Supplier<Directory> currentDirectory;
+
+  /** The newest that is known to agree with the one that the site opened under. */
+  private Directory confirmedDirectory;
+
+  private boolean hasWorked;
   private int lastSender;
   private long flushAtFuel;
 
@@ -89,6 +99,8 @@ public final class Site {
     node = context.node();
     limits = context.limits();
     directory = context.directory().get();
+    currentDirectory = context.directory();
+    confirmedDirectory = directory;
     lastSender = node;
     flushAtFuel = limits.flushFuel();
 
@@ -169,6 +181,9 @@ public final class Site {
    * @throws FaultException if the attempt can't go on
    */
   public void work(MessageSink sink, CriticalPath criticalPath, long millisLeft) {
+    confirmDirectory();
+    boolean isFirstSlice = !hasWorked;
+    hasWorked = true;
     agenda.refuel(limits.sliceFuel());
     // Messages first: a release or an answer must not wait behind a recursion that never ends.
     do {
@@ -182,6 +197,9 @@ public final class Site {
     } while (hasWork() && agenda.hasFuel());
     // A report must not show what a batch has led to before it shows that batch as consumed.
     if (!router.isInBatch() && (!hasWork() || agenda.spent() >= flushAtFuel)) {
+      if (!isFirstSlice) { // In that one, the exports have only just been read.
+        peers.confirmExports(paths.checkedCalls());
+      }
       flushAtFuel = agenda.spent() + limits.flushFuel();
       int messages = peers.takeMessages();
       var progress =
@@ -223,6 +241,14 @@ public final class Site {
   /** Tells each peer's owner what this attempt took. */
   public void close() {
     peers.disclose(query, paths.onlyChecked());
+  }
+
+  private void confirmDirectory() {
+    Directory current = currentDirectory.get();
+    if (!current.equals(confirmedDirectory) && !current.keepsPlacesOf(confirmedDirectory)) {
+      throw new FaultException(Message.Fault.Cause.OUTDATED, busiestPeer());
+    }
+    confirmedDirectory = current;
   }
 
   /** Stops as soon as may be, and sends what there is. */

@@ -184,7 +184,9 @@ public sealed interface Message {
        * The site has been open for that many milliseconds, and asks whether the attempt is over.
        * The origin replies with {@link Renew} or {@link Finish}.
        */
-      LEASE_DUE;
+      LEASE_DUE,
+      /** A peer has moved, or the subject, a peer, has withdrawn what the site let others call. */
+      OUTDATED;
 
       public boolean isAboutLoad() {
         return this == BACKLOG || this == OVER_SHARE;

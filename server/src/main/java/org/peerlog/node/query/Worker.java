@@ -259,6 +259,7 @@ final class Worker implements EngineHost, Jobs.Job {
           case NODE_FULL -> "other requests needed its memory at peer";
           case BACKLOG, OVER_SHARE -> "its queue has been long for this many ms:";
           case INTERNAL_ERROR -> "it met a bug at peer";
+          case OUTDATED -> "the directory has changed, or the exports of peer";
           case LEASE_DUE -> "it has been open for this many ms:";
         },
         fault.subject());
