@@ -163,12 +163,19 @@ public final class Engine {
     }
     timers.runDue(host.nowMillis());
     drainLoopback(); // A new attempt pins its own versions before its site reads anything.
+    walks.walker.logIfDue(host.nowMillis()); // The walks themselves may get no turn for long.
     if (scheduler.hasWork()) {
       scheduler.work(sites::work);
     } else if (walks.walker.wakesAt() <= host.nowMillis()) {
       walks.work();
     }
     drainLoopback();
+  }
+
+  /** The last call before the node stops: the disclosure log gets all that it does not have. */
+  public void stop() {
+    sites.disclose();
+    walks.walker.logIfDue(Long.MAX_VALUE);
   }
 
   /** Takes in steps from another of this node's engines. */

@@ -53,7 +53,7 @@ final class SiteSlot {
   /** Removes the slot, should the origin never say that the query is over. */
   TimerQueue.@Nullable Timer expiry;
 
-  /** Asks the origin to renew the site's lease, for as long as the site is open. */
+  /** While the site is open: logs what it has given, and asks the origin to renew its lease. */
   TimerQueue.@Nullable Timer lease;
 
   /** How often it has asked since the last renewal. */
@@ -147,7 +147,7 @@ final class SiteSlot {
       lease.cancel();
     }
     if (site != null) {
-      site.close();
+      site.disclose();
       site = null;
     }
     if (memory != null) {

@@ -327,6 +327,15 @@ final class Sites {
     }
   }
 
+  /** Logs all that the open sites have given so far. */
+  void disclose() {
+    for (SiteSlot slot : slots.values()) {
+      if (slot.site != null) {
+        slot.site.disclose();
+      }
+    }
+  }
+
   int size() {
     return slots.size();
   }
@@ -440,6 +449,7 @@ final class Sites {
   }
 
   private void tendLease(SiteSlot slot) {
+    requireNonNull(slot.site).disclose();
     if (slot.unansweredAsks >= MOST_UNANSWERED_ASKS) {
       giveUp(slot, Cause.LINK_LOST, slot.originNode);
       return;

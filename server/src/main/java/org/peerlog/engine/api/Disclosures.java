@@ -3,8 +3,8 @@ package org.peerlog.engine.api;
 import org.peerlog.directory.Peer;
 
 /**
- * Hears what each query took from a peer on this node, once that query is over here. Must not
- * block.
+ * Hears what each query has taken from a peer on this node: when the query is over here, and every
+ * few seconds until then. Each thing taken is counted once. Must not block.
  */
 public interface Disclosures {
   /**

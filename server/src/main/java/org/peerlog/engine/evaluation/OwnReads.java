@@ -39,6 +39,11 @@ public final class OwnReads {
     return totals.values();
   }
 
+  /** Counts from zero again. The relations stay listed. */
+  public void logged() {
+    totals.replaceAll((relation, _) -> new Read(relation, 0, 0));
+  }
+
   void add(List<Read> reads) {
     for (Read read : reads) {
       totals.merge(read.relation, read, Read::plus);

@@ -55,6 +55,7 @@ public final class SitePaths {
   private List<Message.Checked> newChecks = new ArrayList<>(0);
   private final Row view = new Row();
   private boolean isDeep;
+  private int checksLogged;
   private int mappingsLeft = MOST_MAPPINGS;
   private long pathBytesLeft = FIRST_PATH_BYTES;
 
@@ -176,15 +177,20 @@ public final class SitePaths {
     return null;
   }
 
-  /** At the end: the subgoals that were checked and not called. The others are logged as calls. */
+  /** The subgoals checked since the last time, and not called. The others are logged as calls. */
   public List<Call> onlyChecked() {
-    if (checked.isEmpty()) {
+    if (checked.size() == checksLogged) {
       return List.of();
     }
     var called = new LongOpenHashSet(arrivals.size());
     arrivals.forEach(arrival -> called.add(arrival.id));
-    checked.keySet().removeIf(name -> called.contains(name.id()));
-    return List.copyOf(checked.values());
+    int first = checksLogged;
+    checksLogged = checked.size();
+    return checked.entrySet().stream()
+        .skip(first)
+        .filter(each -> !called.contains(each.getKey().id()))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   public Collection<Call> checkedCalls() {

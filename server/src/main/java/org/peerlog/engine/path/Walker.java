@@ -119,7 +119,7 @@ public final class Walker {
     now = context.nowMillis();
     forWalks.sendIfDue(now);
     forMappings.sendIfDue(now);
-    logIfDue();
+    logIfDue(now);
     fuel = SLICE_FUEL;
     while (fuel > 0 && nextSettlesAt() <= now) {
       fuel -= STEP_FUEL;
@@ -294,8 +294,9 @@ public final class Walker {
         && context.canSendTo(peer.primary());
   }
 
-  private void logIfDue() {
-    if (logAt <= now) {
+  /** Logs the visits so far, if that is due by this time. */
+  public void logIfDue(long millis) {
+    if (logAt <= millis) {
       unlogged.forEach(
           (each, visits) ->
               context.record(

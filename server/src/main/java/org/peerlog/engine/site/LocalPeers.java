@@ -193,7 +193,7 @@ final class LocalPeers {
     }
   }
 
-  /** Tells each peer's owner what this attempt took. */
+  /** Tells each peer's owner what this attempt has taken since the last time. */
   void disclose(long queryId, List<Call> onlyChecked) {
     for (Call call : onlyChecked) {
       Peer peer = requireNonNull(directory.peer(call.peer()));
@@ -206,6 +206,7 @@ final class LocalPeers {
           Peer caller = requireNonNull(directory.peer(entry.getIntKey()));
           GoalTable.Taken taken = entry.getValue();
           disclose(queryId, each.peer().peer(), caller, relation, taken.bindings(), taken.tuples());
+          taken.logged();
         }
       }
     }
@@ -214,6 +215,7 @@ final class LocalPeers {
         Peer origin = query.origin();
         disclose(queryId, origin, origin, read.relation(), read.bindings(), read.tuples());
       }
+      own.logged();
     }
   }
 

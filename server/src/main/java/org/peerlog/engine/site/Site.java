@@ -75,6 +75,7 @@ public final class Site {
   private Directory confirmedDirectory;
 
   private boolean hasWorked;
+  private boolean hasWorkedSinceLog;
   private int lastSender;
   private long flushAtFuel;
 
@@ -184,6 +185,7 @@ public final class Site {
     confirmDirectory();
     boolean isFirstSlice = !hasWorked;
     hasWorked = true;
+    hasWorkedSinceLog = true;
     agenda.refuel(limits.sliceFuel());
     // Messages first: a release or an answer must not wait behind a recursion that never ends.
     do {
@@ -238,9 +240,12 @@ public final class Site {
     return router.lastCallee();
   }
 
-  /** Tells each peer's owner what this attempt took. */
-  public void close() {
-    peers.disclose(query, paths.onlyChecked());
+  /** Tells each peer's owner what this attempt has taken since the last time. */
+  public void disclose() {
+    if (hasWorkedSinceLog) {
+      hasWorkedSinceLog = false;
+      peers.disclose(query, paths.onlyChecked());
+    }
   }
 
   private void confirmDirectory() {

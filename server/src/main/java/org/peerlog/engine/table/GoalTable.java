@@ -37,7 +37,7 @@ public class GoalTable implements Subgoal.Owner {
     }
   }
 
-  /** What one caller has taken from this table, for the disclosure log. */
+  /** What one caller has taken from this table, and the disclosure log does not have yet. */
   public static final class Taken {
     final int caller;
     long bindings;
@@ -53,6 +53,11 @@ public class GoalTable implements Subgoal.Owner {
 
     public long tuples() {
       return tuples;
+    }
+
+    public void logged() {
+      bindings = 0;
+      tuples = 0;
     }
   }
 

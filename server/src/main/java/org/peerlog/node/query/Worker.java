@@ -118,6 +118,7 @@ final class Worker implements EngineHost, Jobs.Job {
     running = false;
     synchronized (this) {
       events.takeRound(0, /* hasSpareTime= */ true, _ -> {});
+      engine.stop();
     }
   }
 
