@@ -18,9 +18,9 @@ public sealed interface Disclosed {
       implements Disclosed {}
 
   /**
-   * Entries that a failing disk cost. The log says so, rather than look whole.
+   * Entries that a failing disk or a crash cost. The log says so, rather than look whole.
    *
-   * @param entries how many, or 0 if a damaged file makes that unknown
+   * @param entries how many, or 0 if that is unknown
    */
   record Gap(long timeMillis, long entries) implements Disclosed {}
 

@@ -139,6 +139,7 @@ final class DisclosureFiles implements AutoCloseable {
       open = null;
       if (segment != null) {
         segment.force(false);
+        Durable.sync(folder);
       }
     }
   }

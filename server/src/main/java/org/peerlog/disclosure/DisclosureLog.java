@@ -4,17 +4,24 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Disclosures;
+import org.peerlog.file.Durable;
 import org.peerlog.value.Text;
+import org.peerlog.value.Value;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +30,19 @@ import org.slf4j.LoggerFactory;
  * into memory; one background thread writes them, four times a second.
  *
  * <p>Invariant: while the process lives, an entry is either written or counted in a {@link
- * Disclosed.Gap}. Memory is bounded, so a disk that stays full costs entries, but never silently.
+ * Disclosed.Gap}. Memory is bounded, so a disk that stays full costs entries, but never silently. A
+ * process that ends without having written and synced them all leaves a gap at the next start.
  */
 public final class DisclosureLog implements Disclosures, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DisclosureLog.class);
   private static final long FLUSH_MILLIS = 250;
   private static final int MAX_UNWRITTEN_BYTES = 8 << 20;
+
+  /**
+   * This file exists only between an orderly stop and the next start. It marks the stop and not the
+   * run, because a full disk can keep a file from being made, but not from being removed.
+   */
+  private static final String STOPPED = ".stopped";
 
   private final Path folder;
   private final long budgetBytes;
@@ -38,6 +52,9 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("disclosures").daemon().factory());
+
+  /** Whether {@link #begin} has accounted for the run before this one. */
+  private volatile boolean hasBegun;
 
   /**
    * @param budgetBytes of disk, for each peer
@@ -53,6 +70,32 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
             FLUSH_MILLIS,
             FLUSH_MILLIS,
             TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * To be called before the node answers anything. Unless its last run stopped in order, each log
+   * gets a gap.
+   *
+   * @param hosted the peers on this node, since one may have lost the only entries that it had
+   */
+  public void begin(Collection<Text> hosted) throws IOException {
+    if (!Files.exists(folder)) {
+      Durable.createFolder(folder);
+    } else if (Files.deleteIfExists(folder.resolve(STOPPED))) {
+      Durable.sync(folder);
+    } else {
+      Set<Text> peers = new LinkedHashSet<>(hosted);
+      try (Stream<Path> logs = Files.list(folder)) {
+        logs.filter(Files::isDirectory)
+            .forEach(each -> peers.add(Value.of(String.valueOf(each.getFileName()))));
+      }
+      for (Text peer : peers) {
+        Book book = books.computeIfAbsent(peer, Book::new);
+        book.addGap(clock.millis());
+        book.flush();
+      }
+    }
+    hasBegun = true;
   }
 
   @Override
@@ -81,11 +124,17 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
   @Override
   public void close() throws IOException {
     writer.close();
+    boolean isWhole = hasBegun;
     for (Book book : books.values()) {
       synchronized (book.files) {
         book.flush();
         book.files.close();
+        isWhole &= !book.failing;
       }
+    }
+    if (isWhole) {
+      Durable.sync(Files.write(folder.resolve(STOPPED), new byte[0]));
+      Durable.sync(folder);
     }
   }
 
@@ -116,6 +165,14 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
         dropped++;
         lost.increment();
       }
+    }
+
+    /** For an unknown number of entries. */
+    synchronized void addGap(long nowMillis) {
+      if (filling == null) {
+        filling = new DisclosureBlock(nowMillis);
+      }
+      filling.addGap(0);
     }
 
     void flush() {

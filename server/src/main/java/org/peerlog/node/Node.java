@@ -26,6 +26,7 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
 import org.peerlog.copy.Copies;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.wire.Digests;
@@ -118,6 +119,8 @@ public final class Node implements AutoCloseable {
         own(
             new DisclosureLog(
                 data.resolve("disclosures"), folder.get(Settings.DISCLOSURE_LOG), clock, metrics));
+    disclosures.begin(
+        folder.get().peers().stream().filter(peer -> peer.livesOn(id)).map(Peer::name).toList());
     Mesh mesh = own(new Mesh(folder, metrics));
     Copies copies =
         own(
