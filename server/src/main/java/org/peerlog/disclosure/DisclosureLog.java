@@ -78,24 +78,30 @@ public final class DisclosureLog implements Disclosures, AutoCloseable {
    *
    * @param hosted the peers on this node, since one may have lost the only entries that it had
    */
-  public void begin(Collection<Text> hosted) throws IOException {
-    if (!Files.exists(folder)) {
-      Durable.createFolder(folder);
-    } else if (Files.deleteIfExists(folder.resolve(STOPPED))) {
-      Durable.sync(folder);
-    } else {
-      Set<Text> peers = new LinkedHashSet<>(hosted);
+  public void begin(Collection<Text> hosted) {
+    hasBegun = true;
+    Set<Text> peers = new LinkedHashSet<>(hosted);
+    try {
+      if (!Files.exists(folder)) {
+        Durable.createFolder(folder);
+        return;
+      }
+      if (Files.deleteIfExists(folder.resolve(STOPPED))) {
+        Durable.sync(folder);
+        return;
+      }
       try (Stream<Path> logs = Files.list(folder)) {
         logs.filter(Files::isDirectory)
             .forEach(each -> peers.add(Value.of(String.valueOf(each.getFileName()))));
       }
-      for (Text peer : peers) {
-        Book book = books.computeIfAbsent(peer, Book::new);
-        book.addGap(clock.millis());
-        book.flush();
-      }
+    } catch (IOException e) {
+      LOG.error("can't tell whether the disclosure logs are whole: {}", e.toString());
     }
-    hasBegun = true;
+    for (Text peer : peers) {
+      Book book = books.computeIfAbsent(peer, Book::new);
+      book.addGap(clock.millis());
+      book.flush();
+    }
   }
 
   @Override

@@ -53,12 +53,15 @@ final class SiteSlot {
   /** Removes the slot, should the origin never say that the query is over. */
   TimerQueue.@Nullable Timer expiry;
 
-  /** While the site is open: logs what it has given, and asks the origin to renew its lease. */
-  TimerQueue.@Nullable Timer lease;
+  /**
+   * Set if pins came before any work, since they may be a late copy from an attempt that is over.
+   */
+  TimerQueue.@Nullable Timer reminder;
 
-  /** How often it has asked since the last renewal. */
-  int unansweredAsks;
+  /** How much of its lease is used up. */
+  int ticksSinceRenewal;
 
+  /** Whether it has ever asked its origin for a lease. */
   boolean hasAsked;
 
   /** The site has work, but gets no turn until a congested link has drained. */
@@ -143,9 +146,6 @@ final class SiteSlot {
 
   void closeSite() {
     reports.clear();
-    if (lease != null) {
-      lease.cancel();
-    }
     if (site != null) {
       site.disclose();
       site = null;

@@ -51,16 +51,21 @@ final class Sites {
    */
   private static final long TOMBSTONE_MILLIS = 5000;
 
-  /** A site asks for its lease this often, so most queries are over before any has asked. */
-  static final int LEASE_ASK_MILLIS = 5000;
+  /** While there are sites, all are looked at this often. */
+  private static final int TICK_MILLIS = 2000;
 
   /**
-   * The lease is counted in requests and not in time, so that a pause of this node does not use it
-   * up before the origin could have replied.
+   * The lease is counted in ticks and not in time, so that a pause of this node does not use it up
+   * before the origin could have replied.
    */
-  static final int MOST_UNANSWERED_ASKS = 5;
+  private static final int LEASE_TICKS = 15;
 
-  /** A site that has had no work sends no report, so it first asks after this long. */
+  private static final int TICKS_BETWEEN_ASKS = 5;
+
+  /** A younger site is not logged until it closes, so that most queries make one entry. */
+  private static final int UNLOGGED_MILLIS = 3000;
+
+  /** A site that has had only pins sends no report, so after this long it speaks up by itself. */
   private static final int UNUSED_MILLIS = 500;
 
   /** Anybody may have named its origin, so a site that is sent this much first asks at once. */
@@ -85,6 +90,7 @@ final class Sites {
   private final MessageSink sink;
   private final NodeHealth health;
   private final TimerQueue timers;
+  private final TimerQueue.Timer ticker;
   private final Accounts accounts;
   private final Finisher finisher;
   private final KeptVersions keptVersions;
@@ -126,6 +132,7 @@ final class Sites {
     this.sink = sink;
     this.health = health;
     this.timers = timers;
+    this.ticker = timers.newTimer(this::tick);
     this.scheduler = scheduler;
     this.workspace = new Workspace(context.expansions());
     this.tags = new Tags(host.randomLong(), host.randomLong());
@@ -191,16 +198,16 @@ final class Sites {
         && slot.originNode == origin
         && slot.site != null) {
       slot.site.pin(pins.versions());
-      if (!slot.hasHadWork
-          && !slot.hasAsked) { // They may be a late copy, of an attempt that is over.
-        requireNonNull(slot.lease).runNoLaterThan(host.nowMillis() + UNUSED_MILLIS);
+      if (!slot.hasHadWork && slot.reminder == null) {
+        slot.reminder = timers.newTimer(() -> remindIfUnused(slot));
+        slot.reminder.runNoLaterThan(host.nowMillis() + UNUSED_MILLIS);
       }
     }
   }
 
   void renew(int origin, Message.Renew renew) {
     if (find(origin, renew) instanceof SiteSlot slot) {
-      slot.unansweredAsks = 0;
+      slot.ticksSinceRenewal = 0;
     }
   }
 
@@ -403,8 +410,7 @@ final class Sites {
     if (sender != context.node()) {
       slot.memory.causedBy(sender, slot.originNode);
     }
-    slot.lease = timers.newTimer(() -> tendLease(slot));
-    slot.lease.runNoLaterThan(host.nowMillis() + LEASE_ASK_MILLIS);
+    ticker.runNoLaterThan(host.nowMillis() + TICK_MILLIS);
     slot.expiry = timers.newTimer(() -> remove(slot));
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
     slots.put(keyOf(first.attempt()), slot);
@@ -448,22 +454,44 @@ final class Sites {
     }
   }
 
-  private void tendLease(SiteSlot slot) {
-    requireNonNull(slot.site).disclose();
-    if (slot.unansweredAsks >= MOST_UNANSWERED_ASKS) {
-      giveUp(slot, Cause.LINK_LOST, slot.originNode);
-      return;
-    }
-    long now = host.nowMillis();
-    if (!slot.hasHadWork || now - slot.createdAt >= LEASE_ASK_MILLIS) {
+  private void remindIfUnused(SiteSlot slot) {
+    if (!slot.hasHadWork) {
       askForLease(slot);
     }
-    requireNonNull(slot.lease).runNoLaterThan(now + LEASE_ASK_MILLIS);
+  }
+
+  private void tick() {
+    long now = host.nowMillis();
+    for (SiteSlot slot : List.copyOf(slots.values())) {
+      if (slot.site != null) {
+        if (now - slot.createdAt >= UNLOGGED_MILLIS) {
+          slot.site.disclose();
+        }
+        tendLease(slot, now);
+      }
+    }
+    if (slots.size() > failed.size()) {
+      ticker.runNoLaterThan(now + TICK_MILLIS);
+    }
+  }
+
+  /**
+   * A site whose deadline comes before the end of its lease never asks. Otherwise an overload, in
+   * which all queries last long, would bring each origin a frame from every one of its sites.
+   */
+  private void tendLease(SiteSlot slot, long now) {
+    int ticksLeft = LEASE_TICKS - ++slot.ticksSinceRenewal;
+    if (ticksLeft < 0) {
+      giveUp(slot, Cause.LINK_LOST, slot.originNode);
+    } else if (ticksLeft > 0
+        && ticksLeft % TICKS_BETWEEN_ASKS == 0
+        && slot.deadline > now + (long) ticksLeft * TICK_MILLIS) {
+      askForLease(slot);
+    }
   }
 
   private void askForLease(SiteSlot slot) {
     slot.hasAsked = true;
-    slot.unansweredAsks++;
     int age = (int) Math.min(host.nowMillis() - slot.createdAt, Integer.MAX_VALUE);
     sink.send(slot.originNode, new Message.Fault(slot.query, slot.attempt, Cause.LEASE_DUE, age));
   }
@@ -472,6 +500,12 @@ final class Sites {
     slots.remove(keyOf(slot.attempt));
     failed.remove(slot);
     requireNonNull(slot.expiry).cancel();
+    if (slot.reminder != null) {
+      slot.reminder.cancel();
+    }
+    if (slots.isEmpty()) {
+      ticker.cancel();
+    }
     close(slot);
   }
 

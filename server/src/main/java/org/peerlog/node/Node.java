@@ -119,8 +119,6 @@ public final class Node implements AutoCloseable {
         own(
             new DisclosureLog(
                 data.resolve("disclosures"), folder.get(Settings.DISCLOSURE_LOG), clock, metrics));
-    disclosures.begin(
-        folder.get().peers().stream().filter(peer -> peer.livesOn(id)).map(Peer::name).toList());
     Mesh mesh = own(new Mesh(folder, metrics));
     Copies copies =
         own(
@@ -177,6 +175,8 @@ public final class Node implements AutoCloseable {
     folder.onDirectoryChange(directory -> follow(directory, keyrings, copies));
     folder.onCredentialsChange(() -> hostAddedPeers(keyrings, copies));
     folder.onDeparture(copies::departed);
+    disclosures.begin(
+        folder.get().peers().stream().filter(peer -> peer.livesOn(id)).map(Peer::name).toList());
     mesh.start();
     keyrings.start();
     synchronized (folder) {

@@ -106,6 +106,48 @@ class DisclosureLogTest {
     }
   }
 
+  @Test
+  void eachCrashLeavesAGapEvenInALogThatHadNoEntryYet() throws IOException {
+    try (var first = open(1 << 30);
+        var second = open(1 << 30);
+        var third = open(1 << 30)) {
+      for (DisclosureLog life : List.of(first, second, third)) {
+        life.begin(List.of(ACME.name())); // The one before has not been closed.
+      }
+      assertThat(readAll(third, 10))
+          .containsExactly(new Disclosed.Gap(42, 0), new Disclosed.Gap(42, 0));
+    }
+  }
+
+  @Test
+  void anOrderlyStopLeavesNoGapAndDoesNotCoverForTheNextCrash() throws IOException {
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+      record(log, 0, 1);
+    }
+    try (var crashed = open(1 << 30);
+        var next = open(1 << 30)) {
+      crashed.begin(List.of(ACME.name()));
+      assertThat(readAll(crashed, 10)).containsExactly(entry(0));
+      next.begin(List.of()); // The peer has been moved away, and may come back.
+      assertThat(readAll(next, 10)).containsExactly(new Disclosed.Gap(42, 0), entry(0));
+    }
+  }
+
+  @Test
+  void aStopThatCannotWriteItsEntriesLeavesAGap() throws IOException {
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+      Files.writeString(folder.resolve("acme"), "a file, where the folder should be");
+      record(log, 0, 1);
+    }
+    Files.delete(folder.resolve("acme"));
+    try (var log = open(1 << 30)) {
+      log.begin(List.of(ACME.name()));
+      assertThat(readAll(log, 10)).containsExactly(new Disclosed.Gap(42, 0));
+    }
+  }
+
   private DisclosureLog open(long budgetBytes) {
     var clock = InstantSource.fixed(Instant.ofEpochMilli(42));
     return new DisclosureLog(folder, budgetBytes, clock, new SimpleMeterRegistry());

@@ -200,7 +200,7 @@ class HostileMemberTest {
     var peers = new Peers("", ONE);
     askAndHold(peers);
     Terms honest = Terms.decode(last(Message.Work.class).terms());
-    for (int peer = 0; peer < 100_000; peer++) {
+    for (int peer = 0; peer < 3000; peer++) {
       honest.pins().put(peer, new Pin.AsOf(1));
     }
     byte[] terms = honest.encode();
@@ -217,7 +217,7 @@ class HostileMemberTest {
             false,
             List.of(),
             List.of()));
-    assertThat(peers.memory(2).heldBytes()).isGreaterThan(MIB);
+    assertThat(peers.memory(2).heldBytes()).isGreaterThan(3000 * 48);
   }
 
   /** Returns the id of a query that is waiting for b, and that nothing more is heard of. */

@@ -25,6 +25,8 @@ import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.language.Program;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.plan.Evidence;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -155,8 +157,15 @@ final class LocalPeers {
   void confirmExports(Collection<Call> checkedCalls) {
     for (PeerTables each : peers.values()) {
       if (newerRules(each.peer()) instanceof Program newer) {
+        boolean hasProofs = false;
         for (GoalTable table : each.tables()) {
           confirm(each.peer(), table.plan().goal().relation(), newer);
+          hasProofs |= table.plan().goal().evidence() != Evidence.NONE;
+        }
+        if (hasProofs) { // A proof shows the premises of exported relations, which need no table.
+          for (Relation relation : each.peer().snapshot().currentProgram().relations()) {
+            confirm(each.peer(), relation.name(), newer);
+          }
         }
         if (each.peer().id() == query.origin().id() && query.ownReads() instanceof OwnReads own) {
           own.totals().forEach(read -> confirm(each.peer(), read.relation(), newer));
