@@ -1,6 +1,6 @@
 # B115: a dead origin's sites stay until their deadlines, and pass for load
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,13 @@ Status: open
 
 ## Fix
 
-None has been made. The next thing to try: leave failed sites out of the count, and repeat their faults when the link is back.
+Sites that have given up are left out of `peerlog_query_sites` and of what admission counts. They repeat their faults when the link to their origin is back, and the origin then finishes them.
+A site that has not noticed its origin's death gives up when its lease runs out.
 
 ## Test
 
-`acceptance/cases/run.py B115` runs `transport/sites_outlive_killed_origin.py`, which CI expects to fail.
+`SiteLeaseTest.aDeadOriginsSitesAreNoLoadAndGoWhenItIsBack`, which failed without the fix.
+
+## Cost
+
+One frame for each such site when a link comes back.

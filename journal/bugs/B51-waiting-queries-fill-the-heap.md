@@ -1,6 +1,6 @@
 # B51: queries that wait for a dead member fill the heap
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,13 @@ One token asked queries that each called a dead member and 1,000 unknown names. 
 
 ## Fix
 
-None has been made. The next thing to try: charge it to the query's account.
+An attempt's `MissingPeers`, the list that a waiting query keeps, and each site's failures are charged to their accounts, by `Missing.memoryBytes`. A waiting query also pays 2 kB for itself.
+A full node ends such queries like any others, beginning with the token that holds the most.
 
 ## Test
 
-`acceptance/cases/run.py B51` runs `engine/waiting_queries_fill_the_heap.py`, which CI expects to fail.
+`EngineBoundsTest.aQueryThatWaitsForADeadPeerPaysForItsListOfMissingPeers`. Without the fix all 40 queries were waiting, on a node with room for fewer than 30.
+
+## Cost
+
+A query with very many missing peers can be ended for want of memory while it waits.

@@ -1,6 +1,6 @@
 # B57: one frame holds a worker for up to 23 s
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,28 @@ With one frame for each worker, local queries got 429 for 9 to 23 s. This breaks
 
 ## Fix
 
-None has been made. The next thing to try: limit those lists to about the directory's size.
+- Terms may be no longer than the directory can explain (`Terms.mostBytes`), and their lists are decoded into trees.
+- A site answers at most 8 nodes that its directory lacks, and an origin deals with at most 64. A number far beyond the directory is malformed at once.
+- A site reads 4,096 entries of a batch in a slice, and sends no report until it has read the rest.
+
+The review had also read these, and not reproduced them:
+
+| what | outcome |
+|---|---|
+| `Ledger.outstanding`, `CallGraph.vertices` and `PathChecks.asked` hash a member's keys with no secret | Real: one report held the origin for 35 s. Mended by `SecretSeed.scramble`, as are a site's names of messages, the sites by attempt, tombstones and tags on paths. Held reports, versions by peer, kept versions and the disclosure log's names are now in maps that bear collisions. Only the ledger has a test. |
+| A batch is read in one go | Real: 100,000 calls were taken in one slice. Mended as above. A peer's tables were also searched one by one for each new header, and are now in a map. |
+| `CallGraph.answer` costs its seeds for each answer | No longer so. Since B46 it queues one turn, which gives way. |
+| Each send to a made-up node queues an event at every worker | Real, by return addresses, reports and faults. The engine no longer sends to such a number or probes it. |
+| A member's words can appear in "it has no relation …" | True, and no crash or hang. It is not changed here. |
+
+Going through [all the engine's collections](../../docs/engine-bounds.md) found more: made-up copies in faults made an honest origin's terms grow without end, made-up peers in a report were all
+listed as awaited, a report's waiting levels were free, and the ledger paid for half of what it took. All are now bounded or charged.
 
 ## Test
 
-`acceptance/cases/run.py B57` runs `security/one_frame_stalls_a_worker.py`, which CI expects to fail.
+`EngineBoundsTest`. Without the fix, 100,000 pins opened a site, frames left for made-up nodes, a whole batch was read in one slice, the colliding report took 35 s, and made-up copies filled the terms.
+`HostileMemberTest.aSiteThatIsGivenNoWorkStillCountsItsTerms` now uses 3,000 pins, since its 100,000 are refused, and asks for more bytes for each.
+
+## Cost
+
+A query that meets more than 8 new nodes at a node that has not heard of them starts again. A member can still make one frame cost a frame of about 30 kB for each real node.

@@ -1,6 +1,6 @@
 # B75: a site that is kept open keeps old rights for 24 days
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,20 @@ The opener chooses how long a site lives, and need never finish it. The site's e
 
 ## Fix
 
-None has been made. The next thing to try: give a site a lease, and check callers against the current exports and directory.
+A [lease](B56-idle-sites-lock-out-queries.md) does not help here, since the member that keeps the site open is its true origin. So a site checks its rights each time that it acts.
+
+- Before each slice it compares its directory with the node's. If a peer has moved or left, it gives up. New members change nothing.
+- Before it sends anything, it compares the exports and modes of each relation that it has used with the peer's newest rules. If one is narrower, it gives up. That also stops the later answers of a call that was let in earlier.
+  With proofs, every relation of the peer counts, since a proof shows premises.
+
+The fault is `OUTDATED`. An honest origin starts another attempt at the same versions, which completes or meets an ordinary `denied`. A node that keeps saying so is avoided like a failing link.
 
 ## Test
 
-`acceptance/cases/run.py B75` runs `security/withdrawn_export_still_answers.py`, which CI expects to fail. `Site` also keeps the old directory, so a former replica's host still asks in the peer's name. The case covers only the export.
+`SiteLeaseTest`. Without the fix, rows came after an export was withdrawn, limited with `to` or given a mode, also to a peer's own auditor; a proof showed a withdrawn premise; and a former host got its answer.
+The two cases in `security/` now renew their leases.
+
+## Cost
+
+**Wire:** the cause `OUTDATED`. A move or a removal restarts the attempts that are under way, and a narrowed export restarts those that have used it. A site that works for more than one slice looks up its peers' newest rules before each report,
+and gives up if a copy has stopped serving meanwhile.

@@ -1,6 +1,6 @@
 # B76: what an open site reads never reaches the disclosure log
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,13 @@ Entries are made only in `Site.close`, which a stop never calls.
 
 ## Fix
 
-None has been made. The next thing to try: log what has been taken every few seconds, and at a stop.
+Once a site is 3 s old, what it has given since its last entry is logged every 2 s. `Engine.stop` logs the rest when the node stops, and the walks' counts too. Those are also logged when they are due, even if the worker has no idle time.
 
 ## Test
 
-`acceptance/cases/run.py B76` runs `security/reads_missing_from_disclosure_log.py`, which CI expects to fail.
+`SiteLeaseTest.whatAnOpenSiteGivesIsLoggedWithinSecondsAndOnlyOnce` and `whatAnOpenSiteHasGivenIsLoggedAtAStop`. Without the fix the log was empty in both.
+The case now waits 8 s and not 45, and reads again just before the stop.
+
+## Cost
+
+A long query has several entries for one caller and relation, which add up.

@@ -1,6 +1,6 @@
 # B83: a crash loses entries of the disclosure log, and leaves no gap
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,13 @@ The log is not synced, and a start can't tell that the last run ended in a crash
 
 ## Fix
 
-None has been made. The next thing to try: keep a marker file while the node runs, and write a gap at a start that finds it.
+An orderly stop that has written and synced every entry leaves the file `data/disclosures/.stopped`. A start removes it, before the node answers anything. If it is not there, every log on the node gets a gap, also that of a peer with no entries yet.
+The file marks the stop and not the run, so a full disk can only add a gap, and never hide one.
 
 ## Test
 
-`acceptance/cases/run.py B83` runs `storage/crash_hides_disclosures.py`, which CI expects to fail.
+Three tests in `DisclosureLogTest`: crashes, an orderly stop followed by a crash, and a stop that can't write. Without the fix no log had a gap.
+
+## Cost
+
+**Disk:** the new file. A folder from 534a749 that has a log lacks it, and so shows one gap at its first start. A crash leaves a gap even if nothing was lost.

@@ -23,6 +23,7 @@ from cluster import Refused, alive, running  # noqa: E402,F401
 HELLO, REFUSAL, DIRECTORY, SERIAL, OFFER, ACCEPT, PING, PONG, READING, DATA = range(10)
 WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS, START, WALK, DELEGATE, RESULTS = range(1, 15)
 FINISH_ATTEMPT = 15  # No node sends or takes DELEGATE and RESULTS since wire version 13.
+RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
 CALL, FORWARD = 0, 1
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
@@ -235,6 +236,7 @@ class Member:
         name = cluster.peers[peer][copy]
         self.folder, self.inbox, self.links = cluster.node_folder(name), queue.Queue(), {}
         self.on_message, self.is_gone = self.inbox.put, False
+        self.renewals = 0  # It renews the lease of every site that asks, since an attacker would.
         lines = [line.split() for line in (self.folder / "directory.txt").read_text().splitlines()]
         self.serial = next(int(words[1]) for words in lines if words[0] == "serial")
         self.ports = {int(words[1]): (words[3], int(words[4])) for words in lines if words[0] == "node"}
@@ -311,7 +313,11 @@ class Member:
                     time.sleep(0.001)
 
     def on_frame(self, node, frame):
-        self.on_message(Message(node, frame))
+        message = Message(node, frame)
+        if message.kind == FAULT and frame[24] == LEASE_DUE:
+            self.renewals += 1
+            self.send(node, frame[:16] + bytes(7) + bytes([RENEW]))
+        self.on_message(message)
 
     def hang_up(self):
         self.is_gone = True

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -118,8 +119,9 @@ class EngineBoundsTest {
     assertThat(sent).anyMatch(Message.Fault.class::isInstance);
   }
 
-  @Test
-  void aLongBatchGivesWayToOtherQueriesAndIsStillReadWhole() {
+  @ParameterizedTest(name = "after {0} slices")
+  @CsvSource({"1, b p 4096 0", "100, b p 100000 100000"})
+  void aLongBatchIsReadInSlicesAndStillWhole(int slices, String taken) {
     peers = new Peers("", ONE, ONE);
     Message.Work honest = honestWork();
     Message.Work work =
@@ -129,12 +131,9 @@ class EngineBoundsTest {
                 IntStream.range(0, 100_000)
                     .forEach(_ -> batch.call(call.header(), 0, 1, call.tag(), call.row())));
     inject(0, 2, work);
-    peers.step();
-    assertThat(sent).noneMatch(Message.Report.class::isInstance);
-    peers.pass(100);
-    assertThat(peers.disclosed()).isEmpty();
+    peers.pass(slices);
     inject(0, 2, new Message.Finish(honest.query(), honest.attempt()));
-    assertThat(peers.disclosed()).containsExactly("b p 100000 100000");
+    assertThat(peers.disclosed()).containsExactly(taken);
   }
 
   @Test

@@ -160,7 +160,7 @@ final class Ledger {
   }
 
   long memoryBytes() {
-    return heldBytes + (long) Message.ENTRY_BYTES * outstanding.size();
+    return heldBytes + 2L * Message.ENTRY_BYTES * outstanding.size(); // Two records each.
   }
 
   Collection<Outstanding> outstanding() {
