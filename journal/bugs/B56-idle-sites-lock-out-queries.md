@@ -12,11 +12,11 @@ Pins from anybody open a site in anybody's name (`Sites`). Its terms may be padd
 
 ## Fix
 
-- A site lives on a lease of 30 s. It asks its origin to renew that after 10 s and after 20 s, and the origin replies `Renew` or `Finish`. Only the node that the terms name can renew.
+- A site lives on a lease of 30 s. It asks its origin to renew that after 10 s and after 20 s, and the origin replies `Renew` or `Finish`. Only the node that the terms name can renew, and its `Check` does so too.
   A site whose lease runs out fails as it would on a lost link, so an origin that was only slow starts another attempt at the same versions. The lease is counted in ticks of 2 s, so a pause of the site's own node does not use it up.
 - A site whose deadline comes first never asks. A first version asked every 5 s whatever the deadline, and one admitted query in `LoadTest`'s flood then missed its deadline: in an overload all queries last long, so the busiest origin got the most requests.
 - Pins and bundles open a site only if the origin sends them, terms may have no bytes to spare, and a deadline is at most a day away. Work in another's name is reported to that origin, which finishes it. A site that is sent over 1 MiB before its first turn asks at once.
-- A lease does not stop a true origin, and a node is the true origin for every peer that it hosts. So `MemoryBudget.isCrowded` now counts all that one other node has caused, as sender or as origin, as one member's. Alone it can't keep queries out, and they take their memory from it.
+- A lease does not stop a true origin, and a node is the true origin for every peer that it hosts. So `MemoryBudget.isCrowded` now counts all that one other node has caused, as sender or as origin, as one member's. So do the versions that are kept between its attempts, which have no lease and can stay for a day. Alone it can't keep queries out, and they take their memory from it.
 
 ## Test
 
@@ -25,5 +25,5 @@ Pins from anybody open a site in anybody's name (`Sites`). Its terms may be padd
 
 ## Cost
 
-**Wire:** the frame `Renew`. A query with a deadline beyond 30 s costs two small frames for each site every 10 s. An origin that is silent for 30 s loses the work of its attempts.
+**Wire:** the frame `Renew`. A query with a deadline of 30 s or more costs two small frames for each site every 10 s. An origin that is silent for 30 s loses the work of its attempts.
 A node on which one other node has caused most of the memory in use goes on admitting queries, as it did if one member had.

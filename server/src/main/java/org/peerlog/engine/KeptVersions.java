@@ -40,6 +40,10 @@ final class KeptVersions {
   static final class Entry {
     private final Key key;
     final FirstVersions versions;
+
+    /** The other node that last opened a site for it, if any has. */
+    int sender = -1;
+
     private int sites;
     private long lastAttempt;
 
@@ -88,6 +92,7 @@ final class KeptVersions {
     entry.expiry = timers.newTimer(() -> drop(entry));
     entry.expiry.runNoLaterThan(entry.expiresAt);
     entry.memory = accounts.open(entry.key.query, asker, _ -> dropUnlessJoined(entry));
+    entry.memory.causedBy(entry.sender, entry.key.originNode);
     try {
       entry.memory.reserve(ENTRY_BYTES + entry.versions.memoryBytes());
     } catch (MemoryLimitException _) {

@@ -229,6 +229,7 @@ final class Sites {
 
   void check(int sender, Message.Check check) {
     if (find(sender, check) instanceof SiteSlot slot) {
+      slot.ticksSinceRenewal = 0; // An origin that is far behind with its frames still sends these.
       if (slot.site != null) {
         for (int node : slot.site.usedLinks().toIntArray()) {
           host.links().probe(node);
@@ -421,6 +422,9 @@ final class Sites {
       }
       slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
       slot.kept = keptVersions.join(slot.query, slot.originNode);
+      if (sender != context.node()) {
+        slot.kept.sender = sender;
+      }
       var opening = new SiteOpening(first, terms, slot.kept.versions);
       slot.memory.reserve(opening.versions().memoryBytes());
       slot.site = new Site(context, workspace, tags, opening, slot.memory, host.randomLong());

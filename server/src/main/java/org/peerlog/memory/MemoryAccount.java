@@ -74,6 +74,8 @@ public final class MemoryAccount implements AutoCloseable {
   /**
    * Names the node that sent the work, and the one on whose behalf. Call it before reserving. A
    * node can name many members, so {@link MemoryBudget#isCrowded} needs to know.
+   *
+   * @param senderNode negative if the work is this node's own
    */
   public void causedBy(int senderNode, int origin) {
     sender = senderNode;

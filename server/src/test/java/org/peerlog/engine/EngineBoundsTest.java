@@ -98,6 +98,25 @@ class EngineBoundsTest {
     assertThat(peers.memory(2).isCrowded()).isFalse();
   }
 
+  @Test
+  void norWithTheVersionsThatItsEndedAttemptsLeaveBehind() {
+    Message.Work honest = honestWork();
+    peers.useDirectoryAt(_ -> true, EngineBoundsTest::withSixMorePeersOnNodeFour);
+    for (int query = 0; query < 8000; query++) {
+      byte[] terms = withOrigin(honest, 4, 3 + query % 6);
+      long attempt = Terms.attemptId(query, terms);
+      // The batch is in the name of peer a, so it comes by way of that peer's node.
+      inject(
+          0,
+          2,
+          new Message.Work(query, attempt, 1, terms, CriticalPath.START, 9000, honest.batch()));
+      peers.node(2).work();
+      inject(4, 2, new Message.Finish(query, attempt, /* mayRetry= */ true));
+    }
+    assertThat(peers.memory(2).heldBytes()).isGreaterThan(10 * MIB);
+    assertThat(peers.memory(2).isCrowded()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {100, 20_000})
   void returnAddressesAtMadeUpNodesGetNoFrames(int firstNode) {
