@@ -15,6 +15,7 @@ Pins from anybody open a site in anybody's name (`Sites`). Its terms may be padd
 - A site lives on a lease of 30 s. It asks its origin to renew that after 10 s and after 20 s, and the origin replies `Renew` or `Finish`. Only the node that the terms name can renew, and its `Check` does so too.
   A site whose lease runs out fails as it would on a lost link, so an origin that was only slow starts another attempt at the same versions. The lease is counted in ticks of 2 s, so a pause of the site's own node does not use it up.
 - A site whose deadline comes first never asks. A first version asked every 5 s whatever the deadline, and one admitted query in `LoadTest`'s flood then missed its deadline: in an overload all queries last long, so the busiest origin got the most requests.
+- A tick shares a turn that the worker takes anyway. With turns of their own, 20 µs each, `LoadTest` refused 2 of 54 queries beside large audits on seed 111. That shows how near [B122](B122-small-origins-refuse-a-light-load.md) leaves that scenario to its bound.
 - Pins and bundles open a site only if the origin sends them, terms may have no bytes to spare, and a deadline is at most a day away. Work in another's name is reported to that origin, which finishes it. A site that is sent over 1 MiB before its first turn asks at once.
 - A lease does not stop a true origin, and a node is the true origin for every peer that it hosts. So `MemoryBudget.isCrowded` now counts all that one other node has caused, as sender or as origin, as one member's. So do the versions that are kept between its attempts, which have no lease and can stay for a day. Alone it can't keep queries out, and they take their memory from it.
 

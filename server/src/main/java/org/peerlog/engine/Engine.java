@@ -161,6 +161,7 @@ public final class Engine {
     while (revocations.poll() instanceof Runnable revocation) {
       revocation.run();
     }
+    sites.tickIfDue();
     timers.runDue(host.nowMillis());
     drainLoopback(); // A new attempt pins its own versions before its site reads anything.
     walks.walker.logIfDue(host.nowMillis()); // The walks themselves may get no turn for long.

@@ -54,6 +54,8 @@ final class Sites {
   /** While there are sites, all are looked at this often. */
   private static final int TICK_MILLIS = 2000;
 
+  private static final int TICK_SLACK_MILLIS = 1000;
+
   /**
    * The lease is counted in ticks and not in time, so that a pause of this node does not use it up
    * before the origin could have replied.
@@ -98,6 +100,8 @@ final class Sites {
   private final Tags tags;
   private final SiteScheduler scheduler;
 
+  private long tickAt = TimerQueue.NEVER;
+
   /** By {@link #keyOf} their attempts. */
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -132,7 +136,7 @@ final class Sites {
     this.sink = sink;
     this.health = health;
     this.timers = timers;
-    this.ticker = timers.newTimer(this::tick);
+    this.ticker = timers.newTimer(this::tickIfDue);
     this.scheduler = scheduler;
     this.workspace = new Workspace(context.expansions());
     this.tags = new Tags(host.randomLong(), host.randomLong());
@@ -411,7 +415,9 @@ final class Sites {
     if (sender != context.node()) {
       slot.memory.causedBy(sender, slot.originNode);
     }
-    ticker.runNoLaterThan(host.nowMillis() + TICK_MILLIS);
+    if (tickAt == TimerQueue.NEVER) {
+      planTick(host.nowMillis() + TICK_MILLIS);
+    }
     slot.expiry = timers.newTimer(() -> remove(slot));
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
     slots.put(keyOf(first.attempt()), slot);
@@ -464,8 +470,13 @@ final class Sites {
     }
   }
 
-  private void tick() {
+  /** A tick shares a turn that the worker takes anyway, and wakes it only if none comes soon. */
+  void tickIfDue() {
     long now = host.nowMillis();
+    if (now < tickAt) {
+      return;
+    }
+    long next = Math.max(tickAt + TICK_MILLIS, now + TICK_SLACK_MILLIS);
     for (SiteSlot slot : List.copyOf(slots.values())) {
       if (slot.site != null) {
         if (now - slot.createdAt >= UNLOGGED_MILLIS) {
@@ -474,8 +485,14 @@ final class Sites {
         tendLease(slot, now);
       }
     }
-    if (slots.size() > failed.size()) {
-      ticker.runNoLaterThan(now + TICK_MILLIS);
+    planTick(slots.size() > failed.size() ? next : TimerQueue.NEVER);
+  }
+
+  private void planTick(long at) {
+    tickAt = at;
+    ticker.cancel();
+    if (at != TimerQueue.NEVER) {
+      ticker.runNoLaterThan(at + TICK_SLACK_MILLIS);
     }
   }
 
@@ -508,7 +525,7 @@ final class Sites {
       slot.reminder.cancel();
     }
     if (slots.isEmpty()) {
-      ticker.cancel();
+      planTick(TimerQueue.NEVER);
     }
     close(slot);
   }
