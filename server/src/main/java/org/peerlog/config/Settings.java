@@ -190,6 +190,18 @@ public final class Settings {
               Config::getStringList,
               _ -> true));
 
+  public static final Setting<List<String>> PATHS_OPT_IN =
+      add(
+          new Setting<>(
+              "paths.opt-in",
+              "[]",
+              "The peers on this node whose relations are on paths even if they have a mode. Long"
+                  + " loops are then quick, but any member can get round those modes: see"
+                  + " SECURITY.md.",
+              "a list of peers' names",
+              Config::getStringList,
+              _ -> true));
+
   public static final Setting<Long> STORE_MEMORY =
       add(
           bytes(

@@ -63,7 +63,8 @@ final class Budget {
         bytes(Settings.PATHS_MEMORY, heapBytes / 12),
         folder.get(Settings.PATHS_WALKS),
         PathSettings.USUAL_DEEP,
-        Set.copyOf(folder.get(Settings.PATHS_OPT_OUT)));
+        Set.copyOf(folder.get(Settings.PATHS_OPT_OUT)),
+Set.copyOf(folder.get(Settings.PATHS_OPT_IN)));
   }
 
   Workers.Settings workers(Hints hints) {

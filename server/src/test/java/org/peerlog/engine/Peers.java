@@ -86,6 +86,7 @@ final class Peers {
   private IntPredicate lacksOrigin = _ -> false;
   private boolean othersServe = true;
   private boolean hasSeals;
+  private final Map<Integer, Hints> hints = new HashMap<>();
   private boolean originLacksNewcomer;
   private final Map<Integer, Integer> busyPercents = new HashMap<>();
 
@@ -192,7 +193,7 @@ final class Peers {
             limits,
             memories.get(node),
             new ExpansionCache(1 << 16, node),
-            new Hints(PathSettings.OFF, 0));
+            hints.computeIfAbsent(node, _ -> new Hints(PathSettings.OFF, 0)));
     return new Engine(context, new Machine(node));
   }
 
@@ -201,6 +202,21 @@ final class Peers {
     engines.set(node, newEngine(node));
     origin().lost(node);
     origin().restored(node);
+  }
+
+  /** Every node starts again with these settings, and with the links that it has learnt so far. */
+  Peers withPaths(PathSettings settings) {
+    for (int node = 0; node < engines.size(); node++) {
+      var kept = new Hints(settings, node);
+      hints(node).links().forEach(kept::keep);
+      hints.put(node, kept);
+      engines.set(node, newEngine(node));
+    }
+    return this;
+  }
+
+  Hints hints(int node) {
+    return requireNonNull(hints.get(node));
   }
 
   /** Small batches may then travel by way of the origin. */

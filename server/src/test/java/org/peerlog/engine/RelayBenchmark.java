@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import java.util.stream.Collectors;
 import static org.peerlog.engine.EngineBenchmark.WORLD;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -58,7 +59,7 @@ import org.peerlog.value.Row;
  *
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
- * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dstream} chooses
+ * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. With {@code -DoptIn=true} relations with modes are on paths too. {@code -Dstream} chooses
  * the first run's audits, and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the
  * machines unequal. {@code -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for
  * each frame, for the first on its link in a turn, and for ending a sleep.
@@ -78,7 +79,7 @@ public final class RelayBenchmark implements Snapshots {
       PATHS_BYTES == 0
           ? PathSettings.OFF
           : new PathSettings(
-              PATHS_BYTES, PathSettings.USUAL_WALKS_PER_SECOND, PathSettings.USUAL_DEEP, Set.of());
+              PATHS_BYTES, PathSettings.USUAL_WALKS_PER_SECOND, PathSettings.USUAL_DEEP, Set.of(), optedIn());
   private static final Audits.Subjects SUBJECTS =
       Audits.Subjects.valueOf(System.getProperty("subjects", "ZIPF"));
 
@@ -116,6 +117,12 @@ public final class RelayBenchmark implements Snapshots {
     }
     var speeds = new SplittableRandom(Long.getLong("seed", 1));
     machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));
+  }
+
+  private static Set<String> optedIn() {
+    return Boolean.getBoolean("optIn")
+        ? EngineBenchmark.directoryOf(2).peers().stream().map(peer -> peer.name().toString()).collect(Collectors.toSet())
+        : Set.of();
   }
 
   public static void main(String[] arguments) {

@@ -118,7 +118,14 @@ public final class Exports {
         : isPublic(peer, plan.goal().relation());
   }
 
-  static boolean isPublic(PeerContext peer, String relation) {
+  /** Whether the relation may be called with nothing given, at this version and at the newest. */
+  public static boolean hasNoMode(PeerContext peer, Goal goal) {
+    int arity = goal.adornment().arity();
+    return peer.snapshot.program().modes(goal.relation(), arity).accept(_ -> false)
+        && peer.snapshot.currentProgram().modes(goal.relation(), arity).accept(_ -> false);
+  }
+
+  public static boolean isPublic(PeerContext peer, String relation) {
     return peer.snapshot.currentProgram().relation(relation) instanceof Relation current
         && current.export() instanceof Export.Public;
   }

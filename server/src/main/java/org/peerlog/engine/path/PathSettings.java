@@ -1,5 +1,8 @@
 package org.peerlog.engine.path;
 
+import org.peerlog.plan.Goal;
+import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.evaluation.Exports;
 import java.util.Set;
 import org.peerlog.directory.Peer;
 
@@ -8,19 +11,31 @@ import org.peerlog.directory.Peer;
  * @param walksPerSecond how many a node begins while it has keys left to sweep
  * @param deep a chain of so many calls between peers is worth mapping
  * @param optedOut the names of this node's peers that take no part
+ * @param optedIn the names of those whose relations take part even if they have a mode
  */
-public record PathSettings(long memoryBytes, int walksPerSecond, int deep, Set<String> optedOut) {
+public record PathSettings(long memoryBytes, int walksPerSecond, int deep, Set<String> optedOut, Set<String> optedIn) {
   public static final int USUAL_DEEP = 12;
   public static final int USUAL_WALKS_PER_SECOND = 200;
 
   /** Nothing is ever deep enough. */
-  public static final PathSettings OFF = new PathSettings(0, 0, Integer.MAX_VALUE, Set.of());
+  public static final PathSettings OFF = new PathSettings(0, 0, Integer.MAX_VALUE, Set.of(), Set.of());
 
   public static PathSettings usual() {
-    return new PathSettings(128 << 20, USUAL_WALKS_PER_SECOND, USUAL_DEEP, Set.of());
+    return new PathSettings(128 << 20, USUAL_WALKS_PER_SECOND, USUAL_DEEP, Set.of(), Set.of());
   }
 
   boolean includes(Peer peer) {
     return memoryBytes > 0 && !optedOut.contains(peer.name().toString());
+  }
+
+  /**
+   * Whether that relation may be walked, or be on a path. A walk sends out keys that nobody named,
+   * and a link answers for a binding that its caller need not know. That is harmless only where
+   * anybody may ask for all of the relation.
+   */
+  boolean includes(PeerContext peer, Goal goal) {
+    return includes(peer.peer())
+        && Exports.isPublic(peer, goal.relation())
+        && (Exports.hasNoMode(peer, goal) || optedIn.contains(peer.name().toString()));
   }
 }

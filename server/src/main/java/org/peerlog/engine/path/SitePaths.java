@@ -1,5 +1,6 @@
 package org.peerlog.engine.path;
 
+import org.peerlog.plan.Goal;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -85,7 +86,15 @@ public final class SitePaths {
     isDeep = 3L * hops / 5 >= hints.settings().deep() && (hops + query) % HOPS_PER_MAPPING == 0;
   }
 
-  /** For a call from another peer: the path to send to its return address, if there is one. */
+  /** Links outlast the rules and the settings under which they were learnt, so each use asks. */
+  public boolean includes(PeerContext peer, Goal goal) {
+    return hints.settings().includes(peer, goal);
+  }
+
+  /**
+   * For a call from another peer, to a goal that this {@link #includes}: the path to send to its
+   * return address, if there is one.
+   */
   public @Nullable Row pathBeyond(CallHeader header, int callee, long tag, Row row) {
     if (header.kind() == CallHeader.Kind.OFFER
         || (!isDeep && callee != forgetfulPeer && hints.size() == 0)) {
@@ -94,7 +103,7 @@ public final class SitePaths {
     Row binding = view.wrap(row).keepFirst(header.goal().adornment().given());
     var call = new Call(callee, header.goal(), binding);
     pathBytesLeft += PATH_BYTES_PER_CALL;
-    if (hints.findId(call) instanceof Long id && takesPart(callee)) {
+    if (hints.findId(call) instanceof Long id) {
       if (arrives(new Arrival(header, tag, id))
           && pathBytesLeft > 0
           && hints.find(call) instanceof Link link
@@ -144,7 +153,7 @@ public final class SitePaths {
    * @return the fuel that it took
    */
   public int check(Link link, PeerContext peer) {
-    if (!(TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
+    if (!(includes(peer, link.subgoal().goal()) && TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
       return 0;
     }
     List<SubgoalId> called = new ArrayList<>(1);

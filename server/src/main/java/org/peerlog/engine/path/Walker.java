@@ -238,7 +238,8 @@ public final class Walker {
       settlesAt.remove(candidates.remove(oldest.getKey()));
     }
     long id = hints.idOf(visit.call());
-    Candidate known = candidates.get(id);
+    // The rules may have changed since it became a candidate.
+    Candidate known = openIfIncluded(visit) == null ? null : candidates.get(id);
     if (known != null && from != null) { // It can't wait for its callees: one may be this caller.
       known.addCaller(from);
       forMappings.add(from.node(), known.replyTo(from, 0), now);
@@ -272,20 +273,25 @@ public final class Walker {
   /** The calls to follow from a visit: none if it is refused, or is a repeat. */
   private Set<Call> calleesOf(Visit visit, Peer caller) {
     Call call = visit.call();
-    if (!(peerWithPrimary(call.peer(), context.node()) instanceof Peer peer
-        && hints.settings().includes(peer)
-        && recent.admits(visit)
-        && context.open(peer, visit.today()) instanceof PeerContext at
-        && TailCalls.of(at, call) instanceof TailCalls calls)) {
+    if (!(openIfIncluded(visit) instanceof PeerContext at && recent.admits(visit) && TailCalls.of(at, call) instanceof TailCalls calls)) {
       return Set.of();
     }
     fuel -= calls.fuel();
     hints.counter(Hints.Event.VISITS).increment();
-    unlogged.merge(new Logged(peer, caller, call.goal().relation()), 1L, Long::sum);
+    unlogged.merge(new Logged(at.peer(), caller, call.goal().relation()), 1L, Long::sum);
     logAt = Math.min(logAt, now + LOG_MILLIS);
     sweeps.request(at, call.goal(), visit.today(), now);
     calls.leaving().removeIf(callee -> !isReachable(callee));
     return calls.leaving();
+  }
+
+  /** The peer that a visit is for, or null unless it is served here and its goal takes part. */
+  private @Nullable PeerContext openIfIncluded(Visit visit) {
+    return peerWithPrimary(visit.call().peer(), context.node()) instanceof Peer peer
+            && context.open(peer, visit.today()) instanceof PeerContext at
+            && hints.settings().includes(at, visit.call().goal())
+        ? at
+        : null;
   }
 
   /** A candidate would wait in vain for one that is not. */

@@ -58,6 +58,7 @@ final class CallRouter implements Router {
   private final QueryContext query;
   private final Outbox outbox;
   private final SitePaths paths;
+  private final LocalPeers peers;
   private final TableContext tables;
   private final Subqueries subqueries;
   private final List<Inbox> inboxes = new ArrayList<>();
@@ -80,6 +81,7 @@ final class CallRouter implements Router {
     outbox = parts.outbox;
     paths = parts.paths;
     this.query = query;
+    this.peers = peers;
     firstInbox = parts.siteId & ~ReturnAddress.MAX_INBOX;
     local = new Receiver(node);
     lastCallee = query.origin().id();
@@ -304,7 +306,9 @@ final class CallRouter implements Router {
         admitUnlisted(header.address().node());
       }
       add(limitEvidence(header, callerId), caller, callee, tag, binding);
-      if (paths.pathBeyond(header, callee, tag, binding) instanceof Row path) {
+      if (peers.called(callee) instanceof PeerContext peer
+          && paths.includes(peer, header.goal())
+          && paths.pathBeyond(header, callee, tag, binding) instanceof Row path) {
         ReturnAddress address = header.address();
         batchFor(address.node(), address.peer(), header.level()).hint(header, tag, path);
       }

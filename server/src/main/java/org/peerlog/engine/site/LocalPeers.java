@@ -91,6 +91,11 @@ final class LocalPeers {
     };
   }
 
+  /** Null unless a call has reached that peer. */
+  @Nullable PeerContext called(int peerId) {
+    return peers.get(peerId) instanceof PeerTables known ? known.peer() : null;
+  }
+
   /** The snapshot that a call would read, or null if there is none, which is no failure. */
   @Nullable PeerContext openForCheck(int peerId) {
     if (checked.containsKey(peerId)) {

@@ -1,5 +1,6 @@
 package org.peerlog.engine.path;
 
+import org.peerlog.value.Dates;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,13 @@ import org.peerlog.value.ByteWriter;
 /** Makes well-formed steps of walks that no honest node would send. */
 public final class WalkForgeries {
   private WalkForgeries() {}
+
+  /** Asks that the chain below that call be mapped. */
+  public static Message.Walk mappingOf(int caller, Call call) {
+    var out = new ByteWriter(64);
+    new WalkStep.Visit(caller, call, Dates.TODAY, WalkStep.Visit.MAP_AT_ONCE, 1, null).writeTo(out);
+    return new Message.Walk(out.toArray());
+  }
 
   /**
    * The same steps, but with false ids and false paths. Visits are left out.

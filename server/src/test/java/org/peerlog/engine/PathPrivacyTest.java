@@ -1,0 +1,110 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.peerlog.engine.path.Call;
+import org.peerlog.engine.path.Hints;
+import org.peerlog.engine.path.Link;
+import org.peerlog.engine.path.PathSettings;
+import org.peerlog.engine.path.WalkForgeries;
+import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.SubgoalId;
+import org.peerlog.engine.wire.Terms;
+import org.peerlog.plan.Adornment;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.value.Row;
+import org.peerlog.value.Value;
+
+/** What paths give to a member that asks. A chain of 20 parts goes back and forth from b to c. */
+class PathPrivacyTest {
+  private static final String MODE = ".mode risk(+, ?).";
+  private static final Goal RISK =
+      new Goal("risk", new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
+  private static final PathSettings USUAL = new PathSettings(1 << 20, 200, 2, Set.of(), Set.of());
+  private static final PathSettings OPTED_IN =
+      new PathSettings(1 << 20, 200, 2, Set.of(), Set.of("b", "c"));
+
+  private final List<Message> sent = new ArrayList<>();
+
+  @Test
+  void aRelationWithAModeIsNeverWalked() {
+    Peers peers = mapped(MODE, USUAL);
+
+    assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactly("recalled");
+    peers.pass(3000);
+
+    assertThat(sent).noneMatch(Message.Walk.class::isInstance);
+    assertThat(peers.hints(2).count(Hints.Event.VISITS)).isZero();
+    assertThat(peers.hints(2).links()).isEmpty();
+  }
+
+  @Test
+  void oneWithNoModeIsOnPathsAndSoIsOneWhoseOwnerOptsIn() {
+    for (Peers peers : List.of(mapped("", USUAL), mapped(MODE, OPTED_IN))) {
+      assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactly("recalled");
+      assertThat(peers.hints(2).count(Hints.Event.STARTS)).isPositive();
+    }
+  }
+
+  @Test
+  void linksThatWereLearntBeforeAreOfNoUseWithoutTheOwnersConsent() {
+    assertLinksAreUseless(mapped(MODE, OPTED_IN).withPaths(USUAL));
+  }
+
+  @Test
+  void norOnceTheRelationHasAModeEvenAtAVersionThatHadNone() {
+    Peers peers = mapped("", USUAL);
+    peers.supersede('b', rules(0, MODE));
+    peers.supersede('c', rules(1, MODE));
+    assertLinksAreUseless(peers);
+  }
+
+  private void assertLinksAreUseless(Peers peers) {
+    List<SubgoalId> ids = peers.hints(2).links().stream().map(Link::name).toList();
+    assertThat(ids).isNotEmpty();
+    sent.clear();
+    assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactly("recalled");
+    byte[] terms = ((Message.Work) sent.getFirst()).terms();
+
+    long attempt = Terms.attemptId(7, terms);
+    var checks =
+        new Message.Bundle(7, attempt, terms, CriticalPath.START, 1000, false, List.of(), ids);
+    peers.node(2).receive(0, new Codec().encode(checks));
+    peers.pass(5);
+
+    assertThat(sent).noneMatch(Message.Bundle.class::isInstance);
+    assertThat(sent)
+        .noneMatch(each -> each instanceof Message.Report one && !one.paths().checked().isEmpty());
+  }
+
+  /** Peer a has asked for the chain to be mapped. */
+  private Peers mapped(String mode, PathSettings settings) {
+    var peers = new Peers("", rules(0, mode), rules(1, mode)).withPaths(settings);
+    peers.tamper(
+        message -> {
+          sent.add(message);
+          return message;
+        });
+    var mapping = WalkForgeries.mappingOf(0, new Call(1, RISK, Row.of(Value.of(0))));
+    peers.node(2).receive(0, new Codec().encode(mapping));
+    peers.pass(3000);
+    return peers;
+  }
+
+  private static String rules(int parity, String mode) {
+    return IntStream.range(0, 10)
+            .mapToObj(i -> "next(%d, %d).".formatted(2 * i + parity, 2 * i + parity + 1))
+            .collect(Collectors.joining(" "))
+        + " .export risk. %s risk(19, recalled). risk(P, R) :- next(P, Q), risk@%s(Q, R)."
+            .formatted(mode, parity == 0 ? "c" : "b");
+  }
+}
