@@ -59,7 +59,7 @@ import org.peerlog.value.Row;
  *
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
- * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. With {@code -DoptIn=true} relations with modes are on paths too. {@code -Dstream} chooses
+ * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dmodes=true} gives the audit the modes of the standard rules, and {@code -DoptIn=true} puts it on paths all the same. {@code -Dstream} chooses
  * the first run's audits, and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the
  * machines unequal. {@code -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for
  * each frame, for the first on its link in a turn, and for ending a sleep.
@@ -80,6 +80,8 @@ public final class RelayBenchmark implements Snapshots {
           ? PathSettings.OFF
           : new PathSettings(
               PATHS_BYTES, PathSettings.USUAL_WALKS_PER_SECOND, PathSettings.USUAL_DEEP, Set.of(), optedIn());
+  private static final String MODES =
+      Boolean.getBoolean("modes") ? ".mode source(+, ?, ?). .mode status(+, ?)." : "";
   private static final Audits.Subjects SUBJECTS =
       Audits.Subjects.valueOf(System.getProperty("subjects", "ZIPF"));
 
@@ -108,7 +110,7 @@ public final class RelayBenchmark implements Snapshots {
     directory = EngineBenchmark.directoryOf(nodes);
     directory
         .peers()
-        .forEach(peer -> programs.add(Program.parse(WORLD.practice(peer.id()).rules())));
+        .forEach(peer -> programs.add(Program.parse(WORLD.practice(peer.id()).rules() + MODES)));
     IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, nodes)));
     var audits = new Audits(WORLD, SUBJECTS, 0);
     for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
