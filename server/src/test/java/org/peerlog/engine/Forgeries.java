@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import org.peerlog.engine.wire.Inquiry;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -73,6 +74,9 @@ public final class Forgeries {
 
           @Override
           public void start(CallHeader header, long tag, SubgoalId link) {}
+
+@Override
+public void inquiry(Inquiry inquiry) {}
         });
     return calls;
   }

@@ -277,7 +277,11 @@ final class Peers {
     }
   }
 
-  Engine origin() {
+  int count() {
+ return programs.size();
+ }
+
+ Engine origin() {
     return node(0);
   }
 

@@ -1,5 +1,6 @@
 package org.peerlog.simulation;
 
+import org.peerlog.engine.wire.Inquiry;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -250,6 +251,9 @@ final class Wiretap {
 
     @Override
     public void complete(long inbox, long tag) {}
+
+@Override
+public void inquiry(Inquiry inquiry) {}
 
     @Override
     public void hint(CallHeader header, long tag, Row path) {}

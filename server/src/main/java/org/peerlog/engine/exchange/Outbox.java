@@ -1,5 +1,6 @@
 package org.peerlog.engine.exchange;
 
+import org.peerlog.engine.wire.Inquiry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class Outbox {
   private List<Message.Failure> failures = new ArrayList<>();
   private List<Row> rows = new ArrayList<>();
   private int deepestFailure = -1;
+  private int deepestUnsent;
   private long localBytes;
   private long rowBytes;
   private long reservedRowBytes;
@@ -49,6 +51,9 @@ public final class Outbox {
 
     /** The deepest that any of its entries works at. */
     int level;
+
+    /** The same, but for its inquiries. */
+    int workLevel;
 
     private Draft(int node, int peer, BatchWriter batch) {
       this.node = node;
@@ -74,6 +79,22 @@ public final class Outbox {
 
   /** Where to write an entry of this level, for a peer on another node. */
   public Batch batchFor(int node, int peer, int level) {
+    Draft draft = draftFor(node, peer, level);
+    draft.workLevel = Math.max(draft.workLevel, level);
+    deepestUnsent = Math.max(deepestUnsent, level);
+    return draft.batch;
+  }
+
+  void send(int node, int peer, int level, Inquiry inquiry) {
+    draftFor(node, peer, level).batch.inquiry(inquiry);
+  }
+
+  /** Whether anything below that level has failed, or has yet to be sent. */
+  boolean isUnfinishedBelow(int level) {
+    return Math.max(deepestFailure, deepestUnsent) > level;
+  }
+
+  private Draft draftFor(int node, int peer, int level) {
     Draft draft = drafts.get(node);
     if (draft == null) {
       draft = new Draft(node, peer, new BatchWriter(memory));
@@ -83,7 +104,7 @@ public final class Outbox {
     if (draft.batch.size() > fullBytes) {
       whenFull.run();
     }
-    return draft.batch;
+    return draft;
   }
 
   /** Counts the bytes of a tuple between two peers on this node. */
@@ -117,6 +138,7 @@ public final class Outbox {
   Contents take() {
     var contents = new Contents(new ArrayList<>(drafts.values()), rows, failures, localBytes);
     drafts.clear();
+    deepestUnsent = 0;
     rows = new ArrayList<>();
     failures = new ArrayList<>();
     memory.resize(reservedRowBytes, 0);

@@ -1,5 +1,6 @@
 package org.peerlog.engine.exchange;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -111,7 +112,7 @@ public final class Reporter {
     isInWideRound = true;
   }
 
-  public void send(Outbox outbox, Progress progress, MessageSink sink) {
+  public void send(Outbox outbox, Inquiries inquiries, Progress progress, MessageSink sink) {
     Outbox.Contents contents = outbox.take();
     int toOthers = 0;
     for (Outbox.Draft draft : contents.drafts()) {
@@ -131,6 +132,10 @@ public final class Reporter {
     for (Outbox.Draft draft : contents.drafts()) {
       long id = siteId + messagesSent++;
       produced.add(new Message.Produced(id, draft.node, draft.level, draft.peer));
+      if (draft.workLevel > 0) {
+        inquiries.noteSent(
+            new Message.Produced(id, draft.node, draft.workLevel, draft.peer), draft.batch.hasCalls());
+      }
       byte[] batch = draft.batch.finish();
       bytesSent += batch.length;
       if (draft.node == originNode) {
@@ -148,9 +153,12 @@ public final class Reporter {
 
     long[] done = consumed.toLongArray();
     consumed.clear();
-    if (progress.leftoverLevel >= 0) {
+    // While an inquiry is open, its waits count as work and need no other release. So a site that
+    // never replies can't make the attempt look complete.
+    int leftoverLevel = Math.max(progress.leftoverLevel, inquiries.deepestOpenLevel());
+    if (leftoverLevel >= 0) {
       long id = siteId + messagesSent++;
-      produced.add(new Message.Produced(id, node, progress.leftoverLevel, progress.busiestPeer));
+      produced.add(new Message.Produced(id, node, leftoverLevel, progress.busiestPeer));
       consume(node, id);
     }
     int sequence = reports++;
@@ -165,7 +173,7 @@ public final class Reporter {
             progress.criticalPath,
             done,
             produced,
-            waits.levelsFor(sequence),
+            Arrays.stream(waits.levelsFor(sequence)).filter(level -> !inquiries.isOpen(level)).toArray(),
             progress.peers,
             contents.failures(),
             progress.messages,

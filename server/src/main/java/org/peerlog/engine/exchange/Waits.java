@@ -8,7 +8,7 @@ import org.peerlog.engine.collection.LevelCounts;
 
 /**
  * The calls that a site's negations and aggregates are waiting on. The site reports their levels,
- * and the origin releases a level once nothing is left to do below it.
+ * and the origin releases a level once nothing is left to do below it. Away from the origin, that only sets off {@link Inquiries}.
  *
  * <p>Invariant: a release covers only the waits that the origin had heard of. A later wait's call
  * may still be on its way.
@@ -44,6 +44,11 @@ public final class Waits {
       Wait wait = waits.remove();
       wait.onRelease().accept(wait.seed());
     }
+  }
+
+  /** -1 if every wait is decided. */
+  int deepestLevel() {
+    return undecided.deepest();
   }
 
   /** The levels that have undecided waits, for the report with this number. */

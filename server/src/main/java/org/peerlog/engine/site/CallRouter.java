@@ -1,5 +1,7 @@
 package org.peerlog.engine.site;
 
+import org.peerlog.engine.exchange.Inquiries;
+import org.peerlog.engine.wire.Inquiry;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArraySet;
@@ -58,6 +60,7 @@ final class CallRouter implements Router {
   private final QueryContext query;
   private final Outbox outbox;
   private final SitePaths paths;
+  private final Inquiries inquiries;
   private final LocalPeers peers;
   private final TableContext tables;
   private final Subqueries subqueries;
@@ -71,7 +74,7 @@ final class CallRouter implements Router {
 
   /** The parts of a site that the router connects. */
   record Parts(
-      int node, long siteId, Directory directory, Route route, Outbox outbox, SitePaths paths) {}
+      int node, long siteId, Directory directory, Route route, Outbox outbox, SitePaths paths, Inquiries inquiries) {}
 
   CallRouter(
       Parts parts, QueryContext query, LocalPeers peers, Function<Router, TableContext> tablesOf) {
@@ -80,6 +83,7 @@ final class CallRouter implements Router {
     route = parts.route;
     outbox = parts.outbox;
     paths = parts.paths;
+    inquiries = parts.inquiries;
     this.query = query;
     this.peers = peers;
     firstInbox = parts.siteId & ~ReturnAddress.MAX_INBOX;
@@ -373,6 +377,18 @@ final class CallRouter implements Router {
     @Override
     public void complete(long inbox, long tag) {
       inbox(inbox).complete(sender, tag);
+    }
+
+    @Override
+    public void inquiry(Inquiry inquiry) {
+      if (inquiry instanceof Inquiry.Reply reply) {
+        for (Inquiry.Sent each : reply.sent()) {
+          if (each.hasCalls() && directory.node(each.message().node()) == null) {
+            admitUnlisted(each.message().node());
+          }
+        }
+      }
+      inquiries.receive(sender, inquiry);
     }
 
     /** Each node that is answered costs a frame with the terms, and a link. */

@@ -1,5 +1,6 @@
 package org.peerlog.engine.site;
 
+import org.peerlog.engine.exchange.Inquiries;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -60,9 +61,13 @@ public final class Site {
   private final LocalPeers peers;
   private final CallRouter router;
   private final SitePaths paths;
+  private final Inquiries inquiries;
 
   /** The names of all the messages that have come, so that a duplicate is dropped. */
   private final LongSet seen = new LongOpenHashSet(4);
+
+  /** Those of them that have yet to be read to their end. */
+  private final LongSet unread = new LongOpenHashSet(4);
 
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(4);
 
@@ -114,9 +119,8 @@ public final class Site {
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
     peers = new LocalPeers(context, directory, opening, evaluation, outbox);
     paths = new SitePaths(context.hints(), directory, memory, terms.today(), (int) id);
-    router =
-        new CallRouter(
-            new CallRouter.Parts(node, id, directory, route, outbox, paths),
+    inquiries = new Inquiries(node, id, new Self(), outbox, reporter.waits(), memory);
+    router = new CallRouter( new CallRouter.Parts(node, id, directory, route, outbox, paths, inquiries),
             evaluation,
             peers,
             self ->
@@ -150,14 +154,15 @@ public final class Site {
     if (!terms.pins().isEmpty()) { // Without pins, the terms are too short to be worth leaving out.
       reporter.informed(sender);
     }
-    if (seen.add(SecretSeed.scramble(Message.nameOf(sender, message.id())))) {
+    if (seen.add(keyOf(sender, message.id()))) {
       memory.reserve(MESSAGE_BYTES + batchBytes(message));
+      unread.add(keyOf(sender, message.id()));
       arrivals.add(new Arrival(sender, message));
     }
   }
 
   public boolean hasReceived(int sender, long messageId) {
-    return seen.contains(SecretSeed.scramble(Message.nameOf(sender, messageId)));
+    return seen.contains(keyOf(sender, messageId));
   }
 
   /** Queues the origin's checks of these links. */
@@ -213,7 +218,7 @@ public final class Site {
               criticalPath,
               millisLeft,
               paths.takeNotes());
-      reporter.send(outbox, progress, sink);
+      reporter.send(outbox, inquiries, progress, sink);
       paths.askForMappings(sink);
     }
   }
@@ -276,7 +281,7 @@ public final class Site {
         }
         case Message.Start start -> router.start(start);
         case Message.Release release ->
-            reporter.waits().release(release.level(), release.throughReport());
+            take(release);
       }
     } catch (MalformedException _) {
       throw new FaultException(Message.Fault.Cause.LINK_LOST, arrival.sender);
@@ -286,8 +291,18 @@ public final class Site {
     }
     if (!router.isInBatch()) {
       arrivals.remove();
+      unread.remove(keyOf(arrival.sender, arrival.message.id()));
       reporter.consume(arrival.sender, arrival.message.id());
       memory.release(batchBytes(arrival.message));
+    }
+  }
+
+  /** Only this node's own ledger is believed. */
+  private void take(Message.Release release) {
+    if (terms.route().originNode() == node) {
+      reporter.waits().release(release.level(), release.throughReport());
+    } else {
+      inquiries.verifyRelease(release.level());
     }
   }
 
@@ -315,7 +330,29 @@ public final class Site {
     }
   }
 
+  private static long keyOf(int sender, long messageId) {
+    return SecretSeed.scramble(Message.nameOf(sender, messageId));
+  }
+
   private static int batchBytes(Message.Ledgered message) {
     return message instanceof Message.Work work ? work.batch().length : 0;
+  }
+
+  private final class Self implements Inquiries.Self {
+    @Override
+    public boolean hasTaken(long name) {
+      long key = SecretSeed.scramble(name);
+      return seen.contains(key) && !unread.contains(key);
+    }
+
+    @Override
+    public int deepestTask() {
+      return agenda.deepestLevel();
+    }
+
+    @Override
+    public int busiestPeer() {
+      return router.lastCallee();
+    }
   }
 }

@@ -35,4 +35,7 @@ public interface Batch {
 
   /** From a call's return address: the call leads to this link, which is to be evaluated for it. */
   void start(CallHeader header, long tag, SubgoalId link);
+
+  /** Between two sites, and for neither's tables. */
+  void inquiry(Inquiry inquiry);
 }

@@ -49,7 +49,13 @@ public final class BatchReader {
         case BatchWriter.COMPLETE -> receiver.complete(site + subject, tag());
         case BatchWriter.HINT -> receiver.hint(header(subject), tag(), in.getRow(row));
         case BatchWriter.START -> receiver.start(header(subject), tag(), SubgoalId.readFrom(in));
-        case BatchWriter.SITE -> site = in.getLong();
+        case BatchWriter.SITE -> {
+          if (subject == 0) {
+            site = in.getLong();
+          } else {
+            receiver.inquiry(Inquiry.readFrom(subject, in));
+          }
+        }
         default -> throw new MalformedException("an unknown kind of entry");
       }
     }

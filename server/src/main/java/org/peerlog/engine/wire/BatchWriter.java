@@ -17,7 +17,7 @@ public final class BatchWriter implements Batch {
   static final int EDGE = 2;
   static final int COMPLETE = 3;
 
-  /** Gives the site's part of the inboxes that follow. */
+  /** With a subject of 0, gives the site's part of the inboxes that follow. Else an {@link Inquiry}. */
   static final int SITE = 4;
 
   static final int HINT = 5;
@@ -46,6 +46,7 @@ public final class BatchWriter implements Batch {
   private long lastSite;
   private long lastTag;
   private long lastDigest;
+  private boolean hasCalls;
 
   public BatchWriter(MemoryAccount memory) {
     this.memory = memory;
@@ -54,6 +55,7 @@ public final class BatchWriter implements Batch {
   @Override
   public void call(CallHeader header, int caller, int callee, long tag, Row binding) {
     reserve(binding.length());
+    hasCalls = true;
     begin(CALL, header);
     out.putVarint(caller).putVarint(callee);
     putTag(tag).putRow(binding);
@@ -104,8 +106,20 @@ public final class BatchWriter implements Batch {
   @Override
   public void start(CallHeader header, long tag, SubgoalId link) {
     reserve(0);
+    hasCalls = true;
     begin(START, header);
     link.writeTo(putTag(tag));
+  }
+
+  @Override
+  public void inquiry(Inquiry inquiry) {
+    reserve(inquiry.mostBytes());
+    inquiry.writeTo(begin(SITE, inquiry instanceof Inquiry.Request ? Inquiry.REQUEST : Inquiry.REPLY));
+  }
+
+  /** Whether it gives its addressee a subgoal to evaluate. */
+  public boolean hasCalls() {
+    return hasCalls;
   }
 
   public int size() {
