@@ -170,6 +170,7 @@ final class Sites {
       reportFault(slot);
       return;
     }
+    noteSender(slot, origin);
     for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {
       if (site.hasReceived(sealedBatch.node(), sealedBatch.id())) {
         continue; // A batch opens only once, and its duplicate is no sign of a stale key.
@@ -212,6 +213,7 @@ final class Sites {
   void renew(int origin, Message.Renew renew) {
     if (find(origin, renew) instanceof SiteSlot slot) {
       slot.ticksSinceRenewal = 0;
+      noteSender(slot, origin);
     }
   }
 
@@ -302,6 +304,9 @@ final class Sites {
       Fuel.runPaidBy(
           new SliceFuel(requireNonNull(slot.memory), site::spendFuel),
           () -> site.work(sink, slot.criticalPath, Math.max(0, slot.deadline - now)));
+      if (site.awaitsOrigin() && !slot.hasAsked) {
+        askForLease(slot);
+      }
     } catch (FaultException e) {
       giveUp(slot, e.kind(), e.subject());
     } catch (MemoryLimitException e) {
@@ -392,6 +397,9 @@ final class Sites {
     if (sender != route.originNode() && !(first instanceof Message.Work)) {
       return null; // Only work is passed from site to site, and it is reported to the origin.
     }
+    if (route.originNode() == context.node() && sender != context.node()) {
+      return null; // What a site here sent on would pass for this node's word that it is the origin.
+    }
     if (tombstones.get(new Tombstone(keyOf(first.attempt()), route.originNode()))
             instanceof Long expiresAt
         && expiresAt > host.nowMillis()) {
@@ -447,6 +455,7 @@ final class Sites {
   private void deliver(SiteSlot slot, int sender, Message.Ledgered message) {
     try {
       if (slot.site != null) {
+        noteSender(slot, sender);
         slot.site.receive(sender, message);
         if (message instanceof Message.Work work) {
           scheduler.extendPath(slot, work.criticalPath());
@@ -461,6 +470,13 @@ final class Sites {
       }
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
+    }
+  }
+
+  /** A node sends nothing in its name as the origin unless it has begun that attempt itself. */
+  private void noteSender(SiteSlot slot, int sender) {
+    if (sender == slot.originNode && slot.site instanceof Site site && site.proveOrigin()) {
+      scheduler.schedule(slot);
     }
   }
 

@@ -26,6 +26,11 @@ public final class QueryContext {
   /** Only at the origin, and only if an auditor is asking. */
   @Nullable OwnReads ownReads;
 
+  /** Whether the origin's own node has vouched for this attempt. Anybody can name an origin. */
+  private boolean isOriginProven;
+
+  private boolean needsProvenOrigin;
+
   public QueryContext(
       Directory directory,
       Peer origin,
@@ -47,6 +52,20 @@ public final class QueryContext {
 
   public Peer origin() {
     return origin;
+  }
+
+  public void proveOrigin() {
+    isOriginProven = true;
+  }
+
+  /** A call has been let in because of who the origin is. */
+  public void relyOnOrigin() {
+    needsProvenOrigin = true;
+  }
+
+  /** While this holds, no rule may be run. */
+  public boolean awaitsOrigin() {
+    return needsProvenOrigin && !isOriginProven;
   }
 
   public @Nullable OwnReads ownReads() {

@@ -55,6 +55,7 @@ public final class Site {
   private final EngineLimits limits;
   private final MemoryAccount memory;
   private final Workspace workspace;
+  private final QueryContext evaluation;
   private final Agenda agenda;
   private final Outbox outbox;
   private final Reporter reporter;
@@ -113,7 +114,7 @@ public final class Site {
     Route route = terms.route();
     Peer origin = requireNonNull(directory.peer(route.originPeer()));
     boolean mayRelay = terms.mayRelay() && directory.nodes().size() > limits.fewNodes();
-    var evaluation = new QueryContext(directory, origin, terms.today(), limits, memory, workspace);
+    evaluation = new QueryContext(directory, origin, terms.today(), limits, memory, workspace);
     agenda = new Agenda(workspace, memory);
     outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
@@ -177,7 +178,23 @@ public final class Site {
   }
 
   public boolean hasWork() {
-    return !arrivals.isEmpty() || !checks.isEmpty() || !agenda.isEmpty();
+    return !arrivals.isEmpty() || !checks.isEmpty() || hasTask();
+  }
+
+  /**
+   * The origin's own node has vouched for this attempt.
+   *
+   * @return whether any work was waiting for that
+   */
+  public boolean proveOrigin() {
+    boolean wasWaiting = awaitsOrigin();
+    evaluation.proveOrigin();
+    return wasWaiting;
+  }
+
+  /** Whether its agenda waits for {@link #proveOrigin}, since a call is allowed only to that origin. */
+  public boolean awaitsOrigin() {
+    return evaluation.awaitsOrigin();
   }
 
   /**
@@ -198,7 +215,7 @@ public final class Site {
         take(arrival);
       } else if (checks.poll() instanceof SubgoalId link) {
         runCheck(link);
-      } else if (!agenda.isEmpty()) {
+      } else if (hasTask()) {
         runNextTask();
       }
     } while (hasWork() && agenda.hasFuel());
@@ -251,6 +268,10 @@ public final class Site {
       hasWorkedSinceLog = false;
       peers.disclose(query, paths.onlyChecked());
     }
+  }
+
+  private boolean hasTask() {
+    return !agenda.isEmpty() && !awaitsOrigin();
   }
 
   private void confirmDirectory() {

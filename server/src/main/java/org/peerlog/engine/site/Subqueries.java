@@ -44,12 +44,14 @@ final class Subqueries {
   }
 
   private final TableContext tables;
+  private final QueryContext query;
   private final LocalPeers peers;
   private final SubqueryFactory factory;
   private final Long2ObjectMap<Subquery> known = new Long2ObjectOpenHashMap<>(4);
 
   Subqueries(TableContext tables, QueryContext query, LocalPeers peers, int originNode) {
     this.tables = tables;
+    this.query = query;
     this.peers = peers;
     this.factory = new SubqueryFactory(tables, new AnswerPrivacy(query, tables.node(), originNode));
   }
@@ -87,7 +89,11 @@ final class Subqueries {
       return refuse(at, header, Exports.refusal(at.peer(), header.goal(), caller));
     }
     Subquery subquery = factory.create(at, plan, header, /* isEntry= */ true);
-    return Exports.isPublic(at.peer(), plan) ? remember(key, subquery) : subquery;
+    if (Exports.isPublic(at.peer(), plan)) {
+      return remember(key, subquery);
+    }
+    query.relyOnOrigin(); // A subquery only queues its bindings, so nothing has been read yet.
+    return subquery;
   }
 
   /** For a call that stays at its peer. */
