@@ -27,6 +27,8 @@ import org.peerlog.value.Value;
 /** What paths give to a member that asks. A chain of 20 parts goes back and forth from b to c. */
 class PathPrivacyTest {
   private static final String MODE = ".mode risk(+, ?).";
+  private static final String KEEPER =
+      ".export shown. shown(classified) :- risk@b(10, R), R != recalled.";
   private static final Goal RISK =
       new Goal("risk", new Adornment(new byte[] {Adornment.BOUND, 0}), Evidence.NONE);
   private static final PathSettings USUAL = new PathSettings(1 << 20, 200, 2, Set.of(), Set.of());
@@ -39,7 +41,7 @@ class PathPrivacyTest {
   void aRelationWithAModeIsNeverWalked() {
     Peers peers = mapped(MODE, USUAL);
 
-    assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactly("recalled");
+    assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactlyInAnyOrder("early", "recalled");
     peers.pass(3000);
 
     assertThat(sent).noneMatch(Message.Walk.class::isInstance);
@@ -50,7 +52,7 @@ class PathPrivacyTest {
   @Test
   void oneWithNoModeIsOnPathsAndSoIsOneWhoseOwnerOptsIn() {
     for (Peers peers : List.of(mapped("", USUAL), mapped(MODE, OPTED_IN))) {
-      assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactly("recalled");
+      assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactlyInAnyOrder("early", "recalled");
       assertThat(peers.hints(2).count(Hints.Event.STARTS)).isPositive();
     }
   }
@@ -68,11 +70,39 @@ class PathPrivacyTest {
     assertLinksAreUseless(peers);
   }
 
+  @Test
+  void anOriginCannotGiveAnotherPeersCallTheAnswersOfOtherLinks() {
+    Peers peers = mapped("", USUAL);
+    List<SubgoalId> ids = peers.hints(2).links().stream().map(Link::name).toList();
+    peers.tamper(
+        message ->
+            switch (message) {
+              case Message.Bundle one ->
+                  new Message.Bundle(one.query(), one.attempt(), one.terms(), one.criticalPath(), one.millisLeft(), one.isWide(), one.sealedBatches(), ids);
+              case Message.Report one when !one.paths().hints().isEmpty() -> {
+                sent.add(one);
+                yield one;
+              }
+              default -> message;
+            });
+    sent.clear();
+    peers.hold((from, to) -> from == 4 && to == 2);
+    peers.start("?- shown@d(X).", false, false);
+    peers.pass(50);
+    for (Message hinted : List.copyOf(sent)) {
+      var start = new Message.Start(hinted.query(), hinted.attempt(), 1, 0, ids);
+      peers.node(6).receive(0, new Codec().encode(start));
+    }
+    peers.pass(50);
+
+    assertThat(peers.heardBy('a')).doesNotContain("classified");
+  }
+
   private void assertLinksAreUseless(Peers peers) {
     List<SubgoalId> ids = peers.hints(2).links().stream().map(Link::name).toList();
     assertThat(ids).isNotEmpty();
     sent.clear();
-    assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactly("recalled");
+    assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactlyInAnyOrder("early", "recalled");
     byte[] terms = ((Message.Work) sent.getFirst()).terms();
 
     long attempt = Terms.attemptId(7, terms);
@@ -88,7 +118,7 @@ class PathPrivacyTest {
 
   /** Peer a has asked for the chain to be mapped. */
   private Peers mapped(String mode, PathSettings settings) {
-    var peers = new Peers("", rules(0, mode), rules(1, mode)).withPaths(settings);
+    var peers = new Peers("", rules(0, mode), rules(1, mode), KEEPER).withPaths(settings);
     peers.tamper(
         message -> {
           sent.add(message);
@@ -104,7 +134,7 @@ class PathPrivacyTest {
     return IntStream.range(0, 10)
             .mapToObj(i -> "next(%d, %d).".formatted(2 * i + parity, 2 * i + parity + 1))
             .collect(Collectors.joining(" "))
-        + " .export risk. %s risk(19, recalled). risk(P, R) :- next(P, Q), risk@%s(Q, R)."
+        + " .export risk. %s risk(2, early). risk(19, recalled). risk(P, R) :- next(P, Q), risk@%s(Q, R)."
             .formatted(mode, parity == 0 ? "c" : "b");
   }
 }

@@ -310,7 +310,7 @@ final class CallRouter implements Router {
         admitUnlisted(header.address().node());
       }
       add(limitEvidence(header, callerId), caller, callee, tag, binding);
-      if (peers.called(callee) instanceof PeerContext peer
+      if (header.address().node() == route.originNode() && peers.called(callee) instanceof PeerContext peer
           && paths.includes(peer, header.goal())
           && paths.pathBeyond(header, callee, tag, binding) instanceof Row path) {
         ReturnAddress address = header.address();
@@ -320,6 +320,10 @@ final class CallRouter implements Router {
 
     @Override
     public void hint(CallHeader header, long tag, Row path) {
+      // The origin chooses which links to start, and their answers count as the call's own.
+      if (node != route.originNode()) {
+        throw new MalformedException("a hint for a site that is not the origin's");
+      }
       if (header.address().node() != node || header.kind() == CallHeader.Kind.OFFER) {
         throw new MalformedException("a hint for another's call, or for an offer");
       }
