@@ -171,8 +171,12 @@ def entries(batch):
             yield "edge", site + subject, read_tag(), read_tag()
         elif kind == 3:
             yield "complete", site + subject, read_tag()
-        elif kind == 4:
+        elif kind == 4 and subject == 0:
             site = r.long()
+        elif kind == 4 and subject == 1:
+            yield "request", r.long(), r.varint(), r.varint(), r.varint(), r.list(r.long)
+        elif kind == 4:
+            yield "reply", r.long(), r.varint(), r.long(), r.varint(), r.list(lambda: [r.varint() for _ in range(5)])
         elif kind == 5:
             its_header, its_tag, path = header(subject), read_tag(), Reader(r.blob())
             yield "hint", its_header, its_tag, path.list(lambda: (path.varint(), path.long()))
@@ -181,6 +185,11 @@ def entries(batch):
         else:
             its_tag, digest = read_tag(), r.long() if r.varint() else digest
             yield "continued", site + subject, its_tag, r.row(), digest
+
+
+def all_done(asker, level):
+    """A batch that replies to an inquiry: nothing is left to do, and nothing was sent."""
+    return varint(2 * 8 + 4) + long(asker) + varint(level) + long(1) + b"\1\0"
 
 
 def continued(inbox, its_tag, digest, answer):
