@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import org.peerlog.engine.api.Missing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,6 +100,16 @@ class HostileMemberTest {
 
     assertThat(all(Message.Report.class)).isEmpty();
     assertThat(all(Message.Fault.class)).isNotEmpty();
+  }
+
+  @Test
+  void aRelationsNameThatAMemberMadeUpIsNotTakenForTheWordsOfThePeerThatLacksIt() {
+    var peers = new Peers("", ".export p. p(X) :- sells_counterfeits@c(X).", ONE);
+
+    assertThat(peers.asAuditor("?- p@b(X).").verdict().missing())
+        .singleElement()
+        .extracting(Missing::detail)
+        .isEqualTo("a call from b names a relation that it lacks: sells_counterfeits");
   }
 
   @Test

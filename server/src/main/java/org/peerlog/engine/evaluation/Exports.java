@@ -98,7 +98,7 @@ public final class Exports {
     if (caller != null && !isExportedTo(peer, relation, caller)) {
       return current.relation(relation) == null
               && peer.snapshot.program().relation(relation) == null
-          ? peer.missing(Missing.Reason.UNKNOWN_RELATION, "it has no relation " + relation)
+          ? peer.missing(Missing.Reason.UNKNOWN_RELATION, lackOf(relation, caller, peer.query))
           : peer.missing(
               Missing.Reason.DENIED,
               "it does not export %s to a call from %s in a query asked at %s"
@@ -109,6 +109,13 @@ public final class Exports {
         : peer.missing(
             Missing.Reason.UNKNOWN_RELATION,
             "it has no relation %s with %d columns".formatted(relation, goal.adornment().arity()));
+  }
+
+  /** The caller chose that name, and could make it say anything, so a third peer is named first. */
+  private static String lackOf(String relation, Peer caller, QueryContext query) {
+    return caller.id() == query.origin.id()
+        ? "it has no relation " + relation
+        : "a call from %s names a relation that it lacks: %s".formatted(caller.name(), relation);
   }
 
   /** Whether anybody may read what the plan gives. */
