@@ -398,7 +398,8 @@ final class Sites {
       return null; // Only work is passed from site to site, and it is reported to the origin.
     }
     if (route.originNode() == context.node() && sender != context.node()) {
-      return null; // What a site here sent on would pass for this node's word that it is the origin.
+      return null; // What a site here sent on would pass for this node's word that it is the
+                   // origin.
     }
     if (tombstones.get(new Tombstone(keyOf(first.attempt()), route.originNode()))
             instanceof Long expiresAt

@@ -64,7 +64,7 @@ final class Budget {
         folder.get(Settings.PATHS_WALKS),
         PathSettings.USUAL_DEEP,
         Set.copyOf(folder.get(Settings.PATHS_OPT_OUT)),
-Set.copyOf(folder.get(Settings.PATHS_OPT_IN)));
+        Set.copyOf(folder.get(Settings.PATHS_OPT_IN)));
   }
 
   Workers.Settings workers(Hints hints) {

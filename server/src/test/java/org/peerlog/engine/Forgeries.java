@@ -1,6 +1,5 @@
 package org.peerlog.engine;
 
-import org.peerlog.engine.wire.Inquiry;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.peerlog.engine.wire.BatchWriter;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.CriticalPath;
+import org.peerlog.engine.wire.Inquiry;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.SubgoalId;
@@ -75,8 +75,8 @@ public final class Forgeries {
           @Override
           public void start(CallHeader header, long tag, SubgoalId link) {}
 
-@Override
-public void inquiry(Inquiry inquiry) {}
+          @Override
+          public void inquiry(Inquiry inquiry) {}
         });
     return calls;
   }

@@ -93,7 +93,8 @@ class GuardTest {
             + " .export banned. banned(N) :- next(N, M), banned@%s(M).";
     String keeper = KEEPER.formatted(NEGATION);
     Peers.Answer answer =
-        new Peers("", keeper, chain.formatted("d") + " banned(1202).", chain.formatted("c")).asAuditor(QUERY);
+        new Peers("", keeper, chain.formatted("d") + " banned(1202).", chain.formatted("c"))
+            .asAuditor(QUERY);
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.rows()).containsExactly("harmless");
   }

@@ -41,7 +41,8 @@ class PathPrivacyTest {
   void aRelationWithAModeIsNeverWalked() {
     Peers peers = mapped(MODE, USUAL);
 
-    assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactlyInAnyOrder("early", "recalled");
+    assertThat(peers.asAuditor("?- risk@b(0, R).").rows())
+        .containsExactlyInAnyOrder("early", "recalled");
     peers.pass(3000);
 
     assertThat(sent).noneMatch(Message.Walk.class::isInstance);
@@ -52,7 +53,8 @@ class PathPrivacyTest {
   @Test
   void oneWithNoModeIsOnPathsAndSoIsOneWhoseOwnerOptsIn() {
     for (Peers peers : List.of(mapped("", USUAL), mapped(MODE, OPTED_IN))) {
-      assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactlyInAnyOrder("early", "recalled");
+      assertThat(peers.asAuditor("?- risk@b(0, R).").rows())
+          .containsExactlyInAnyOrder("early", "recalled");
       assertThat(peers.hints(2).count(Hints.Event.STARTS)).isPositive();
     }
   }
@@ -78,7 +80,15 @@ class PathPrivacyTest {
         message ->
             switch (message) {
               case Message.Bundle one ->
-                  new Message.Bundle(one.query(), one.attempt(), one.terms(), one.criticalPath(), one.millisLeft(), one.isWide(), one.sealedBatches(), ids);
+                  new Message.Bundle(
+                      one.query(),
+                      one.attempt(),
+                      one.terms(),
+                      one.criticalPath(),
+                      one.millisLeft(),
+                      one.isWide(),
+                      one.sealedBatches(),
+                      ids);
               case Message.Report one when !one.paths().hints().isEmpty() -> {
                 sent.add(one);
                 yield one;
@@ -102,7 +112,8 @@ class PathPrivacyTest {
     List<SubgoalId> ids = peers.hints(2).links().stream().map(Link::name).toList();
     assertThat(ids).isNotEmpty();
     sent.clear();
-    assertThat(peers.asAuditor("?- risk@b(0, R).").rows()).containsExactlyInAnyOrder("early", "recalled");
+    assertThat(peers.asAuditor("?- risk@b(0, R).").rows())
+        .containsExactlyInAnyOrder("early", "recalled");
     byte[] terms = ((Message.Work) sent.getFirst()).terms();
 
     long attempt = Terms.attemptId(7, terms);

@@ -278,10 +278,10 @@ final class Peers {
   }
 
   int count() {
- return programs.size();
- }
+    return programs.size();
+  }
 
- Engine origin() {
+  Engine origin() {
     return node(0);
   }
 

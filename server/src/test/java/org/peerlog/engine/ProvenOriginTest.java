@@ -41,7 +41,8 @@ class ProvenOriginTest {
     var route =
         new Route(originNode, originNode / 2, IntSet.of(), IntSet.of(), IntSet.of(), LongSet.of());
     var terms =
-        new Terms(1, route, "tester", 60_000, Dates.TODAY, new Int2ObjectOpenHashMap<>(), false, false);
+        new Terms(
+            1, route, "tester", 60_000, Dates.TODAY, new Int2ObjectOpenHashMap<>(), false, false);
 
     callFromUnlisted(7, terms.encode(), goBetweenNode);
 

@@ -1,6 +1,5 @@
 package org.peerlog.engine;
 
-import java.util.stream.Collectors;
 import static org.peerlog.engine.EngineBenchmark.WORLD;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -20,6 +19,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -59,10 +59,12 @@ import org.peerlog.value.Row;
  *
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
- * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dmodes=true} gives the audit the modes of the standard rules, and {@code -DoptIn=true} puts it on paths all the same. {@code -Dstream} chooses
- * the first run's audits, and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the
- * machines unequal. {@code -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for
- * each frame, for the first on its link in a turn, and for ending a sleep.
+ * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dmodes=true}
+ * gives the audit the modes of the standard rules, and {@code -DoptIn=true} puts it on paths all
+ * the same. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects} how they are
+ * drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code -Dpacket} and {@code
+ * -Dwake} are the microseconds for each frame, for the first on its link in a turn, and for ending
+ * a sleep.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -79,7 +81,11 @@ public final class RelayBenchmark implements Snapshots {
       PATHS_BYTES == 0
           ? PathSettings.OFF
           : new PathSettings(
-              PATHS_BYTES, PathSettings.USUAL_WALKS_PER_SECOND, PathSettings.USUAL_DEEP, Set.of(), optedIn());
+              PATHS_BYTES,
+              PathSettings.USUAL_WALKS_PER_SECOND,
+              PathSettings.USUAL_DEEP,
+              Set.of(),
+              optedIn());
   private static final String MODES =
       Boolean.getBoolean("modes") ? ".mode source(+, ?, ?). .mode status(+, ?)." : "";
   private static final Audits.Subjects SUBJECTS =
@@ -123,7 +129,9 @@ public final class RelayBenchmark implements Snapshots {
 
   private static Set<String> optedIn() {
     return Boolean.getBoolean("optIn")
-        ? EngineBenchmark.directoryOf(2).peers().stream().map(peer -> peer.name().toString()).collect(Collectors.toSet())
+        ? EngineBenchmark.directoryOf(2).peers().stream()
+            .map(peer -> peer.name().toString())
+            .collect(Collectors.toSet())
         : Set.of();
   }
 

@@ -70,7 +70,9 @@ class RunawayWalkTest {
     var consortium = new Consortium(dice.split(), new EndlessTree());
     var wiretap = new Wiretap(scheduler);
     var network = new Network(scheduler, wiretap, dice.split(), dice.split());
-    var paths = new PathSettings(mebibytes << 20, 200, 2, Set.of(), Set.copyOf(consortium.workload.peers()));
+    var paths =
+        new PathSettings(
+            mebibytes << 20, 200, 2, Set.of(), Set.copyOf(consortium.workload.peers()));
     var tuning = new Tuning(EngineLimits.usual(0), 2 << 20, 1024, 10 * MICROSECOND, paths);
     for (int id = 0; id < consortium.directory.nodes().size(); id++) {
       network.nodes.add(

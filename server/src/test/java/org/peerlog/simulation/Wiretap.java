@@ -1,6 +1,5 @@
 package org.peerlog.simulation;
 
-import org.peerlog.engine.wire.Inquiry;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -16,6 +15,7 @@ import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.Inquiry;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
@@ -252,8 +252,8 @@ final class Wiretap {
     @Override
     public void complete(long inbox, long tag) {}
 
-@Override
-public void inquiry(Inquiry inquiry) {}
+    @Override
+    public void inquiry(Inquiry inquiry) {}
 
     @Override
     public void hint(CallHeader header, long tag, Row path) {}

@@ -81,7 +81,9 @@ public final class Inquiries {
     /** How many of its messages are known. */
     int known;
 
-    /** How many of the unconfirmed messages the request on its way names, or -1 if there is none. */
+    /**
+     * How many of the unconfirmed messages the request on its way names, or -1 if there is none.
+     */
     int asked = -1;
 
     boolean isDue;
@@ -140,7 +142,10 @@ public final class Inquiries {
                 request.known(), Math.min(sent.size(), request.known() + Inquiry.MOST_MESSAGES))
             : List.of();
     outbox.send(
-        asker, request.peer(), level, new Inquiry.Reply(request.asker(), level, siteId, isDone, news));
+        asker,
+        request.peer(),
+        level,
+        new Inquiry.Reply(request.asker(), level, siteId, isDone, news));
   }
 
   private void take(int sender, Inquiry.Reply reply) {

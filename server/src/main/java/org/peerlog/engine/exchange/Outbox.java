@@ -1,6 +1,5 @@
 package org.peerlog.engine.exchange;
 
-import org.peerlog.engine.wire.Inquiry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.Set;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchWriter;
+import org.peerlog.engine.wire.Inquiry;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;

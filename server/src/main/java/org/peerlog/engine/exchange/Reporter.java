@@ -1,11 +1,11 @@
 package org.peerlog.engine.exchange;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.engine.wire.CriticalPath;
@@ -134,7 +134,8 @@ public final class Reporter {
       produced.add(new Message.Produced(id, draft.node, draft.level, draft.peer));
       if (draft.workLevel > 0) {
         inquiries.noteSent(
-            new Message.Produced(id, draft.node, draft.workLevel, draft.peer), draft.batch.hasCalls());
+            new Message.Produced(id, draft.node, draft.workLevel, draft.peer),
+            draft.batch.hasCalls());
       }
       byte[] batch = draft.batch.finish();
       bytesSent += batch.length;
@@ -173,7 +174,9 @@ public final class Reporter {
             progress.criticalPath,
             done,
             produced,
-            Arrays.stream(waits.levelsFor(sequence)).filter(level -> !inquiries.isOpen(level)).toArray(),
+            Arrays.stream(waits.levelsFor(sequence))
+                .filter(level -> !inquiries.isOpen(level))
+                .toArray(),
             progress.peers,
             contents.failures(),
             progress.messages,

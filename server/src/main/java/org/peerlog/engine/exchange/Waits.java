@@ -8,7 +8,8 @@ import org.peerlog.engine.collection.LevelCounts;
 
 /**
  * The calls that a site's negations and aggregates are waiting on. The site reports their levels,
- * and the origin releases a level once nothing is left to do below it. Away from the origin, that only sets off {@link Inquiries}.
+ * and the origin releases a level once nothing is left to do below it. Away from the origin, that
+ * only sets off {@link Inquiries}.
  *
  * <p>Invariant: a release covers only the waits that the origin had heard of. A later wait's call
  * may still be on its way.

@@ -1,10 +1,10 @@
 package org.peerlog.engine.path;
 
-import org.peerlog.plan.Goal;
-import org.peerlog.engine.evaluation.PeerContext;
-import org.peerlog.engine.evaluation.Exports;
 import java.util.Set;
 import org.peerlog.directory.Peer;
+import org.peerlog.engine.evaluation.Exports;
+import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.plan.Goal;
 
 /**
  * @param memoryBytes for a node's links
@@ -13,12 +13,14 @@ import org.peerlog.directory.Peer;
  * @param optedOut the names of this node's peers that take no part
  * @param optedIn the names of those whose relations take part even if they have a mode
  */
-public record PathSettings(long memoryBytes, int walksPerSecond, int deep, Set<String> optedOut, Set<String> optedIn) {
+public record PathSettings(
+    long memoryBytes, int walksPerSecond, int deep, Set<String> optedOut, Set<String> optedIn) {
   public static final int USUAL_DEEP = 12;
   public static final int USUAL_WALKS_PER_SECOND = 200;
 
   /** Nothing is ever deep enough. */
-  public static final PathSettings OFF = new PathSettings(0, 0, Integer.MAX_VALUE, Set.of(), Set.of());
+  public static final PathSettings OFF =
+      new PathSettings(0, 0, Integer.MAX_VALUE, Set.of(), Set.of());
 
   public static PathSettings usual() {
     return new PathSettings(128 << 20, USUAL_WALKS_PER_SECOND, USUAL_DEEP, Set.of(), Set.of());

@@ -1,6 +1,5 @@
 package org.peerlog.engine.path;
 
-import org.peerlog.plan.Goal;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.plan.Goal;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Date;
 import org.peerlog.value.MalformedException;
@@ -153,7 +153,8 @@ public final class SitePaths {
    * @return the fuel that it took
    */
   public int check(Link link, PeerContext peer) {
-    if (!(includes(peer, link.subgoal().goal()) && TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
+    if (!(includes(peer, link.subgoal().goal())
+        && TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
       return 0;
     }
     List<SubgoalId> called = new ArrayList<>(1);

@@ -273,7 +273,9 @@ public final class Walker {
   /** The calls to follow from a visit: none if it is refused, or is a repeat. */
   private Set<Call> calleesOf(Visit visit, Peer caller) {
     Call call = visit.call();
-    if (!(openIfIncluded(visit) instanceof PeerContext at && recent.admits(visit) && TailCalls.of(at, call) instanceof TailCalls calls)) {
+    if (!(openIfIncluded(visit) instanceof PeerContext at
+        && recent.admits(visit)
+        && TailCalls.of(at, call) instanceof TailCalls calls)) {
       return Set.of();
     }
     fuel -= calls.fuel();

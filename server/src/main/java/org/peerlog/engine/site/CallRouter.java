@@ -1,7 +1,5 @@
 package org.peerlog.engine.site;
 
-import org.peerlog.engine.exchange.Inquiries;
-import org.peerlog.engine.wire.Inquiry;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArraySet;
@@ -18,6 +16,7 @@ import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
+import org.peerlog.engine.exchange.Inquiries;
 import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.path.Call;
 import org.peerlog.engine.path.SitePaths;
@@ -29,6 +28,7 @@ import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.Inquiry;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Route;
@@ -74,7 +74,13 @@ final class CallRouter implements Router {
 
   /** The parts of a site that the router connects. */
   record Parts(
-      int node, long siteId, Directory directory, Route route, Outbox outbox, SitePaths paths, Inquiries inquiries) {}
+      int node,
+      long siteId,
+      Directory directory,
+      Route route,
+      Outbox outbox,
+      SitePaths paths,
+      Inquiries inquiries) {}
 
   CallRouter(
       Parts parts, QueryContext query, LocalPeers peers, Function<Router, TableContext> tablesOf) {
@@ -310,7 +316,8 @@ final class CallRouter implements Router {
         admitUnlisted(header.address().node());
       }
       add(limitEvidence(header, callerId), caller, callee, tag, binding);
-      if (header.address().node() == route.originNode() && peers.called(callee) instanceof PeerContext peer
+      if (header.address().node() == route.originNode()
+          && peers.called(callee) instanceof PeerContext peer
           && paths.includes(peer, header.goal())
           && paths.pathBeyond(header, callee, tag, binding) instanceof Row path) {
         ReturnAddress address = header.address();

@@ -1,6 +1,5 @@
 package org.peerlog.engine.site;
 
-import org.peerlog.engine.exchange.Inquiries;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -18,6 +17,7 @@ import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.evaluation.Workspace;
+import org.peerlog.engine.exchange.Inquiries;
 import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.exchange.Reporter;
 import org.peerlog.engine.path.Link;
@@ -121,7 +121,9 @@ public final class Site {
     peers = new LocalPeers(context, directory, opening, evaluation, outbox);
     paths = new SitePaths(context.hints(), directory, memory, terms.today(), (int) id);
     inquiries = new Inquiries(node, id, new Self(), outbox, reporter.waits(), memory);
-    router = new CallRouter( new CallRouter.Parts(node, id, directory, route, outbox, paths, inquiries),
+    router =
+        new CallRouter(
+            new CallRouter.Parts(node, id, directory, route, outbox, paths, inquiries),
             evaluation,
             peers,
             self ->
@@ -192,7 +194,9 @@ public final class Site {
     return wasWaiting;
   }
 
-  /** Whether its agenda waits for {@link #proveOrigin}, since a call is allowed only to that origin. */
+  /**
+   * Whether its agenda waits for {@link #proveOrigin}, since a call is allowed only to that origin.
+   */
   public boolean awaitsOrigin() {
     return evaluation.awaitsOrigin();
   }
@@ -301,8 +305,7 @@ public final class Site {
           router.receive(arrival.sender, work.batch());
         }
         case Message.Start start -> router.start(start);
-        case Message.Release release ->
-            take(release);
+        case Message.Release release -> take(release);
       }
     } catch (MalformedException _) {
       throw new FaultException(Message.Fault.Cause.LINK_LOST, arrival.sender);

@@ -17,7 +17,9 @@ public final class BatchWriter implements Batch {
   static final int EDGE = 2;
   static final int COMPLETE = 3;
 
-  /** With a subject of 0, gives the site's part of the inboxes that follow. Else an {@link Inquiry}. */
+  /**
+   * With a subject of 0, gives the site's part of the inboxes that follow. Else an {@link Inquiry}.
+   */
   static final int SITE = 4;
 
   static final int HINT = 5;
@@ -114,7 +116,8 @@ public final class BatchWriter implements Batch {
   @Override
   public void inquiry(Inquiry inquiry) {
     reserve(inquiry.mostBytes());
-    inquiry.writeTo(begin(SITE, inquiry instanceof Inquiry.Request ? Inquiry.REQUEST : Inquiry.REPLY));
+    inquiry.writeTo(
+        begin(SITE, inquiry instanceof Inquiry.Request ? Inquiry.REQUEST : Inquiry.REPLY));
   }
 
   /** Whether it gives its addressee a subgoal to evaluate. */

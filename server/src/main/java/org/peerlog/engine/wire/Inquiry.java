@@ -83,7 +83,11 @@ public sealed interface Inquiry {
   private static Request readRequest(ByteReader in) {
     var request =
         new Request(
-            in.getLong(), in.getInt(), in.getInt(Codec.MAX_LEVEL), in.getInt(), new LongArrayList());
+            in.getLong(),
+            in.getInt(),
+            in.getInt(Codec.MAX_LEVEL),
+            in.getInt(),
+            new LongArrayList());
     for (int left = in.getInt(MOST_MESSAGES); left > 0; left--) {
       request.messages.add(in.getLong());
     }
@@ -93,7 +97,11 @@ public sealed interface Inquiry {
   private static Reply readReply(ByteReader in) {
     var reply =
         new Reply(
-            in.getLong(), in.getInt(Codec.MAX_LEVEL), in.getLong(), in.getInt(1) == 1, new ArrayList<>());
+            in.getLong(),
+            in.getInt(Codec.MAX_LEVEL),
+            in.getLong(),
+            in.getInt(1) == 1,
+            new ArrayList<>());
     for (int left = in.getInt(MOST_MESSAGES); left > 0; left--) {
       var message =
           new Message.Produced(

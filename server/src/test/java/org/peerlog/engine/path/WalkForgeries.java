@@ -1,6 +1,5 @@
 package org.peerlog.engine.path;
 
-import org.peerlog.value.Dates;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Dates;
 
 /** Makes well-formed steps of walks that no honest node would send. */
 public final class WalkForgeries {
