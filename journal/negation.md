@@ -19,6 +19,21 @@ outstanding, waiting or missing. Three details are easy to get wrong:
 A release is for a whole level, so one slow peer holds up all that wait there. Detecting completion for each subgoal, as SLG does by
 finding strongly connected components, would need a distributed search of a graph that no peer sees. That was rejected by argument.
 
+## A release is verified
+
+A negation may guard a secret from the origin itself ([B68](bugs/B68-early-release-opens-a-negation.md)). So only the origin's own site obeys a release. Any other takes it as a sign that it is worth looking, and makes an **inquiry**:
+
+1. Every site keeps a list of the messages that it has sent for work below level 0.
+2. The waiting site asks each site that it has called below the level: have you taken these messages, and have you no task, wait, unsent batch or failure below that level?
+3. A site that says yes adds its own list, from where the asker had got to. The asker has those messages confirmed in turn, by each addressee that somebody called.
+4. When nothing is left to confirm, and the asker is itself done below the level, its waits are decided. If any site says no, they stay, and the origin releases them again once it is quiet.
+
+Suppose that some work which the waits need were still to do. Take the first such work that comes after its site's last yes. That site was idle, so a message set it off, which was sent before its
+sender's last yes. So the message was listed, and was confirmed as taken before that site's last yes, which is a contradiction.
+
+Requests and replies are entries of ordinary batches, so the ledger, the seals and failover cover them. While an inquiry is open, the site reports work left over in place of its waits.
+Refusing such releases would have been simpler, but rules that are stratified must be answered. Waiting for each callee's own "complete" fails where it makes tail calls, or lies on a loop.
+
 ## The shortcuts
 
 1. A callee at the same peer that needs no other is evaluated on the spot. This is `not certified(P)` at most peers.
@@ -31,7 +46,7 @@ The third is the real trade-off, so its rival was built: the callee says nothing
 
 ## Figures
 
-At 71ffaa0, with `-Dpeerlog.tactics=forward,trace,refine,generalize` and, for the first two columns, `,complete` or `,complete,sequel`
+These are from before releases were verified. At 71ffaa0, with `-Dpeerlog.tactics=forward,trace,refine,generalize` and, for the first two columns, `,complete` or `,complete,sequel`
 added. Three clusters from `tools/bench up DIR --peers 400 --facts 2e6 --nodes 12` ran side by side, on 12 cores of a busy machine, and were
 asked in turn at `m361`. Each cell is the verdict's `messages`, then its `elapsed_ms` with the range: medians of 15 askings, after 20 to warm up.
 

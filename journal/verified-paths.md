@@ -16,7 +16,7 @@ callee itself gave. Its **path** is the ids of up to 256 links beyond it.
 1. **Hint.** A call reaches a link, and is evaluated as ever. The site also sends the path to the call's return address, whose site reports it to the origin.
 2. **Check.** In the relay's next round the origin asks every link on the path which successors it calls now. The link pins its peer, expands the subgoal, and replies with ids.
 3. **Start.** The origin follows the replies from the link that was really called. It makes their versions the query's, and tells the site of the return address, which calls all those
-   links by id. When that site is the origin's own, as in the audit, the starts leave with the next round.
+   links by id. That site is the origin's own, so the starts leave with the next round.
 
 A start is a call that the chain would have made anyway, and the later real call is dropped as a repeat. So the answer rests on one thing besides the checks: that a
 successor's id stands for that subgoal. That came from the successor's own primary, and no write can make it untrue. The path is only a list of whom to ask.
@@ -28,7 +28,8 @@ successor's id stands for that subgoal. That came from the successor's own prima
 | A row leaves before the version that led to it is known, and failover reads another | The origin adopts each reply's version before it starts what lies beyond |
 | A peer that was only checked is in the verdict, or is blamed | Its pin is not reported, checks are outside the ledger, and its faults are ignored until a call reaches it |
 | A start brings back a continuation that the chain would have dropped | Only a relation that is exported to all and joins no other peer's answers can be a link. Each check tests that again |
-| The origin learns the tag of another peer's call | The return address's own site makes the starts, at the cost of one more round trip if it is not the origin's |
+| The origin learns the tag of another peer's call | Only a call that answers to the origin's node gets a hint. The origin could otherwise [start any link for another peer's call](bugs/B133-origin-starts-links-for-others.md) |
+| A walk or an id gets round a mode | A relation with a mode takes no part, unless its owner [opts in](../SECURITY.md#opting-in-to-paths). The figures below for the standard rules are from before that |
 | Failover uses the other copy | Only the primary makes ids, and it copies each link to the replica |
 
 ## How paths are learnt

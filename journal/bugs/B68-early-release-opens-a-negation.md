@@ -1,6 +1,6 @@
 # B68: any member reads private facts behind a negation
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,18 @@ Under `drawing(P, D) :- design(P, D), not embargoed(P).`, a member that sent an 
 
 ## Fix
 
-None has been made. The next thing to try: treat a `Release` as malformed while the site has deeper work, or has had a deeper failure.
+Only the origin's own site still obeys a release. Any other verifies it with `Inquiries`: it must have no deeper task, wait, unsent batch or failure, and the sites that it has called, directly or not, must say the same
+themselves, and confirm every message between them. [The journal on negation](../negation.md#a-release-is-verified) has the protocol and the argument. No query is refused for it.
 
 ## Test
 
-`acceptance/cases/run.py B68` runs `security/early_release_opens_local_guard.py`, which CI expects to fail. Where the negated relation is another peer's, the member needs no race: it leaves that peer out of the route, and then releases. The case covers only the local guard.
+`GuardTest` releases at every step, for a local guard, for calls that have failed, with each batch in turn kept back, and after the callee's site has been dropped. Eight of its nine tests failed without the fix; the ninth is an honest query.
+Both cases, `security/early_release_opens_local_guard.py` and `early_release_opens_remote_guard.py`, pass. The second also races a busy callee and gives false replies to the inquiry, and read the secret before the fix.
+
+In the simulation, with every origin edited to release at once (`tools/plant-bugs --hasty-origin`), no seed of 1,500 failed. Without the fix, the first did.
+
+## Cost
+
+**Wire:** two new kinds of entry in a batch. Nothing changes for a negation in the query's own text, one that needs no other peer, or one whose callee says "complete".
+Otherwise each waiting node exchanges messages with every node below it. On a ring of 25 peers, each on its own node, one guard over the ring took 152 frames and 78 steps in place of 56 and 30. A guard at every peer took 2,600 and 54 in place of 200 and 6.
+A member that a query reaches can learn which nodes take part below a negation.

@@ -1,6 +1,6 @@
 # B69: an unlisted member reads `.export … to` through an honest go-between
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,15 @@ One frame that names a listed origin did it, every time. This breaks P79 of [the
 
 ## Fix
 
-None has been made. The next thing to try: have the origin confirm or sign the attempt before such a relation answers.
+A call that is let in because of who the origin is stops its site's agenda, until the origin's own node has sent that site something for the attempt. If it has not yet, the site asks for its lease at once, and the origin renews only an attempt that it is running.
+A node also opens no site on another's word that it is itself the origin, since what that site sent on would pass for its own word.
+
+A member that a listed origin's running query really reaches can still call a listed go-between, as its own rules could. That is what `to` allows, and SECURITY.md says so.
 
 ## Test
 
-`acceptance/cases/run.py B69` runs `security/forged_origin_reads_export_to.py`, which CI expects to fail.
+`ProvenOriginTest` names each listed origin at each go-between, and uses the terms of a query that is over. Six of those attacks read the secret without the fix. `security/forged_origin_reads_export_to.py` passes.
+
+## Cost
+
+One round trip to the origin, for each node that has such a call and has not heard from the origin. The other work of that query on that node waits too.
