@@ -18,6 +18,7 @@ SECURITY.md says what opting in gives away.
 ## Test
 
 `PathPrivacyTest.aRelationWithAModeIsNeverWalked` failed without the fix. `security/walk_dumps_keys_under_mode.py` passes. The simulations opt every peer in, so that their chains with modes still have paths.
+So does the promise check, which would otherwise fail as `vacuous`, with no link started.
 
 ## Cost
 

@@ -399,7 +399,7 @@ final class Sites {
     }
     if (route.originNode() == context.node() && sender != context.node()) {
       return null; // What a site here sent on would pass for this node's word that it is the
-                   // origin.
+      // origin.
     }
     if (tombstones.get(new Tombstone(keyOf(first.attempt()), route.originNode()))
             instanceof Long expiresAt

@@ -35,11 +35,21 @@ class GuardTest {
 
   private Message first = new Message.Check(0, 0);
   private long releases;
+  private EngineLimits limits = SMALL_STEPS;
 
   @Test
   void aLocalGuardHoldsWheneverTheOriginReleasesIt() {
     String guard = "not banned(N). in(2, 3). in(3, 4). banned(4). banned(N) :- in(N, M), banned(M)";
     Peers peers = start((_, work) -> work, KEEPER.formatted(guard));
+    releaseAgainAndAgain(peers);
+    assertThat(peers.heardBy('a')).contains("harmless").doesNotContain("classified");
+  }
+
+  @Test
+  void aCallThatHasYetToLeaveIsNotTakenToBeAnswered() {
+    limits = new EngineLimits(1, 10_000, 10_000, 0, 99, 1, 400);
+    String moreWork = " shown(N) :- n(N), N > 50. n(0). n(N) :- n(M), M < 50, N = M + 1.";
+    Peers peers = start((_, work) -> work, KEEPER.formatted(NEGATION) + moreWork, LISTS);
     releaseAgainAndAgain(peers);
     assertThat(peers.heardBy('a')).contains("harmless").doesNotContain("classified");
   }
@@ -126,7 +136,7 @@ class GuardTest {
   private Peers start(BiFunction<Integer, Message.Work, Message> network, String... rules) {
     List<String> all = new ArrayList<>(List.of(rules));
     all.addFirst("");
-    var peers = new Peers(SMALL_STEPS, all.toArray(String[]::new));
+    var peers = new Peers(limits, all.toArray(String[]::new));
     sent.clear();
     first = nothing();
     peers.tamper(
