@@ -17,7 +17,7 @@ themselves, and confirm every message between them. [The journal on negation](..
 
 ## Test
 
-`GuardTest` releases at every step, for a local guard, for calls that have failed, with each batch in turn kept back, and after the callee's site has been dropped. Eight of its tests failed without the fix. One more failed when unsent batches were overlooked, and the last is an honest query.
+`GuardTest` releases at every step, for a local guard, for calls that have failed, with each batch in turn kept back, and after the callee's site has been dropped. Eight of its tests failed without the fix. One more failed when unsent batches were overlooked.
 Both cases, `security/early_release_opens_local_guard.py` and `early_release_opens_remote_guard.py`, pass. The second also races a busy callee and gives false replies to the inquiry, and read the secret before the fix.
 
 In the simulation, with every origin edited to release at once (`tools/plant-bugs --hasty-origin`), no seed of 1,500 failed. Without the fix, the first did.

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.engine.api.EngineLimits;
+import org.peerlog.engine.exchange.Waits;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.Message;
 
@@ -121,6 +122,17 @@ class GuardTest {
     assertThat(answer.rows()).isEmpty();
     assertThat(answer.missing()).isNotEmpty();
     assertThat(releases).isOne();
+  }
+
+  @Test
+  void aReleaseAtTheOriginCoversNoWaitThatItsReportDidNotHave() {
+    var waits = new Waits();
+    List<Integer> released = new ArrayList<>();
+    waits.add(0, released::add, 1);
+    waits.release(0, -1);
+    assertThat(released).isEmpty();
+    waits.release(0, 0);
+    assertThat(released).containsExactly(1);
   }
 
   private static String negatesTwice() {
