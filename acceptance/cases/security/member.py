@@ -23,6 +23,7 @@ from cluster import Refused, alive, running  # noqa: E402,F401
 HELLO, REFUSAL, DIRECTORY, SERIAL, OFFER, ACCEPT, PING, PONG, READING, DATA = range(10)
 WORK, RELEASE, REPORT, FAULT, CHECK, FINISH, POLL, SERVING, BUNDLE, PINS, START, WALK, DELEGATE, RESULTS = range(1, 15)
 FINISH_ATTEMPT = 15  # No node sends or takes DELEGATE and RESULTS since wire version 13.
+RENEW, LEASE_DUE = 20, 10  # An origin's reply to a fault with that cause.
 CALL, FORWARD = 0, 1
 BOUND, IGNORED = 0xFF, 0xFD
 MASK = (1 << 64) - 1
@@ -170,8 +171,12 @@ def entries(batch):
             yield "edge", site + subject, read_tag(), read_tag()
         elif kind == 3:
             yield "complete", site + subject, read_tag()
-        elif kind == 4:
+        elif kind == 4 and subject == 0:
             site = r.long()
+        elif kind == 4 and subject == 1:
+            yield "request", r.long(), r.varint(), r.varint(), r.varint(), r.list(r.long)
+        elif kind == 4:
+            yield "reply", r.long(), r.varint(), r.long(), r.varint(), r.list(lambda: [r.varint() for _ in range(5)])
         elif kind == 5:
             its_header, its_tag, path = header(subject), read_tag(), Reader(r.blob())
             yield "hint", its_header, its_tag, path.list(lambda: (path.varint(), path.long()))
@@ -180,6 +185,11 @@ def entries(batch):
         else:
             its_tag, digest = read_tag(), r.long() if r.varint() else digest
             yield "continued", site + subject, its_tag, r.row(), digest
+
+
+def all_done(asker, level):
+    """A batch that replies to an inquiry: nothing is left to do, and nothing was sent."""
+    return varint(2 * 8 + 4) + long(asker) + varint(level) + long(1) + b"\1\0"
 
 
 def continued(inbox, its_tag, digest, answer):
@@ -235,6 +245,7 @@ class Member:
         name = cluster.peers[peer][copy]
         self.folder, self.inbox, self.links = cluster.node_folder(name), queue.Queue(), {}
         self.on_message, self.is_gone = self.inbox.put, False
+        self.renewals = 0  # It renews the lease of every site that asks, since an attacker would.
         lines = [line.split() for line in (self.folder / "directory.txt").read_text().splitlines()]
         self.serial = next(int(words[1]) for words in lines if words[0] == "serial")
         self.ports = {int(words[1]): (words[3], int(words[4])) for words in lines if words[0] == "node"}
@@ -311,7 +322,11 @@ class Member:
                     time.sleep(0.001)
 
     def on_frame(self, node, frame):
-        self.on_message(Message(node, frame))
+        message = Message(node, frame)
+        if message.kind == FAULT and frame[24] == LEASE_DUE:
+            self.renewals += 1
+            self.send(node, frame[:16] + bytes(7) + bytes([RENEW]))
+        self.on_message(message)
 
     def hang_up(self):
         self.is_gone = True

@@ -161,14 +161,22 @@ public final class Engine {
     while (revocations.poll() instanceof Runnable revocation) {
       revocation.run();
     }
+    sites.tickIfDue();
     timers.runDue(host.nowMillis());
     drainLoopback(); // A new attempt pins its own versions before its site reads anything.
+    walks.walker.logIfDue(host.nowMillis()); // The walks themselves may get no turn for long.
     if (scheduler.hasWork()) {
       scheduler.work(sites::work);
     } else if (walks.walker.wakesAt() <= host.nowMillis()) {
       walks.work();
     }
     drainLoopback();
+  }
+
+  /** The last call before the node stops: the disclosure log gets all that it does not have. */
+  public void stop() {
+    sites.disclose();
+    walks.walker.logIfDue(Long.MAX_VALUE);
   }
 
   /** Takes in steps from another of this node's engines. */
@@ -182,11 +190,24 @@ public final class Engine {
   }
 
   public Footprint footprint() {
-    return new Footprint(ownQueries.size(), sites.size());
+    return new Footprint(ownQueries.size(), sites.size(), sites.failedSize());
   }
 
-  /** What an engine holds. All of it is zero once its queries are over. */
-  public record Footprint(int coordinators, int sites) {}
+  /**
+   * What an engine holds. All of it is zero once its queries are over.
+   *
+   * @param failedSites those of the sites that have dropped their tables, and keep only the reason
+   */
+  public record Footprint(int coordinators, int sites, int failedSites) {
+    public Footprint(int coordinators, int sites) {
+      this(coordinators, sites, 0);
+    }
+
+    /** Only these are load. */
+    public int openSites() {
+      return sites - failedSites;
+    }
+  }
 
   private void dispatch(int node, Message message, int bytes) {
     switch (message) {
@@ -216,6 +237,7 @@ public final class Engine {
         }
       }
       case Message.Check check -> sites.check(node, check);
+      case Message.Renew renew -> sites.renew(node, renew);
       case Message.Finish finish -> sites.finish(node, finish);
       case Message.Poll poll -> answer(node, poll);
       case Message.Serving serving ->

@@ -27,11 +27,23 @@ final class KeptVersions {
   private final Map<Key, Entry> entries = new HashMap<>();
 
   /** Only the origin's node can end a query, so a member that names itself gets another entry. */
-  private record Key(long query, int originNode) {}
+  private record Key(long query, int originNode) implements Comparable<Key> {
+    /** A hash map needs this to stay fast if a member chooses ids that collide. */
+    @Override
+    public int compareTo(Key other) {
+      return query != other.query
+          ? Long.compare(query, other.query)
+          : Integer.compare(originNode, other.originNode);
+    }
+  }
 
   static final class Entry {
     private final Key key;
     final FirstVersions versions;
+
+    /** The other node that last opened a site for it, if any has. */
+    int sender = -1;
+
     private int sites;
     private long lastAttempt;
 
@@ -80,6 +92,7 @@ final class KeptVersions {
     entry.expiry = timers.newTimer(() -> drop(entry));
     entry.expiry.runNoLaterThan(entry.expiresAt);
     entry.memory = accounts.open(entry.key.query, asker, _ -> dropUnlessJoined(entry));
+    entry.memory.causedBy(entry.sender, entry.key.originNode);
     try {
       entry.memory.reserve(ENTRY_BYTES + entry.versions.memoryBytes());
     } catch (MemoryLimitException _) {

@@ -29,6 +29,9 @@ final class SiteSlot {
   /** When the client asked, by this node's clock and on its origin's word. */
   long askedAt;
 
+  /** When its first message came, which may be before its first work. */
+  long createdAt;
+
   long openedAt;
   long wasHeavyAt = Long.MIN_VALUE;
   long workedMillis;
@@ -54,6 +57,12 @@ final class SiteSlot {
    * Set if pins came before any work, since they may be a late copy from an attempt that is over.
    */
   TimerQueue.@Nullable Timer reminder;
+
+  /** How much of its lease is used up. */
+  int ticksSinceRenewal;
+
+  /** Whether it has ever asked its origin for a lease. */
+  boolean hasAsked;
 
   /** The site has work, but gets no turn until a congested link has drained. */
   boolean isHeldBack;
@@ -138,7 +147,7 @@ final class SiteSlot {
   void closeSite() {
     reports.clear();
     if (site != null) {
-      site.close();
+      site.disclose();
       site = null;
     }
     if (memory != null) {

@@ -28,6 +28,7 @@ import org.peerlog.fairness.Asker;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.SecretSeed;
 
 /**
  * Opens and closes the sites of all the queries that pass through one engine, and gives them their
@@ -35,6 +36,10 @@ import org.peerlog.value.MalformedException;
  *
  * <p>Invariant: a site is found by its attempt's id, which fixes its terms, and only the origin
  * that those terms name can finish it. So it does not matter whose message reaches this node first.
+ *
+ * <p>A site lives on a lease, which only that origin can renew. A site whose lease runs out has
+ * failed like any other: it drops its tables and says so, and an origin that was only slow starts
+ * another attempt.
  */
 final class Sites {
   /** How long a site outlives its query's deadline, so that the origin, not the site, decides. */
@@ -46,11 +51,33 @@ final class Sites {
    */
   private static final long TOMBSTONE_MILLIS = 5000;
 
+  /** While there are sites, all are looked at this often. */
+  private static final int TICK_MILLIS = 2000;
+
+  private static final int TICK_SLACK_MILLIS = 1000;
+
+  /**
+   * The lease is counted in ticks and not in time, so that a pause of this node does not use it up
+   * before the origin could have replied.
+   */
+  private static final int LEASE_TICKS = 15;
+
+  private static final int TICKS_BETWEEN_ASKS = 5;
+
+  /** A younger site is not logged until it closes, so that most queries make one entry. */
+  private static final int UNLOGGED_MILLIS = 3000;
+
   /** A site that has had only pins sends no report, so after this long it speaks up by itself. */
   private static final int UNUSED_MILLIS = 500;
 
+  /** Anybody may have named its origin, so a site that is sent this much first asks at once. */
+  private static final long LARGE_UNCONFIRMED_BYTES = 1 << 20;
+
+  /** No client can ask for a later deadline. */
+  private static final long LONGEST_MILLIS = 24 * 3_600_000;
+
   /** Terms are kept both as they came and decoded. */
-  private static final long TERMS_EXPANSION = 8;
+  private static final long TERMS_EXPANSION = 16;
 
   /** What an idle site takes, besides its terms. */
   private static final long SITE_BYTES = 4096;
@@ -65,6 +92,7 @@ final class Sites {
   private final MessageSink sink;
   private final NodeHealth health;
   private final TimerQueue timers;
+  private final TimerQueue.Timer ticker;
   private final Accounts accounts;
   private final Finisher finisher;
   private final KeptVersions keptVersions;
@@ -72,7 +100,9 @@ final class Sites {
   private final Tags tags;
   private final SiteScheduler scheduler;
 
-  /** By attempt. */
+  private long tickAt = TimerQueue.NEVER;
+
+  /** By {@link #keyOf} their attempts. */
   private final Long2ObjectMap<SiteSlot> slots = new Long2ObjectLinkedOpenHashMap<>();
 
   /** The slots whose sites have given up, oldest first. */
@@ -82,7 +112,7 @@ final class Sites {
   private final SequencedMap<Tombstone, Long> tombstones = new LinkedHashMap<>();
 
   /** That node has said that the attempt is over, which counts only if it is the origin. */
-  private record Tombstone(long attempt, int node) {}
+  private record Tombstone(long attemptKey, int node) {}
 
   /** Tells a node that an attempt which was coordinated here is over. */
   interface Finisher {
@@ -106,6 +136,7 @@ final class Sites {
     this.sink = sink;
     this.health = health;
     this.timers = timers;
+    this.ticker = timers.newTimer(this::tickIfDue);
     this.scheduler = scheduler;
     this.workspace = new Workspace(context.expansions());
     this.tags = new Tags(host.randomLong(), host.randomLong());
@@ -139,6 +170,7 @@ final class Sites {
       reportFault(slot);
       return;
     }
+    noteSender(slot, origin);
     for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {
       if (site.hasReceived(sealedBatch.node(), sealedBatch.id())) {
         continue; // A batch opens only once, and its duplicate is no sign of a stale key.
@@ -178,6 +210,13 @@ final class Sites {
     }
   }
 
+  void renew(int origin, Message.Renew renew) {
+    if (find(origin, renew) instanceof SiteSlot slot) {
+      slot.ticksSinceRenewal = 0;
+      noteSender(slot, origin);
+    }
+  }
+
   /**
    * A node whose directory lacks the origin may have no way to reach it. It tells the node that
    * sent it work instead, and that node passes the fault on.
@@ -196,6 +235,7 @@ final class Sites {
 
   void check(int sender, Message.Check check) {
     if (find(sender, check) instanceof SiteSlot slot) {
+      slot.ticksSinceRenewal = 0; // An origin that is far behind with its frames still sends these.
       if (slot.site != null) {
         for (int node : slot.site.usedLinks().toIntArray()) {
           host.links().probe(node);
@@ -221,7 +261,7 @@ final class Sites {
         && (tombstones.size() >= MOST_TOMBSTONES || tombstones.firstEntry().getValue() <= now)) {
       tombstones.pollFirstEntry();
     }
-    tombstones.putIfAbsent(new Tombstone(finish.attempt(), sender), now + TOMBSTONE_MILLIS);
+    tombstones.putIfAbsent(new Tombstone(keyOf(finish.attempt()), sender), now + TOMBSTONE_MILLIS);
   }
 
   /**
@@ -241,6 +281,7 @@ final class Sites {
    * speaks of an attempt that has ended.
    */
   void restored(int node) {
+    failed.stream().filter(slot -> slot.originNode == node).forEach(this::reportFault);
     keptVersions
         .lastAttemptsByQuery(node)
         .forEach(
@@ -263,6 +304,9 @@ final class Sites {
       Fuel.runPaidBy(
           new SliceFuel(requireNonNull(slot.memory), site::spendFuel),
           () -> site.work(sink, slot.criticalPath, Math.max(0, slot.deadline - now)));
+      if (site.awaitsOrigin() && !slot.hasAsked) {
+        askForLease(slot);
+      }
     } catch (FaultException e) {
       giveUp(slot, e.kind(), e.subject());
     } catch (MemoryLimitException e) {
@@ -290,13 +334,22 @@ final class Sites {
   }
 
   boolean hasDeferredReports(long attempt) {
-    return slots.get(attempt) instanceof SiteSlot slot && !slot.reports.isEmpty();
+    return slots.get(keyOf(attempt)) instanceof SiteSlot slot && !slot.reports.isEmpty();
   }
 
   /** See {@link SiteScheduler#countWork}. */
   void countWork(long attempt, long millis) {
-    if (millis > 0 && slots.get(attempt) instanceof SiteSlot slot) {
+    if (millis > 0 && slots.get(keyOf(attempt)) instanceof SiteSlot slot) {
       scheduler.countWork(slot, millis);
+    }
+  }
+
+  /** Logs all that the open sites have given so far. */
+  void disclose() {
+    for (SiteSlot slot : slots.values()) {
+      if (slot.site != null) {
+        slot.site.disclose();
+      }
     }
   }
 
@@ -304,8 +357,16 @@ final class Sites {
     return slots.size();
   }
 
+  int failedSize() {
+    return failed.size();
+  }
+
+  private static long keyOf(long attempt) {
+    return SecretSeed.scramble(attempt);
+  }
+
   private @Nullable SiteSlot find(Message message) {
-    SiteSlot slot = slots.get(message.attempt());
+    SiteSlot slot = slots.get(keyOf(message.attempt()));
     return slot != null && slot.query == message.query() ? slot : null;
   }
 
@@ -315,8 +376,13 @@ final class Sites {
 
   /** Null if that attempt is over, or can't have a site here, which the origin will hear of. */
   private @Nullable SiteSlot findOrOpen(int sender, Message.Opening message) {
-    if (slots.containsKey(message.attempt()) || message.terms().length == 0) {
+    if (slots.containsKey(keyOf(message.attempt())) || message.terms().length == 0) {
       return find(message);
+    }
+    if (message.terms().length > Terms.mostBytes(context.directory().get())) {
+      // If they are honest, then they come from a much larger directory than this node's.
+      sink.send(sender, originUnknown(message));
+      return null;
     }
     if (message.attempt() != Terms.attemptId(message.query(), message.terms())) {
       throw new MalformedException("terms that are not those of their attempt");
@@ -328,28 +394,42 @@ final class Sites {
   private @Nullable SiteSlot open(int sender, Message.Opening first) {
     Terms terms = Terms.decode(first.terms());
     Route route = terms.route();
-    if (tombstones.get(new Tombstone(first.attempt(), route.originNode())) instanceof Long expiresAt
+    if (sender != route.originNode() && !(first instanceof Message.Work)) {
+      return null; // Only work is passed from site to site, and it is reported to the origin.
+    }
+    if (route.originNode() == context.node() && sender != context.node()) {
+      return null; // What a site here sent on would pass for this node's word that it is the
+      // origin.
+    }
+    if (tombstones.get(new Tombstone(keyOf(first.attempt()), route.originNode()))
+            instanceof Long expiresAt
         && expiresAt > host.nowMillis()) {
       return null;
     }
     if (!(context.directory().get().peer(route.originPeer()) instanceof Peer origin
         && origin.livesOn(route.originNode())
         && terms.offCopiesDigest() == context.directory().get().offCopiesDigest())) {
-      var fault =
-          new Message.Fault(first.query(), first.attempt(), Cause.ORIGIN_UNKNOWN, context.node());
+      Message.Fault fault = originUnknown(first);
       host.gaveUp(route.originNode(), fault);
       sink.send(sender, fault);
       return null;
     }
 
-    long deadline = host.nowMillis() + first.millisLeft();
+    long deadline = host.nowMillis() + Math.min(first.millisLeft(), LONGEST_MILLIS);
     var asker = new Asker(origin.id(), terms.token());
     var slot = new SiteSlot(first.query(), first.attempt(), route.originNode(), asker, deadline);
+    slot.createdAt = host.nowMillis();
     slot.askedAt = deadline - terms.allowedMillis();
     slot.memory = accounts.open(slot.query, asker, loss -> outOfMemory(slot, loss));
+    if (sender != context.node()) {
+      slot.memory.causedBy(sender, slot.originNode);
+    }
+    if (tickAt == TimerQueue.NEVER) {
+      planTick(host.nowMillis() + TICK_MILLIS);
+    }
     slot.expiry = timers.newTimer(() -> remove(slot));
     slot.expiry.runNoLaterThan(deadline + GRACE_MILLIS);
-    slots.put(first.attempt(), slot);
+    slots.put(keyOf(first.attempt()), slot);
     try {
       // Otherwise each site of a flood would displace an older one, and keep the collector busy.
       if (slot.memory.shouldHoldBack()) {
@@ -357,6 +437,9 @@ final class Sites {
       }
       slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
       slot.kept = keptVersions.join(slot.query, slot.originNode);
+      if (sender != context.node()) {
+        slot.kept.sender = sender;
+      }
       var opening = new SiteOpening(first, terms, slot.kept.versions);
       slot.memory.reserve(opening.versions().memoryBytes());
       slot.site = new Site(context, workspace, tags, opening, slot.memory, host.randomLong());
@@ -366,34 +449,100 @@ final class Sites {
     return slot;
   }
 
+  private Message.Fault originUnknown(Message first) {
+    return new Message.Fault(first.query(), first.attempt(), Cause.ORIGIN_UNKNOWN, context.node());
+  }
+
   private void deliver(SiteSlot slot, int sender, Message.Ledgered message) {
     try {
       if (slot.site != null) {
+        noteSender(slot, sender);
         slot.site.receive(sender, message);
         if (message instanceof Message.Work work) {
           scheduler.extendPath(slot, work.criticalPath());
         }
         scheduler.schedule(slot);
+        if (!slot.hasAsked
+            && !slot.hasHadTurn
+            && sender != slot.originNode
+            && requireNonNull(slot.memory).reservedBytes() > LARGE_UNCONFIRMED_BYTES) {
+          askForLease(slot);
+        }
       }
     } catch (MemoryLimitException e) {
       outOfMemory(slot, e);
     }
   }
 
-  private void remindIfUnused(SiteSlot slot) {
-    if (!slot.hasHadWork) {
-      sink.send(
-          slot.originNode,
-          new Message.Fault(slot.query, slot.attempt, Cause.UNUSED, UNUSED_MILLIS));
+  /** A node sends nothing in its name as the origin unless it has begun that attempt itself. */
+  private void noteSender(SiteSlot slot, int sender) {
+    if (sender == slot.originNode && slot.site instanceof Site site && site.proveOrigin()) {
+      scheduler.schedule(slot);
     }
   }
 
+  private void remindIfUnused(SiteSlot slot) {
+    if (!slot.hasHadWork) {
+      askForLease(slot);
+    }
+  }
+
+  /** A tick shares a turn that the worker takes anyway, and wakes it only if none comes soon. */
+  void tickIfDue() {
+    long now = host.nowMillis();
+    if (now < tickAt) {
+      return;
+    }
+    long next = Math.max(tickAt + TICK_MILLIS, now + TICK_SLACK_MILLIS);
+    for (SiteSlot slot : List.copyOf(slots.values())) {
+      if (slot.site != null) {
+        if (now - slot.createdAt >= UNLOGGED_MILLIS) {
+          slot.site.disclose();
+        }
+        tendLease(slot, now);
+      }
+    }
+    planTick(slots.size() > failed.size() ? next : TimerQueue.NEVER);
+  }
+
+  private void planTick(long at) {
+    tickAt = at;
+    ticker.cancel();
+    if (at != TimerQueue.NEVER) {
+      ticker.runNoLaterThan(at + TICK_SLACK_MILLIS);
+    }
+  }
+
+  /**
+   * A site whose deadline comes before the end of its lease never asks. Otherwise an overload, in
+   * which all queries last long, would bring each origin a frame from every one of its sites.
+   */
+  private void tendLease(SiteSlot slot, long now) {
+    int ticksLeft = LEASE_TICKS - ++slot.ticksSinceRenewal;
+    if (ticksLeft < 0) {
+      giveUp(slot, Cause.LINK_LOST, slot.originNode);
+    } else if (ticksLeft > 0
+        && ticksLeft % TICKS_BETWEEN_ASKS == 0
+        && slot.deadline > now + (long) ticksLeft * TICK_MILLIS) {
+      askForLease(slot);
+    }
+  }
+
+  private void askForLease(SiteSlot slot) {
+    slot.hasAsked = true;
+    int age = (int) Math.min(host.nowMillis() - slot.createdAt, Integer.MAX_VALUE);
+    sink.send(slot.originNode, new Message.Fault(slot.query, slot.attempt, Cause.LEASE_DUE, age));
+  }
+
   private void remove(SiteSlot slot) {
-    slots.remove(slot.attempt);
+    slots.remove(keyOf(slot.attempt));
     failed.remove(slot);
     requireNonNull(slot.expiry).cancel();
     if (slot.reminder != null) {
       slot.reminder.cancel();
+    }
+    if (slots.isEmpty()) {
+      planTick(TimerQueue.NEVER);
     }
     close(slot);
   }

@@ -28,6 +28,7 @@ import org.peerlog.config.NodeFolder;
 import org.peerlog.config.Settings;
 import org.peerlog.copy.Copies;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.engine.path.Hints;
 import org.peerlog.engine.wire.Digests;
@@ -185,6 +186,8 @@ public final class Node implements AutoCloseable {
     folder.onDirectoryChange(directory -> follow(directory, keyrings, copies));
     folder.onCredentialsChange(() -> hostAddedPeers(keyrings, copies));
     folder.onDeparture(copies::departed);
+    disclosures.begin(
+        folder.get().peers().stream().filter(peer -> peer.livesOn(id)).map(Peer::name).toList());
     mesh.start();
     keyrings.start();
     synchronized (folder) {

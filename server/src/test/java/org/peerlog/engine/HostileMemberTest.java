@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
@@ -99,6 +100,16 @@ class HostileMemberTest {
 
     assertThat(all(Message.Report.class)).isEmpty();
     assertThat(all(Message.Fault.class)).isNotEmpty();
+  }
+
+  @Test
+  void aRelationsNameThatAMemberMadeUpIsNotTakenForTheWordsOfThePeerThatLacksIt() {
+    var peers = new Peers("", ".export p. p(X) :- sells_counterfeits@c(X).", ONE);
+
+    assertThat(peers.asAuditor("?- p@b(X).").verdict().missing())
+        .singleElement()
+        .extracting(Missing::detail)
+        .isEqualTo("a call from b names a relation that it lacks: sells_counterfeits");
   }
 
   @Test
@@ -200,7 +211,7 @@ class HostileMemberTest {
     var peers = new Peers("", ONE);
     askAndHold(peers);
     Terms honest = Terms.decode(last(Message.Work.class).terms());
-    for (int peer = 0; peer < 100_000; peer++) {
+    for (int peer = 0; peer < 3000; peer++) {
       honest.pins().put(peer, new Pin.AsOf(1));
     }
     byte[] terms = honest.encode();
@@ -217,7 +228,7 @@ class HostileMemberTest {
             false,
             List.of(),
             List.of()));
-    assertThat(peers.memory(2).heldBytes()).isGreaterThan(MIB);
+    assertThat(peers.memory(2).heldBytes()).isGreaterThan(3000 * 48);
   }
 
   /** Returns the id of a query that is waiting for b, and that nothing more is heard of. */

@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -58,10 +59,12 @@ import org.peerlog.value.Row;
  *
  * <p>{@code -Dseed}, {@code -Dfacts} and {@code -DmanyLoops=true} choose the graph, and {@code
  * -Dwrites} how many writes it takes each second. {@code -DpathsMegabytes} is a node's memory for
- * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dstream} chooses
- * the first run's audits, and {@code -Dsubjects} how they are drawn. {@code -Dspread} makes the
- * machines unequal. {@code -Dframe}, {@code -Dpacket} and {@code -Dwake} are the microseconds for
- * each frame, for the first on its link in a turn, and for ending a sleep.
+ * paths, which may be 0, and {@code -Dvisit} the microseconds for a visit. {@code -Dmodes=true}
+ * gives the audit the modes of the standard rules, and {@code -DoptIn=true} puts it on paths all
+ * the same. {@code -Dstream} chooses the first run's audits, and {@code -Dsubjects} how they are
+ * drawn. {@code -Dspread} makes the machines unequal. {@code -Dframe}, {@code -Dpacket} and {@code
+ * -Dwake} are the microseconds for each frame, for the first on its link in a turn, and for ending
+ * a sleep.
  */
 public final class RelayBenchmark implements Snapshots {
   private static final long FRAME_MICROS = Long.getLong("frame", 60);
@@ -78,7 +81,13 @@ public final class RelayBenchmark implements Snapshots {
       PATHS_BYTES == 0
           ? PathSettings.OFF
           : new PathSettings(
-              PATHS_BYTES, PathSettings.USUAL_WALKS_PER_SECOND, PathSettings.USUAL_DEEP, Set.of());
+              PATHS_BYTES,
+              PathSettings.USUAL_WALKS_PER_SECOND,
+              PathSettings.USUAL_DEEP,
+              Set.of(),
+              optedIn());
+  private static final String MODES =
+      Boolean.getBoolean("modes") ? ".mode source(+, ?, ?). .mode status(+, ?)." : "";
   private static final Audits.Subjects SUBJECTS =
       Audits.Subjects.valueOf(System.getProperty("subjects", "ZIPF"));
 
@@ -107,7 +116,7 @@ public final class RelayBenchmark implements Snapshots {
     directory = EngineBenchmark.directoryOf(nodes);
     directory
         .peers()
-        .forEach(peer -> programs.add(Program.parse(WORLD.practice(peer.id()).rules())));
+        .forEach(peer -> programs.add(Program.parse(WORLD.practice(peer.id()).rules() + MODES)));
     IntStream.range(0, nodes).forEach(node -> machines.add(new Machine(node, nodes)));
     var audits = new Audits(WORLD, SUBJECTS, 0);
     for (int rank = 0; rank < BUSIEST_ORIGINS; rank++) {
@@ -116,6 +125,14 @@ public final class RelayBenchmark implements Snapshots {
     }
     var speeds = new SplittableRandom(Long.getLong("seed", 1));
     machines.forEach(each -> each.slowness = Math.exp(SPREAD * speeds.nextGaussian()));
+  }
+
+  private static Set<String> optedIn() {
+    return Boolean.getBoolean("optIn")
+        ? EngineBenchmark.directoryOf(2).peers().stream()
+            .map(peer -> peer.name().toString())
+            .collect(Collectors.toSet())
+        : Set.of();
   }
 
   public static void main(String[] arguments) {

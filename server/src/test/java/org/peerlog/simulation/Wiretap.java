@@ -15,6 +15,7 @@ import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.CallHeader;
 import org.peerlog.engine.wire.CallHeaders;
 import org.peerlog.engine.wire.Codec;
+import org.peerlog.engine.wire.Inquiry;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
@@ -250,6 +251,9 @@ final class Wiretap {
 
     @Override
     public void complete(long inbox, long tag) {}
+
+    @Override
+    public void inquiry(Inquiry inquiry) {}
 
     @Override
     public void hint(CallHeader header, long tag, Row path) {}

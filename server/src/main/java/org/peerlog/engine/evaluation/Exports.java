@@ -9,6 +9,7 @@ import org.peerlog.engine.api.Question;
 import org.peerlog.language.FormRelations;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Export;
+import org.peerlog.language.ast.Modes;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.plan.Callee;
 import org.peerlog.plan.Evidence;
@@ -74,6 +75,18 @@ public final class Exports {
     return planForOutsider(peer, goal) instanceof Plan plan && isPublic(peer, plan) ? plan : null;
   }
 
+  /** Whether the newer rules may refuse a call from another peer that the older ones allow. */
+  public static boolean isNarrowed(String relation, Program older, Program newer) {
+    if (!(older.callable(relation) instanceof Relation was)
+        || was.export() instanceof Export.Private) {
+      return false;
+    }
+    return !(newer.callable(relation) instanceof Relation now
+        && (now.export() instanceof Export.Public || now.export().equals(was.export()))
+        && (now.modes().equals(Modes.ANY)
+            || (now.modes().equals(was.modes()) && now.arity() == was.arity())));
+  }
+
   /** Says why {@link #planOwnCall} gave null. */
   public static Missing refusalOfOwnCall(PeerContext peer, Plan caller, Goal goal) {
     return refusal(peer, goal, restrictedCaller(peer, caller));
@@ -86,7 +99,7 @@ public final class Exports {
     if (caller != null && !isExportedTo(peer, relation, caller)) {
       return current.relation(relation) == null
               && peer.snapshot.program().relation(relation) == null
-          ? peer.missing(Missing.Reason.UNKNOWN_RELATION, "it has no relation " + relation)
+          ? peer.missing(Missing.Reason.UNKNOWN_RELATION, lackOf(relation, caller, peer.query))
           : peer.missing(
               Missing.Reason.DENIED,
               "it does not export %s to a call from %s in a query asked at %s"
@@ -100,6 +113,13 @@ public final class Exports {
                 .formatted(goal.relation(), goal.adornment().arity()));
   }
 
+  /** The caller chose that name, and could make it say anything, so a third peer is named first. */
+  private static String lackOf(String relation, Peer caller, QueryContext query) {
+    return caller.id() == query.origin.id()
+        ? "it has no relation " + relation
+        : "a call from %s names a relation that it lacks: %s".formatted(caller.name(), relation);
+  }
+
   /** Whether anybody may read what the plan gives. */
   public static boolean isPublic(PeerContext peer, Plan plan) {
     return (hasCurrentRules(peer) || plan.source().isQueryText())
@@ -107,7 +127,14 @@ public final class Exports {
         : isPublic(peer, plan.goal().relation());
   }
 
-  static boolean isPublic(PeerContext peer, String relation) {
+  /** Whether the relation may be called with nothing given, at this version and at the newest. */
+  public static boolean hasNoMode(PeerContext peer, Goal goal) {
+    int arity = goal.adornment().arity();
+    return peer.snapshot.program().modes(goal.relation(), arity).accept(_ -> false)
+        && peer.snapshot.currentProgram().modes(goal.relation(), arity).accept(_ -> false);
+  }
+
+  public static boolean isPublic(PeerContext peer, String relation) {
     return peer.snapshot.currentProgram().callable(relation) instanceof Relation current
         && current.export() instanceof Export.Public;
   }

@@ -2,6 +2,7 @@ package org.peerlog.engine.origin;
 
 import static org.peerlog.value.Invariants.check;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -47,6 +48,13 @@ public final class QueryCoordinator {
   /** The client is told whom the query waits for once nothing has moved for this long. */
   private static final long SLOW_MILLIS = 700;
 
+  /** About what a coordinator takes between attempts, besides its lists. */
+  private static final long WAITING_BYTES = 2048;
+
+  // Others may have a newer directory, so they may name a few nodes and copies that this one lacks.
+  private static final int MOST_UNLISTED_NODES = 64;
+  private static final int MOST_UNLISTED_COPIES = 64;
+
   public final MemoryAccount memory;
 
   private final CoordinatorContext context;
@@ -64,12 +72,19 @@ public final class QueryCoordinator {
   /** The nodes that keep this query's versions for a later attempt, until told that it is over. */
   private final IntSet keepers = new IntLinkedOpenHashSet(0);
 
+  private final IntSet unlistedNodes = new IntArraySet();
+  private int unlistedCopies;
+
   private CoordinatorState state;
   private int attempts;
+  private int outdatedSites;
   private long reviewHedgeAt;
 
   /** What is reserved for the attempt's reports and sealed batches. */
   private long attemptBytes;
+
+  /** What is reserved for the entries of {@code missing} that outlast their attempt. */
+  private long absentBytes;
 
   /** A site has lost its tables or read another version, so pins must now travel in the terms. */
   private boolean sawInconsistency;
@@ -169,7 +184,7 @@ public final class QueryCoordinator {
   public void receive(int node, Message.Report report, int bytes) {
     Attempt attempt = runningAttempt();
     results.addFrame(bytes);
-    if (!isAboutItsOwnPeers(node, report)) {
+    if (!isAboutItsOwnPeers(node, report) || !namesRealNodes(report)) {
       routePlanner.linkLost(context.node(), node, context.nowMillis());
       retry();
       return;
@@ -196,6 +211,9 @@ public final class QueryCoordinator {
 
   public void receive(int node, Message.Fault fault) {
     Attempt attempt = runningAttempt();
+    if (fault.cause() == Message.Fault.Cause.LEASE_DUE) {
+      results.addFrame(context.send(node, new Message.Renew(query, attempt.id)));
+    }
     if (!attempt.hasOnlyChecked(node)) {
       attempt.involve(node);
     } else if (!fault.cause().isAboutLoad()) {
@@ -203,6 +221,11 @@ public final class QueryCoordinator {
     }
     int subject = fault.subject();
     long now = context.nowMillis();
+    if (isMadeUp(node, fault)) {
+      routePlanner.linkLost(context.node(), node, now);
+      retry();
+      return;
+    }
     switch (fault.cause()) {
       case LINK_SILENT -> {
         probeUnlessSilent(subject);
@@ -234,12 +257,19 @@ public final class QueryCoordinator {
           retry(routePlanner.lacksOrigin(subject, node));
         }
       }
+      case OUTDATED -> {
+        // Such changes are rare, so a node that keeps saying so is avoided, and in the end named.
+        if (++outdatedSites > PROMPT_ATTEMPTS && node != context.node()) {
+          routePlanner.linkLost(context.node(), node, now);
+        }
+        retry();
+      }
       case TOO_BIG -> giveUp(blame.attribute(blame.outOfMemory(subject, true), node));
       case INTERNAL_ERROR -> giveUp(blame.attribute(blame.internalError(subject), node));
       case NODE_FULL -> awaitMemory(blame.attribute(blame.outOfMemory(subject, false), node), now);
       case BACKLOG -> listener.busy(node, subject, /* isOverShare= */ false);
       case OVER_SHARE -> listener.busy(node, subject, /* isOverShare= */ true);
-      case UNUSED -> {} // Work may yet reach it.
+      case LEASE_DUE -> {} // Renewed above, also for a node that has only been checked.
     }
   }
 
@@ -371,6 +401,41 @@ public final class QueryCoordinator {
     return true;
   }
 
+  /** The origin probes each node that a report names, and sends it the terms. */
+  private boolean namesRealNodes(Message.Report report) {
+    for (Message.Produced message : report.produced()) {
+      if (!mayExist(message.node())) {
+        return false;
+      }
+    }
+    for (Message.SealedBatch sealedBatch : report.sealedBatches()) {
+      if (!mayExist(sealedBatch.node())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** What a fault names is avoided by later attempts, and so makes their terms longer. */
+  private boolean isMadeUp(int node, Message.Fault fault) {
+    int subject = fault.subject();
+    if (fault.cause() == Message.Fault.Cause.COPY_UNAVAILABLE) {
+      return !(context.directory().peer(subject) instanceof Peer peer && peer.livesOn(node))
+          && ++unlistedCopies > MOST_UNLISTED_COPIES;
+    }
+    return fault.cause().isAboutNode() && !mayExist(subject);
+  }
+
+  private boolean mayExist(int node) {
+    Directory directory = context.directory();
+    if (directory.node(node) != null || unlistedNodes.contains(node)) {
+      return true;
+    }
+    return directory.mayHaveJoined(node)
+        && unlistedNodes.size() < MOST_UNLISTED_NODES
+        && unlistedNodes.add(node);
+  }
+
   /** The attempt has done all that it can. An unreachable peer is awaited until the deadline. */
   private void settle(List<Missing> missing) {
     if (missing.stream().noneMatch(Missing::isUnreachable)) {
@@ -381,6 +446,10 @@ public final class QueryCoordinator {
     blame.settledWithout(missing);
     long pause = Math.min(BACKOFF_MILLIS * attempts, MAX_BACKOFF_MILLIS);
     become(new AwaitingPeer(context.nowMillis() + pause));
+    // A query that waits has left admission, so only memory limits how many there are.
+    long needed = WAITING_BYTES + missing.stream().mapToLong(Missing::memoryBytes).sum();
+    memory.resize(absentBytes, needed);
+    absentBytes = needed;
     listener.awaitsPeer();
   }
 

@@ -3,6 +3,7 @@ package org.peerlog.engine.path;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,10 +20,12 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.plan.Goal;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.Date;
 import org.peerlog.value.MalformedException;
 import org.peerlog.value.Row;
+import org.peerlog.value.SecretSeed;
 
 /** One site's part in hints, checks and starts. */
 public final class SitePaths {
@@ -53,6 +56,7 @@ public final class SitePaths {
   private List<Message.Checked> newChecks = new ArrayList<>(0);
   private final Row view = new Row();
   private boolean isDeep;
+  private int checksLogged;
   private int mappingsLeft = MOST_MAPPINGS;
   private long pathBytesLeft = FIRST_PATH_BYTES;
 
@@ -63,9 +67,9 @@ public final class SitePaths {
   public record Caller(CallHeader header, long tag) {}
 
   /** A subgoal is evaluated once for each of these. */
-  private record Arrival(int address, long tag, long id) {
+  private record Arrival(int address, long scrambledTag, long id) {
     Arrival(CallHeader header, long tag, long id) {
-      this(header.addressNumber(), header.address().traced() ? 0 : tag, id);
+      this(header.addressNumber(), header.address().traced() ? 0 : SecretSeed.scramble(tag), id);
     }
   }
 
@@ -82,7 +86,15 @@ public final class SitePaths {
     isDeep = 3L * hops / 5 >= hints.settings().deep() && (hops + query) % HOPS_PER_MAPPING == 0;
   }
 
-  /** For a call from another peer: the path to send to its return address, if there is one. */
+  /** Links outlast the rules and the settings under which they were learnt, so each use asks. */
+  public boolean includes(PeerContext peer, Goal goal) {
+    return hints.settings().includes(peer, goal);
+  }
+
+  /**
+   * For a call from another peer, to a goal that this {@link #includes}: the path to send to its
+   * return address, if there is one.
+   */
   public @Nullable Row pathBeyond(CallHeader header, int callee, long tag, Row row) {
     if (header.kind() == CallHeader.Kind.OFFER
         || (!isDeep && callee != forgetfulPeer && hints.size() == 0)) {
@@ -91,7 +103,7 @@ public final class SitePaths {
     Row binding = view.wrap(row).keepFirst(header.goal().adornment().given());
     var call = new Call(callee, header.goal(), binding);
     pathBytesLeft += PATH_BYTES_PER_CALL;
-    if (hints.findId(call) instanceof Long id && takesPart(callee)) {
+    if (hints.findId(call) instanceof Long id) {
       if (arrives(new Arrival(header, tag, id))
           && pathBytesLeft > 0
           && hints.find(call) instanceof Link link
@@ -141,7 +153,8 @@ public final class SitePaths {
    * @return the fuel that it took
    */
   public int check(Link link, PeerContext peer) {
-    if (!(TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
+    if (!(includes(peer, link.subgoal().goal())
+        && TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
       return 0;
     }
     List<SubgoalId> called = new ArrayList<>(1);
@@ -174,15 +187,24 @@ public final class SitePaths {
     return null;
   }
 
-  /** At the end: the subgoals that were checked and not called. The others are logged as calls. */
+  /** The subgoals checked since the last time, and not called. The others are logged as calls. */
   public List<Call> onlyChecked() {
-    if (checked.isEmpty()) {
+    if (checked.size() == checksLogged) {
       return List.of();
     }
     var called = new LongOpenHashSet(arrivals.size());
     arrivals.forEach(arrival -> called.add(arrival.id));
-    checked.keySet().removeIf(name -> called.contains(name.id()));
-    return List.copyOf(checked.values());
+    int first = checksLogged;
+    checksLogged = checked.size();
+    return checked.entrySet().stream()
+        .skip(first)
+        .filter(each -> !called.contains(each.getKey().id()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  public Collection<Call> checkedCalls() {
+    return checked.values();
   }
 
   /** What the next report is to tell the origin. */

@@ -2,6 +2,8 @@ package org.peerlog.engine.site;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -14,6 +16,7 @@ import org.peerlog.engine.evaluation.Evaluator;
 import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
+import org.peerlog.engine.exchange.Inquiries;
 import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.path.Call;
 import org.peerlog.engine.path.SitePaths;
@@ -25,6 +28,7 @@ import org.peerlog.engine.table.TableContext;
 import org.peerlog.engine.wire.Batch;
 import org.peerlog.engine.wire.BatchReader;
 import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.Inquiry;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.ReturnAddress;
 import org.peerlog.engine.wire.Route;
@@ -44,23 +48,39 @@ import org.peerlog.value.Row;
  * meets the same checks.
  */
 final class CallRouter implements Router {
+  /** A frame may hold a million entries, so a site gives way after so many. */
+  private static final int ENTRIES_PER_SLICE = 4096;
+
+  /** Answers may be for a few nodes that have joined since this node's directory was made. */
+  private static final int MOST_UNLISTED_NODES = 8;
+
   private final int node;
   private final Directory directory;
   private final Route route;
   private final QueryContext query;
   private final Outbox outbox;
   private final SitePaths paths;
+  private final Inquiries inquiries;
+  private final LocalPeers peers;
   private final TableContext tables;
   private final Subqueries subqueries;
   private final List<Inbox> inboxes = new ArrayList<>();
   private final long firstInbox;
   private final Batch local;
   private final Row peerName = new Row();
+  private final IntSet unlistedNodes = new IntArraySet();
+  private @Nullable BatchReader unfinished;
   private int lastCallee;
 
   /** The parts of a site that the router connects. */
   record Parts(
-      int node, long siteId, Directory directory, Route route, Outbox outbox, SitePaths paths) {}
+      int node,
+      long siteId,
+      Directory directory,
+      Route route,
+      Outbox outbox,
+      SitePaths paths,
+      Inquiries inquiries) {}
 
   CallRouter(
       Parts parts, QueryContext query, LocalPeers peers, Function<Router, TableContext> tablesOf) {
@@ -69,7 +89,9 @@ final class CallRouter implements Router {
     route = parts.route;
     outbox = parts.outbox;
     paths = parts.paths;
+    inquiries = parts.inquiries;
     this.query = query;
+    this.peers = peers;
     firstInbox = parts.siteId & ~ReturnAddress.MAX_INBOX;
     local = new Receiver(node);
     lastCallee = query.origin().id();
@@ -86,9 +108,15 @@ final class CallRouter implements Router {
     return lastCallee;
   }
 
-  /** Takes in a batch from another node. */
+  /** Takes in a batch from another node. If {@link #isInBatch} then, it must be given again. */
   void receive(int sender, byte[] batch) {
-    BatchReader.read(batch, tables.headers(), new Receiver(sender));
+    BatchReader reader = unfinished != null ? unfinished : new BatchReader(batch, tables.headers());
+    unfinished = reader.readSome(new Receiver(sender), ENTRIES_PER_SLICE) ? null : reader;
+  }
+
+  /** Whether a long batch has been only partly read. */
+  boolean isInBatch() {
+    return unfinished != null;
   }
 
   /** Calls the links that one of this site's calls is now known to lead to. */
@@ -284,8 +312,14 @@ final class CallRouter implements Router {
           && (header.address().peer() != callerId || header.address().node() != sender)) {
         throw new MalformedException("a peer's own call with another's return address");
       }
+      if (directory.node(header.address().node()) == null) {
+        admitUnlisted(header.address().node());
+      }
       add(limitEvidence(header, callerId), caller, callee, tag, binding);
-      if (paths.pathBeyond(header, callee, tag, binding) instanceof Row path) {
+      if (header.address().node() == route.originNode()
+          && peers.called(callee) instanceof PeerContext peer
+          && paths.includes(peer, header.goal())
+          && paths.pathBeyond(header, callee, tag, binding) instanceof Row path) {
         ReturnAddress address = header.address();
         batchFor(address.node(), address.peer(), header.level()).hint(header, tag, path);
       }
@@ -293,6 +327,10 @@ final class CallRouter implements Router {
 
     @Override
     public void hint(CallHeader header, long tag, Row path) {
+      // The origin chooses which links to start, and their answers count as the call's own.
+      if (node != route.originNode()) {
+        throw new MalformedException("a hint for a site that is not the origin's");
+      }
       if (header.address().node() != node || header.kind() == CallHeader.Kind.OFFER) {
         throw new MalformedException("a hint for another's call, or for an offer");
       }
@@ -350,6 +388,26 @@ final class CallRouter implements Router {
     @Override
     public void complete(long inbox, long tag) {
       inbox(inbox).complete(sender, tag);
+    }
+
+    @Override
+    public void inquiry(Inquiry inquiry) {
+      if (inquiry instanceof Inquiry.Reply reply) {
+        for (Inquiry.Sent each : reply.sent()) {
+          if (each.hasCalls() && directory.node(each.message().node()) == null) {
+            admitUnlisted(each.message().node());
+          }
+        }
+      }
+      inquiries.receive(sender, inquiry);
+    }
+
+    /** Each node that is answered costs a frame with the terms, and a link. */
+    private void admitUnlisted(int other) {
+      if (!directory.mayHaveJoined(other)
+          || (unlistedNodes.add(other) && unlistedNodes.size() > MOST_UNLISTED_NODES)) {
+        throw new MalformedException("return addresses at nodes that do not exist");
+      }
     }
 
     /** A proof may show what the asker may read only if it goes straight to the origin. */

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Disclosures;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.OwnReads;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
@@ -23,6 +25,9 @@ import org.peerlog.engine.wire.FaultException;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.language.FormRelations;
+import org.peerlog.language.Program;
+import org.peerlog.language.ast.Relation;
+import org.peerlog.plan.Evidence;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -87,6 +92,11 @@ final class LocalPeers {
     };
   }
 
+  /** Null unless a call has reached that peer. */
+  @Nullable PeerContext called(int peerId) {
+    return peers.get(peerId) instanceof PeerTables known ? known.peer() : null;
+  }
+
   /** The snapshot that a call would read, or null if there is none, which is no failure. */
   @Nullable PeerContext openForCheck(int peerId) {
     if (checked.containsKey(peerId)) {
@@ -142,7 +152,63 @@ final class LocalPeers {
     return work;
   }
 
-  /** Tells each peer's owner what this attempt took. */
+  /**
+   * Calls were allowed by the exports that were current when their peer was opened, and the tables
+   * that they made go on answering. So nothing may be sent until this has compared those exports
+   * with today's. A new attempt then reads the same versions, and meets the refusal.
+   *
+   * @param checkedCalls the subgoals that the origin has checked
+   * @throws FaultException if a relation that was used is no longer open to the same calls
+   */
+  void confirmExports(Collection<Call> checkedCalls) {
+    for (PeerTables each : peers.values()) {
+      if (newerRules(each.peer()) instanceof Program newer) {
+        boolean hasProofs = false;
+        for (GoalTable table : each.tables()) {
+          confirm(each.peer(), table.plan().goal().relation(), newer);
+          hasProofs |= table.plan().goal().evidence() != Evidence.NONE;
+        }
+        if (hasProofs) { // A proof shows the premises of exported relations, which need no table.
+          for (Relation relation : each.peer().snapshot().currentProgram().relations()) {
+            confirm(each.peer(), relation.name(), newer);
+          }
+        }
+        if (each.peer().id() == query.origin().id() && query.ownReads() instanceof OwnReads own) {
+          own.totals().forEach(read -> confirm(each.peer(), read.relation(), newer));
+        }
+      }
+    }
+    for (PeerContext peer : checked.values()) {
+      if (newerRules(peer) instanceof Program newer) {
+        checkedCalls.stream()
+            .filter(call -> call.peer() == peer.id())
+            .forEach(call -> confirm(peer, call.goal().relation(), newer));
+      }
+    }
+  }
+
+  /** Null if the rules have not changed since the peer was opened. */
+  private @Nullable Program newerRules(PeerContext peer) {
+    if (!(context.snapshots().open(peer.peer(), new Pin.Latest())
+        instanceof Reading.Ready(Snapshot latest))) {
+      // A copy that is not serving can't know what its peer exports.
+      throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peer.id());
+    }
+    Snapshot pinned = peer.snapshot();
+    // The partner may have served a version that is not yet this copy's latest.
+    return latest.version() < pinned.version()
+            || latest.currentProgram().equals(pinned.currentProgram())
+        ? null
+        : latest.currentProgram();
+  }
+
+  private static void confirm(PeerContext peer, String relation, Program newer) {
+    if (Exports.isNarrowed(relation, peer.snapshot().currentProgram(), newer)) {
+      throw new FaultException(Message.Fault.Cause.OUTDATED, peer.id());
+    }
+  }
+
+  /** Tells each peer's owner what this attempt has taken since the last time. */
   void disclose(long queryId, List<Call> onlyChecked) {
     for (Call call : onlyChecked) {
       Peer peer = requireNonNull(directory.peer(call.peer()));
@@ -155,6 +221,7 @@ final class LocalPeers {
           Peer caller = requireNonNull(directory.peer(entry.getIntKey()));
           GoalTable.Taken taken = entry.getValue();
           disclose(queryId, each.peer().peer(), caller, relation, taken.bindings(), taken.tuples());
+          taken.logged();
         }
       }
     }
@@ -163,6 +230,7 @@ final class LocalPeers {
         Peer origin = query.origin();
         disclose(queryId, origin, origin, read.relation(), read.bindings(), read.tuples());
       }
+      own.logged();
     }
   }
 

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.EngineLimits;
@@ -16,6 +17,7 @@ import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.PeerContext;
 import org.peerlog.engine.evaluation.QueryContext;
 import org.peerlog.engine.evaluation.Workspace;
+import org.peerlog.engine.exchange.Inquiries;
 import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.exchange.Reporter;
 import org.peerlog.engine.path.Link;
@@ -34,10 +36,14 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.plan.Plan;
 import org.peerlog.store.Pin;
 import org.peerlog.value.MalformedException;
+import org.peerlog.value.SecretSeed;
 
 /**
  * One attempt of one query at one node, with all the peers that the attempt uses there. Confined to
  * one worker, and never saved: after a fault it is recomputed.
+ *
+ * <p>Invariant: however long it has been open, it takes in nothing once a peer has moved, and sends
+ * nothing once an export that it has used is withdrawn.
  */
 public final class Site {
   private static final int MESSAGE_BYTES = 64;
@@ -49,21 +55,33 @@ public final class Site {
   private final EngineLimits limits;
   private final MemoryAccount memory;
   private final Workspace workspace;
+  private final QueryContext evaluation;
   private final Agenda agenda;
   private final Outbox outbox;
   private final Reporter reporter;
   private final LocalPeers peers;
   private final CallRouter router;
   private final SitePaths paths;
+  private final Inquiries inquiries;
 
   /** The names of all the messages that have come, so that a duplicate is dropped. */
   private final LongSet seen = new LongOpenHashSet(4);
+
+  /** Those of them that have yet to be read to their end. */
+  private final LongSet unread = new LongOpenHashSet(4);
 
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>(4);
 
   /** They are kept off the agenda, which the ledger counts. */
   private final ArrayDeque<SubgoalId> checks = new ArrayDeque<>(0);
 
+  private final Supplier<Directory> currentDirectory;
+
+  /** The newest that is known to agree with the one that the site opened under. */
+  private Directory confirmedDirectory;
+
+  private boolean hasWorked;
+  private boolean hasWorkedSinceLog;
   private int lastSender;
   private long flushAtFuel;
 
@@ -88,21 +106,24 @@ public final class Site {
     node = context.node();
     limits = context.limits();
     directory = context.directory().get();
+    currentDirectory = context.directory();
+    confirmedDirectory = directory;
     lastSender = node;
     flushAtFuel = limits.flushFuel();
 
     Route route = terms.route();
     Peer origin = requireNonNull(directory.peer(route.originPeer()));
     boolean mayRelay = terms.mayRelay() && directory.nodes().size() > limits.fewNodes();
-    var evaluation = new QueryContext(directory, origin, terms.today(), limits, memory, workspace);
+    evaluation = new QueryContext(directory, origin, terms.today(), limits, memory, workspace);
     agenda = new Agenda(workspace, memory);
     outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
     peers = new LocalPeers(context, directory, opening, evaluation, outbox);
     paths = new SitePaths(context.hints(), directory, memory, terms.today(), (int) id);
+    inquiries = new Inquiries(node, id, new Self(), outbox, reporter.waits(), memory);
     router =
         new CallRouter(
-            new CallRouter.Parts(node, id, directory, route, outbox, paths),
+            new CallRouter.Parts(node, id, directory, route, outbox, paths, inquiries),
             evaluation,
             peers,
             self ->
@@ -136,14 +157,15 @@ public final class Site {
     if (!terms.pins().isEmpty()) { // Without pins, the terms are too short to be worth leaving out.
       reporter.informed(sender);
     }
-    if (seen.add(Message.nameOf(sender, message.id()))) {
+    if (seen.add(keyOf(sender, message.id()))) {
       memory.reserve(MESSAGE_BYTES + batchBytes(message));
+      unread.add(keyOf(sender, message.id()));
       arrivals.add(new Arrival(sender, message));
     }
   }
 
   public boolean hasReceived(int sender, long messageId) {
-    return seen.contains(Message.nameOf(sender, messageId));
+    return seen.contains(keyOf(sender, messageId));
   }
 
   /** Queues the origin's checks of these links. */
@@ -158,7 +180,25 @@ public final class Site {
   }
 
   public boolean hasWork() {
-    return !arrivals.isEmpty() || !checks.isEmpty() || !agenda.isEmpty();
+    return !arrivals.isEmpty() || !checks.isEmpty() || hasTask();
+  }
+
+  /**
+   * The origin's own node has vouched for this attempt.
+   *
+   * @return whether any work was waiting for that
+   */
+  public boolean proveOrigin() {
+    boolean wasWaiting = awaitsOrigin();
+    evaluation.proveOrigin();
+    return wasWaiting;
+  }
+
+  /**
+   * Whether its agenda waits for {@link #proveOrigin}, since a call is allowed only to that origin.
+   */
+  public boolean awaitsOrigin() {
+    return evaluation.awaitsOrigin();
   }
 
   /**
@@ -168,18 +208,26 @@ public final class Site {
    * @throws FaultException if the attempt can't go on
    */
   public void work(MessageSink sink, CriticalPath criticalPath, long millisLeft) {
+    confirmDirectory();
+    boolean isFirstSlice = !hasWorked;
+    hasWorked = true;
+    hasWorkedSinceLog = true;
     agenda.refuel(limits.sliceFuel());
     // Messages first: a release or an answer must not wait behind a recursion that never ends.
     do {
-      if (arrivals.poll() instanceof Arrival arrival) {
+      if (arrivals.peek() instanceof Arrival arrival) {
         take(arrival);
       } else if (checks.poll() instanceof SubgoalId link) {
         runCheck(link);
-      } else if (!agenda.isEmpty()) {
+      } else if (hasTask()) {
         runNextTask();
       }
     } while (hasWork() && agenda.hasFuel());
-    if (!hasWork() || agenda.spent() >= flushAtFuel) {
+    // A report must not show what a batch has led to before it shows that batch as consumed.
+    if (!router.isInBatch() && (!hasWork() || agenda.spent() >= flushAtFuel)) {
+      if (!isFirstSlice) { // In that one, the exports have only just been read.
+        peers.confirmExports(paths.checkedCalls());
+      }
       flushAtFuel = agenda.spent() + limits.flushFuel();
       int messages = peers.takeMessages();
       var progress =
@@ -191,7 +239,7 @@ public final class Site {
               criticalPath,
               millisLeft,
               paths.takeNotes());
-      reporter.send(outbox, progress, sink);
+      reporter.send(outbox, inquiries, progress, sink);
       paths.askForMappings(sink);
     }
   }
@@ -218,9 +266,24 @@ public final class Site {
     return router.lastCallee();
   }
 
-  /** Tells each peer's owner what this attempt took. */
-  public void close() {
-    peers.disclose(query, paths.onlyChecked());
+  /** Tells each peer's owner what this attempt has taken since the last time. */
+  public void disclose() {
+    if (hasWorkedSinceLog) {
+      hasWorkedSinceLog = false;
+      peers.disclose(query, paths.onlyChecked());
+    }
+  }
+
+  private boolean hasTask() {
+    return !agenda.isEmpty() && !awaitsOrigin();
+  }
+
+  private void confirmDirectory() {
+    Directory current = currentDirectory.get();
+    if (!current.equals(confirmedDirectory) && !current.keepsPlacesOf(confirmedDirectory)) {
+      throw new FaultException(Message.Fault.Cause.OUTDATED, busiestPeer());
+    }
+    confirmedDirectory = current;
   }
 
   /** Stops as soon as may be, and sends what there is. */
@@ -233,7 +296,7 @@ public final class Site {
     if (arrival.sender != node) {
       lastSender = arrival.sender;
     }
-    reporter.consume(arrival.sender, arrival.message.id());
+    boolean wasInBatch = router.isInBatch();
     agenda.spend(1);
     try {
       switch (arrival.message) {
@@ -242,13 +305,29 @@ public final class Site {
           router.receive(arrival.sender, work.batch());
         }
         case Message.Start start -> router.start(start);
-        case Message.Release release ->
-            reporter.waits().release(release.level(), release.throughReport());
+        case Message.Release release -> take(release);
       }
     } catch (MalformedException _) {
       throw new FaultException(Message.Fault.Cause.LINK_LOST, arrival.sender);
     }
-    memory.release(batchBytes(arrival.message));
+    if (wasInBatch || router.isInBatch()) {
+      agenda.refuel(0);
+    }
+    if (!router.isInBatch()) {
+      arrivals.remove();
+      unread.remove(keyOf(arrival.sender, arrival.message.id()));
+      reporter.consume(arrival.sender, arrival.message.id());
+      memory.release(batchBytes(arrival.message));
+    }
+  }
+
+  /** Only this node's own ledger is believed. */
+  private void take(Message.Release release) {
+    if (terms.route().originNode() == node) {
+      reporter.waits().release(release.level(), release.throughReport());
+    } else {
+      inquiries.verifyRelease(release.level());
+    }
   }
 
   private void runCheck(SubgoalId name) {
@@ -275,7 +354,29 @@ public final class Site {
     }
   }
 
+  private static long keyOf(int sender, long messageId) {
+    return SecretSeed.scramble(Message.nameOf(sender, messageId));
+  }
+
   private static int batchBytes(Message.Ledgered message) {
     return message instanceof Message.Work work ? work.batch().length : 0;
+  }
+
+  private final class Self implements Inquiries.Self {
+    @Override
+    public boolean hasTaken(long name) {
+      long key = SecretSeed.scramble(name);
+      return seen.contains(key) && !unread.contains(key);
+    }
+
+    @Override
+    public int deepestTask() {
+      return agenda.deepestLevel();
+    }
+
+    @Override
+    public int busiestPeer() {
+      return router.lastCallee();
+    }
   }
 }

@@ -149,7 +149,7 @@ public sealed interface Message {
         total += sealedBatch.memoryBytes();
       }
       for (Failure failure : failures) {
-        total += ENTRY_BYTES + failure.missing.peer().length() + failure.missing.detail().length();
+        total += failure.missing.memoryBytes();
       }
       return total;
     }
@@ -180,14 +180,19 @@ public sealed interface Message {
       BACKLOG,
       /** The same, but only for this asker, which has had more than its share. */
       OVER_SHARE,
-      /** The site has had pins and no work for that many milliseconds. Is the attempt over? */
-      UNUSED;
+      /**
+       * The site has been open for that many milliseconds, and asks whether the attempt is over.
+       * The origin replies with {@link Renew} or {@link Finish}.
+       */
+      LEASE_DUE,
+      /** A peer has moved, or the subject, a peer, has withdrawn what the site let others call. */
+      OUTDATED;
 
       public boolean isAboutLoad() {
         return this == BACKLOG || this == OVER_SHARE;
       }
 
-      boolean isAboutNode() {
+      public boolean isAboutNode() {
         return this == LINK_LOST
             || this == LINK_SILENT
             || this == ORIGIN_UNKNOWN
@@ -198,6 +203,9 @@ public sealed interface Message {
 
   /** From the origin, when nothing has moved for a while: probe the links that you have used. */
   record Check(long query, long attempt) implements Message {}
+
+  /** From the origin, to a site that has asked: the attempt goes on, so keep its tables. */
+  record Renew(long query, long attempt) implements Message {}
 
   /**
    * From the origin: drop this attempt's state.

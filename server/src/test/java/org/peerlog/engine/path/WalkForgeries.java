@@ -9,10 +9,18 @@ import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
+import org.peerlog.value.Dates;
 
 /** Makes well-formed steps of walks that no honest node would send. */
 public final class WalkForgeries {
   private WalkForgeries() {}
+
+  /** Asks that the chain below that call be mapped. */
+  public static Message.Walk mappingOf(int caller, Call call) {
+    var out = new ByteWriter(64);
+    new WalkStep.Visit(caller, call, Dates.TODAY, WalkStep.Visit.MAP_AT_ONCE, 1, null).writeTo(out);
+    return new Message.Walk(out.toArray());
+  }
 
   /**
    * The same steps, but with false ids and false paths. Visits are left out.
