@@ -1,5 +1,6 @@
 package org.peerlog.engine;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +63,9 @@ final class RunQueue {
   /** Among no more heavy tokens than this, the least served does not wait for long. */
   private static final int FEW_TOKENS = 8;
 
+  /** A sweep visits every small site, so no asker may cause one more often than this. */
+  private static final long SWEEP_MILLIS = 25;
+
   private static final Comparator<SiteSlot> ORDER =
       Comparator.<SiteSlot>comparingLong(slot -> slot.dueAt)
           .thenComparingLong(slot -> slot.arrival);
@@ -97,6 +101,11 @@ final class RunQueue {
   private long turns;
   private int closedSlots;
 
+  /** Whether an asker may have turned heavy since the small lane was last swept. */
+  private boolean hasHeavyNews;
+
+  private long nextSweepAt = Long.MIN_VALUE;
+
   RunQueue(long heavyMillis) {
     this.heavyMillis = heavyMillis;
   }
@@ -112,31 +121,28 @@ final class RunQueue {
     slot.openedAt = now;
     slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
     slot.backlog.arrive(now);
-    tokenOf(slot).mayBeInLightBacklog |= slot.backlog == backlog;
-    recountVolley(slot, now);
+    hasHeavyNews |= slot.backlog == heavyBacklog;
     return slot.backlog;
   }
 
   /**
-   * A volley whose asker has proved heavy will stand aside, so it stops counting as everyone's
-   * backlog at once. Its sites change lanes only as they reach the front, which may be much later.
+   * Many sites may have come before their asker proved heavy. They would stand aside on reaching
+   * the front, so they do that now, and nobody is refused on their account.
    */
-  private void recountVolley(SiteSlot slot, long now) {
-    if (slot.token instanceof TokenSites token
-        && token.mayBeInLightBacklog
-        && token.isVolley()
-        && isHeavy(slot, now)) {
-      token.mayBeInLightBacklog = false;
-      for (SiteSlot waiting : smallSites) {
-        if (waiting.token == token) {
-          countAsHeavy(waiting, now);
-        }
-      }
-    }
+  private void moveHeavySites(long now) {
+    hasHeavyNews = false;
+    nextSweepAt = now + SWEEP_MILLIS;
+    List<SiteSlot> moving = new ArrayList<>();
+    smallSites.removeIf(slot -> isHeavy(slot, now) && moving.add(slot));
+    moving.sort(ORDER);
+    moving.forEach(slot -> requeueSmall(slot, now));
   }
 
-  private void countAsHeavy(SiteSlot slot, long now) {
-    if (slot.backlog == backlog) {
+  /** For a site that has been taken from the small lane. It is counted where it now waits. */
+  private void requeueSmall(SiteSlot slot, long now) {
+    small.size--;
+    enqueue(slot, now);
+    if (slot.lane == heavy && slot.backlog == backlog) {
       slot.leaveBacklog(false, now);
       slot.backlog = heavyBacklog;
       heavyBacklog.arrive(now);
@@ -153,6 +159,9 @@ final class RunQueue {
 
   /** The lasting wait for a new site, unless its asker is heavy. */
   int backlogMillis(long now) {
+    if (hasHeavyNews && now >= nextSweepAt && backlog.lastingMillis(Long.MAX_VALUE, now) > 0) {
+      moveHeavySites(now);
+    }
     return backlog.lastingMillis(Long.MAX_VALUE, now);
   }
 
@@ -255,11 +264,7 @@ final class RunQueue {
   @Nullable SiteSlot next(long now) {
     // Many sites may have come before their asker's first ones showed it to be heavy.
     while (smallSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
-      small.size--;
-      enqueue(smallSites.remove(), now);
-      if (first.lane == heavy) {
-        countAsHeavy(first, now);
-      }
+      requeueSmall(smallSites.remove(), now);
     }
     while (largeSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
       large.size--;
@@ -302,7 +307,7 @@ final class RunQueue {
     slot.add(new Load(0, millis));
     slot.recount(() -> slot.workedMillis += millis);
     usage.add(slot.asker, millis, now);
-    recountVolley(slot, now);
+    hasHeavyNews |= usage.isHeavy(slot.asker, heavyMillis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
     if (slot.lane != null && (slot.lane == heavy || millis < heavyMillis)) {
       boolean isBehind =

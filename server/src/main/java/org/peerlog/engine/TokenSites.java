@@ -12,9 +12,6 @@ final class TokenSites {
   /** So many sites that have had no turn are a volley. */
   private static final int VOLLEY_NEW_SITES = 32;
 
-  /** False if none of its sites is counted in the backlog of the askers that are not heavy. */
-  boolean mayBeInLightBacklog;
-
   private long workedMillis;
   private int open;
   private int awaitingFirstTurn;
@@ -39,10 +36,6 @@ final class TokenSites {
 
   long workedMillis() {
     return workedMillis;
-  }
-
-  boolean isVolley() {
-    return awaitingFirstTurn >= VOLLEY_NEW_SITES;
   }
 
   /** Whether its new sites are many, and at least half of a queue of this length. */

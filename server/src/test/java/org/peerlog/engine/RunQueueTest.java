@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
-import org.peerlog.KnownBug;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.fairness.Asker;
 
@@ -195,7 +194,6 @@ class RunQueueTest {
   }
 
   @Test
-  @KnownBug(id = "B131", cause = "only one token's volley leaves the common backlog")
   void aFloodThatGoesOnUnderTheSameHundredNamesIsNotEveryonesBacklog() {
     open(0, AUDITOR);
     var flood = new ArrayList<SiteSlot>();
@@ -211,7 +209,6 @@ class RunQueueTest {
   }
 
   @Test
-  @KnownBug(id = "B132", cause = "its sites keep their places, and nothing counts them again")
   void aVolleyThatIsLightAgainCountsAsBacklog() {
     for (int query = 1; query <= 160; query++) {
       open(query, new Asker(100 + query, "older"));
@@ -231,6 +228,17 @@ class RunQueueTest {
       now += 10;
     }
     assertThat((long) forecast).as("waited %d", now - began).isGreaterThan((now - began) / 2);
+  }
+
+  @Test
+  void aVolleyThatHasLeftTheBacklogIsInNobodysWayOnceItIsLightAgain() {
+    SiteSlot last = floodBehindAnOlderSite();
+    queue.countWork(last, 400, now);
+    assertThat(queue.backlogMillis(now)).isZero();
+    now += 4000;
+    assertThat(queue.isHeavy(last, now)).isFalse();
+    open(500, AUDITOR);
+    assertThat(List.of(next().query, next().query, next().query)).contains(500L);
   }
 
   /** Returns the flood's last site. */
