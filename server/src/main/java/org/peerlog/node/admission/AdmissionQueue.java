@@ -167,7 +167,7 @@ final class AdmissionQueue {
     stalledSince = isTickDue && now - attendedAt > 2 * TICK_MILLIS ? attendedAt : now;
     attendedAt = now;
     usedMillis += sites > 0 ? Math.min(millis, TICK_MILLIS) : 0; // An idle node does not tick.
-    loadedUntil = forecast.millis(now) > 0 ? now + LOADED_MILLIS : loadedUntil;
+    loadedUntil = forecast.hasSignOfLoad(now) ? now + LOADED_MILLIS : loadedUntil;
     windows.values().forEach(window -> window.pass(millis, now));
     // Queries that are far away, or wait for a peer that has failed, are slow without any load.
     boolean isMuchQueued = isMuchQueued(now);

@@ -1,6 +1,7 @@
 package org.peerlog.node.admission;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -13,9 +14,9 @@ import org.peerlog.engine.wire.LoadNote;
  * recent queries often needed. Most origins ask too seldom to hear from those nodes in time, so
  * each passes on what it has heard at first hand, in the {@link LoadNote} of every frame.
  *
- * <p>Invariant: a node's backlog is believed only from that node, or from three others that each
- * say that they heard it there. So a member can't speak for another's node, and a lie about its own
- * keeps queries from starting only if they are likely to need it.
+ * <p>Invariant: a node has a backlog only if it has lately said so itself. Witnesses merely keep
+ * that up to date, and it takes three of them. So no members can have an idle node taken for full,
+ * and a lie about their own keeps queries from starting only if they are likely to need it.
  */
 final class Forecast {
   private static final int RECENT_QUERIES = 48;
@@ -30,6 +31,9 @@ final class Forecast {
   private static final long FRESH_MILLIS = 500;
 
   private static final long LAPSE_MILLIS = 1500;
+
+  /** Witnesses are believed for this long after a node's own word. A query must then ask again. */
+  private static final long VOUCHED_MILLIS = 10_000;
 
   /** What was heard is taken to fall by so many milliseconds in each. */
   private static final double FALL = 0.2;
@@ -61,6 +65,10 @@ final class Forecast {
 
   private final Int2ObjectLinkedOpenHashMap<Word> hearsay = new Int2ObjectLinkedOpenHashMap<>();
 
+  /** Until when witnesses are believed about each node. */
+  private final Int2LongOpenHashMap vouchedUntil = new Int2LongOpenHashMap();
+
+  private volatile boolean isOwnLinkSaidToBeFull;
   private volatile boolean isSilent = true;
   private volatile Word toTell = NOTHING;
   private volatile long expectedMillis;
@@ -94,6 +102,9 @@ final class Forecast {
       if (note.ownMillis() > 0 || isSaidToBeFull(sender)) {
         ownWords.put(sender, new Word(sender, note.ownMillis(), now));
       }
+      if (note.ownMillis() > 0) {
+        vouchedUntil.put(sender, now + VOUCHED_MILLIS);
+      }
       if (note.heardMillis() > 0 && note.heardOf() != sender) {
         hearsay.putAndMoveToLast(sender, new Word(note.heardOf(), note.heardMillis(), now));
         if (hearsay.size() > MOST_WITNESSES) {
@@ -117,6 +128,14 @@ final class Forecast {
     return expectedMillis;
   }
 
+  /**
+   * Whether there is any sign of load. This node can't see the queue in its own link, and the
+   * witnesses can. They may be lying, so that is only a reason to look at its {@link Pace}.
+   */
+  boolean hasSignOfLoad(long now) {
+    return millis(now) > 0 || isOwnLinkSaidToBeFull;
+  }
+
   private synchronized void update(long now) {
     if (now < updatedAt + UPDATE_MILLIS) {
       return;
@@ -133,17 +152,16 @@ final class Forecast {
       }
     }
     for (Word word : hearsay.values()) {
-      long witnessed = mayBeOftenNeeded(word.node) ? witnessedMillis(word.node, now) : 0;
-      // This node can't see the queue in its own link, and the witnesses can.
-      if (witnessed > 0
-          && word.node != here
-          && ownWords.get(word.node) instanceof Word own
-          && own.isFresh(now)) {
+      boolean isVouchedFor = now < vouchedUntil.getOrDefault(word.node, Long.MIN_VALUE);
+      long witnessed =
+          isVouchedFor && mayBeOftenNeeded(word.node) ? witnessedMillis(word.node, now) : 0;
+      if (witnessed > 0 && ownWords.get(word.node) instanceof Word own && own.isFresh(now)) {
         witnessed = own.millis(now);
       }
       longest = Math.max(longest, witnessed);
     }
     expectedMillis = longest;
+    isOwnLinkSaidToBeFull = witnessedMillis(here, now) > 0;
     toTell = fullest;
     isSilent = ownWords.isEmpty() && hearsay.isEmpty();
   }
