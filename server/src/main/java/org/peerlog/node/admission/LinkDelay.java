@@ -5,8 +5,9 @@ package org.peerlog.node.admission;
  * kernel. As in LEDBAT (RFC 6817), the least recent difference between the two clocks is taken for
  * their offset and the distance, and the rest is queueing.
  *
- * <p>Invariant: a delay counts only if every frame has met it for some time. The frames behind a
- * lost packet, or a pause, are late too, but they all arrive at once.
+ * <p>Invariant: a delay counts only if every frame has met it for some time, and it has not simply
+ * stepped to a new level. The frames behind a lost packet, or a pause, are late too, but they all
+ * arrive at once. A longer route adds the same to each frame, whereas a queue builds up.
  */
 final class LinkDelay {
   /** The least difference is kept for once or twice this long, so a longer route is soon usual. */
@@ -16,6 +17,9 @@ final class LinkDelay {
   private static final long SAMPLE_MILLIS = 100;
   private static final int LASTING_SAMPLES = 3;
 
+  /** A node with little to send seldom fills its link, so its late frames are probably resent. */
+  private static final int LASTING_SAMPLES_IF_IDLE = 30;
+
   /** A query waits in a link's queue at every visit, and in a run queue only at its first. */
   private static final int VISITS = 10;
 
@@ -24,6 +28,12 @@ final class LinkDelay {
   private short leastOfPeriod;
   private long periodEndsAt = Long.MIN_VALUE;
 
+  private short previous;
+
+  /** Whether every late frame so far has had about the delay {@link #step}, which came at once. */
+  private boolean isStep;
+
+  private short step;
   private int lateSamples;
   private long sampledAt;
   private int sampledMillis;
@@ -32,8 +42,9 @@ final class LinkDelay {
    * For each frame. Returns the backlog of a run queue that would hold a query up as much.
    *
    * @param unreadMillis how long the frame may have waited only because the worker was in a turn
+   * @param isSenderIdle whether the sender says that it has had hardly any work of late
    */
-  int backlogMillis(short sentAt, long unreadMillis, long now) {
+  int backlogMillis(short sentAt, long unreadMillis, boolean isSenderIdle, long now) {
     short difference = (short) (now - sentAt);
     if (now >= periodEndsAt) {
       least = now - PERIOD_MILLIS >= periodEndsAt ? difference : leastOfPeriod;
@@ -43,6 +54,12 @@ final class LinkDelay {
     least = lesser(least, difference);
     leastOfPeriod = lesser(leastOfPeriod, difference);
     int millis = (int) ((short) (difference - least) - unreadMillis - JITTER_MILLIS);
+    if (lateSamples == 0) {
+      isStep = !isAbout(difference, previous);
+      step = difference;
+    }
+    isStep &= isAbout(difference, step);
+    previous = difference;
     if (millis <= 0) {
       lateSamples = 0;
     } else if (lateSamples == 0 || now - sampledAt >= SAMPLE_MILLIS) {
@@ -50,7 +67,17 @@ final class LinkDelay {
       sampledAt = now;
       sampledMillis = millis;
     }
-    return lateSamples < LASTING_SAMPLES ? 0 : VISITS * Math.min(millis, sampledMillis);
+    if (isStep && lateSamples == LASTING_SAMPLES) {
+      least = step;
+      leastOfPeriod = step;
+      lateSamples = 0;
+    }
+    boolean isLasting = lateSamples >= (isSenderIdle ? LASTING_SAMPLES_IF_IDLE : LASTING_SAMPLES);
+    return isLasting ? VISITS * Math.min(millis, sampledMillis) : 0;
+  }
+
+  private static boolean isAbout(short one, short other) {
+    return Math.abs((short) (one - other)) <= JITTER_MILLIS / 2;
   }
 
   private static short lesser(short one, short other) {

@@ -12,6 +12,8 @@ public final class LoadMonitor {
   /** How busy the worker is, is a mean over about this long. */
   public static final double BUSY_MEMORY_MILLIS = 200;
 
+  private static final int IDLE_PERCENT = 20;
+
   private final Forecast forecast;
   private final Int2ObjectMap<LinkDelay> links = new Int2ObjectOpenHashMap<>();
   private long turnBeganAt;
@@ -54,8 +56,9 @@ public final class LoadMonitor {
   /** For a frame that is known to be well formed. A slow link counts as its sender's backlog. */
   public void received(int sender, byte[] frame, long now) {
     LinkDelay link = links.computeIfAbsent(sender, _ -> new LinkDelay());
-    int linkMillis =
-        link.backlogMillis(LoadNote.clockOf(frame), lastTurnMillis + now - turnBeganAt, now);
+    long unreadMillis = lastTurnMillis + now - turnBeganAt;
+    boolean isIdle = LoadNote.busyPercentOf(frame) < IDLE_PERCENT;
+    int linkMillis = link.backlogMillis(LoadNote.clockOf(frame), unreadMillis, isIdle, now);
     forecast.hear(sender, LoadNote.of(frame).plus(linkMillis), now);
   }
 
