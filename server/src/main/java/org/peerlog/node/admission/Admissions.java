@@ -118,11 +118,6 @@ public final class Admissions implements Queries {
     return new LoadMonitor(forecast);
   }
 
-  /** Whether a query waits or runs, so that ticks must be on time. {@link #admit} begins that. */
-  public boolean hasQueries() {
-    return tickUntil == Long.MAX_VALUE;
-  }
-
   /** False on a node that has been asked nothing for a while. Only {@link #admit} ends that. */
   public boolean needsTicks() {
     return clockMillis.getAsLong() < tickUntil;

@@ -6,7 +6,6 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.Engine;
 import org.peerlog.engine.EngineHost;
@@ -32,9 +31,6 @@ final class Worker implements EngineHost, Jobs.Job {
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Admissions.TICK_MILLIS);
 
-  /** With no query of its own, a node ticks when frames wake it, or else after this long. */
-  private static final long IDLE_TICK_NANOS = 4 * TICK_NANOS;
-
   /** The frames that all queries send to one node during a turn share one write. */
   private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -48,8 +44,6 @@ final class Worker implements EngineHost, Jobs.Job {
   private final Links links;
   private final Engine engine;
   private final LoadMonitor monitor;
-  private final Admissions admissions;
-  private final @Nullable LongSupplier sites;
   private final WorkClock workClock = new WorkClock();
   private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(workClock::nanos);
   private final LinkNews<Engine> news = new LinkNews<>(this::enqueue);
@@ -63,11 +57,7 @@ final class Worker implements EngineHost, Jobs.Job {
   private double awakeShare;
   private long nextTick = System.nanoTime();
 
-  private volatile boolean isTicking;
-
   /**
-   * @param sites for the one worker that tells admission that time has passed: how many queries
-   *     have tables on this node
    * @param learner the worker that learns paths, or null if this one does
    */
   Worker(
@@ -76,26 +66,16 @@ final class Worker implements EngineHost, Jobs.Job {
       Links links,
       Jobs jobs,
       Admissions admissions,
-      @Nullable LongSupplier sites,
       @Nullable Worker learner) {
     this.monitor = admissions.newMonitor();
     this.learner = learner;
     this.links = links;
-    this.admissions = admissions;
-    this.sites = sites;
     this.engine = new Engine(context, this);
     this.waker = jobs.add("query-" + number, this);
   }
 
   void start() {
     waker.wake();
-  }
-
-  /** Call it once ticks are needed again. */
-  void resumeTicks() {
-    if (!isTicking) {
-      waker.wake();
-    }
   }
 
   void submit(Consumer<Engine> event) {
@@ -175,9 +155,6 @@ final class Worker implements EngineHost, Jobs.Job {
       if (now - nextTick >= 0) {
         nextTick = now + TICK_NANOS;
         monitor.measured(engine.backlogMillis(), nowMillis());
-        if (sites != null) {
-          admissions.tick(sites.getAsLong());
-        }
       }
       isIdle = !engine.hasWork() && events.isEmpty();
       lastRoundNanos = isIdle ? 0 : now - began;
@@ -188,11 +165,7 @@ final class Worker implements EngineHost, Jobs.Job {
     if (!isIdle) {
       return now;
     }
-    isTicking = false; // Set first, so that a query that arrives during the check wakes us.
-    isTicking = sites != null && admissions.hasQueries();
-    long sleep = sites != null && admissions.needsTicks() ? IDLE_TICK_NANOS : LONGEST_SLEEP_NANOS;
-    long wakesAt = TimeUnit.MILLISECONDS.toNanos(engine.wakesAt());
-    return Math.min(wakesAt, isTicking ? nextTick : now + sleep);
+    return Math.min(TimeUnit.MILLISECONDS.toNanos(engine.wakesAt()), now + LONGEST_SLEEP_NANOS);
   }
 
   @Override

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +50,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   private final Counter bundles;
 
   private final Admissions admissions;
+  private final AdmissionTicker ticker;
 
   /**
    * @param memory shared with the rest of the node
@@ -96,7 +96,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
             Worker::clockMillis,
             () -> !memory.isCrowded(),
             metrics);
-    LongSupplier sites = () -> total(Engine.Footprint::sites);
+    ticker = new AdmissionTicker(admissions, () -> total(Engine.Footprint::sites));
     for (int i = 0; i < settings.threads(); i++) {
       workers.add(
           new Worker(
@@ -105,7 +105,6 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
               links,
               jobs,
               admissions,
-              i == 0 ? sites : null,
               i == 0 ? null : workers.getFirst()));
     }
     malformed = Counter.builder("peerlog.query.frames.malformed").register(metrics);
@@ -122,6 +121,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     measure(settings.hints(), metrics);
 
     workers.forEach(Worker::start);
+    ticker.start();
   }
 
   private static void measure(Hints hints, MeterRegistry metrics) {
@@ -140,7 +140,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
   @Override
   public CompletionStage<Admission> admit(Question question) {
     CompletionStage<Admission> admission = admissions.admit(question);
-    workers.getFirst().resumeTicks();
+    ticker.resume();
     return admission;
   }
 
@@ -199,6 +199,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
 
   @Override
   public void close() {
+    ticker.close();
     workers.forEach(Worker::stop);
   }
 
