@@ -1,5 +1,6 @@
 package org.peerlog.http;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.Channel;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -58,6 +59,9 @@ public final class ApiServer implements AutoCloseable {
   private final Connections connections;
   private final Routes routes;
 
+  /** For the {@link WarmUp}, whose refusals must not show in the metrics. */
+  private final Routes rehearsal;
+
   /** Null for plain HTTP. */
   private volatile @Nullable HandshakeQueue handshakes;
 
@@ -85,6 +89,10 @@ public final class ApiServer implements AutoCloseable {
         new Resources(
             services.memory(), background, new FairSemaphore(limits.threads()), services.metrics());
     this.routes = new Routes(services, limits, connections, resources);
+    var uncounted =
+        new Resources(
+            services.memory(), background, resources.processors(), new SimpleMeterRegistry());
+    this.rehearsal = new Routes(services, limits, connections, uncounted);
   }
 
   /**
@@ -152,7 +160,12 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private void warmUp() {
-    HttpServer server = vertx.createHttpServer().requestHandler(routes.router(vertx));
+    var options = new HttpServerOptions().setHttp2ClearTextEnabled(false);
+    options.setPerFrameWebSocketCompressionSupported(false);
+    options.setPerMessageWebSocketCompressionSupported(false);
+    HttpServer server = vertx.createHttpServer(options);
+    server.connectionHandler(connection -> connected(connection, options.getHttp1Config()));
+    server.requestHandler(rehearsal.router(vertx, _ -> true));
     try {
       join(server.listen(0, InetAddress.getLoopbackAddress().getHostAddress()));
       WarmUp.run(server.actualPort());

@@ -22,9 +22,11 @@ final class WarmUp {
        "deadline_ms": 1000}\
       """;
 
-  /** A query would be refused for want of a token, and the metrics would show that. */
   private static final String REQUEST =
-      "GET /healthz HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
+      "POST /v1/peers/a/query HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+          .formatted(BODY.length(), BODY);
+
+  private static final int REFUSALS = Integer.getInteger("refusals", 300);
 
   private static final int PATIENCE_MILLIS = 10_000;
 
@@ -34,9 +36,13 @@ final class WarmUp {
    * @param port on the loopback address
    */
   static void run(int port) throws IOException {
-    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      socket.setSoTimeout(PATIENCE_MILLIS);
-      socket.getOutputStream().write(REQUEST.getBytes(UTF_8));
+    for (int i = 0; i < REFUSALS; i++) {
+      try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        socket.setSoTimeout(PATIENCE_MILLIS);
+        socket.getOutputStream().write(REQUEST.getBytes(UTF_8));
+        var _ = socket.getInputStream().readAllBytes();
+      }
+    }
       QueryRequest request =
           QueryRequest.read(
               BODY.getBytes(UTF_8),
@@ -45,7 +51,5 @@ final class WarmUp {
               });
       Query query = Query.parse(request.query(), Program.EMPTY);
       var _ = new AnswerLines(query.columns().stream().map(Term.Variable::name).toList()).take();
-      var _ = socket.getInputStream().readAllBytes();
-    }
   }
 }

@@ -1,0 +1,49 @@
+package org.peerlog.http;
+
+import java.util.Arrays;
+
+/**
+ * Decides which queries one event loop refuses without reading them. A loop that can't read queries
+ * as fast as they come would otherwise fall ever further behind, and refuse them after their
+ * deadlines. Confined to that loop, and has no clock of its own.
+ *
+ * <p>Invariant: a query is refused only if the loop has been reading nothing but late queries, many
+ * of them and for some time. So a pause alone refuses none, and nor does a node's slow first query.
+ */
+final class Crowd {
+  /** What is left of its first second is for the refusal to reach the client. */
+  private static final long LATE_MILLIS = 300;
+
+  private static final int FEW_QUERIES = 32;
+  private static final long CATCH_UP_MILLIS = 100;
+
+  /** How many late queries each sender has had. Senders are not checked yet, so there are many. */
+  private final int[] lateBySender = new int[256];
+
+  private int late;
+  private int senders;
+  private long behindSince;
+  private long lastReadAt;
+
+  /**
+   * @param sender a hash of the credentials that the request shows
+   * @param waitedMillis how long the request has lain unread
+   */
+  boolean refuses(int sender, long waitedMillis, long now) {
+    // A request that came after the last was read shows that the loop had caught up.
+    if (late > 0 && (waitedMillis <= LATE_MILLIS || now - waitedMillis > lastReadAt)) {
+      Arrays.fill(lateBySender, 0);
+      late = 0;
+      senders = 0;
+    }
+    lastReadAt = now;
+    if (waitedMillis <= LATE_MILLIS) {
+      return false;
+    }
+    behindSince = late++ == 0 ? now : behindSince;
+    int own = ++lateBySender[Math.floorMod(sender, lateBySender.length)];
+    senders += own == 1 ? 1 : 0;
+    boolean isModest = 4L * own * senders < late;
+    return late > FEW_QUERIES && now - behindSince > CATCH_UP_MILLIS && !isModest;
+  }
+}
