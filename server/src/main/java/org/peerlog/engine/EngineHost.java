@@ -41,6 +41,11 @@ public interface EngineHost {
   /** This node has dropped a query's tables, and told its origin why. */
   default void gaveUp(int originNode, Message.Fault fault) {}
 
+  /** For how long, in all, this worker has had work while the node's other work had the cores. */
+  default long displacedMillis() {
+    return 0;
+  }
+
   /** A bug in the engine, which ended one query. */
   void crashed(long query, RuntimeException error);
 }

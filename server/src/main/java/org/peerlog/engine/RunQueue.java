@@ -14,7 +14,7 @@ import org.peerlog.fairness.FairQueue;
 import org.peerlog.fairness.Usage;
 
 /**
- * Decides whose turn it is at one worker, and measures the {@link Backlog}. Sites wait in three
+ * Decides whose turn it is at one worker, and measures the {@link Backlog}. Sites wait in four
  * lanes, which share the worker's time while they compete.
  *
  * <ul>
@@ -25,6 +25,9 @@ import org.peerlog.fairness.Usage;
  *       much time as the small ones, whose sixty hops therefore do not each wait behind them.
  *   <li>The sites of {@linkplain Usage#isHeavy heavy askers} have a quarter as much, however many
  *       they are, and share it as a {@link FairQueue} says.
+ *   <li>A heavy asker's site that has worked for long, and has used a fifth of its time, is
+ *       <em>overdue</em>. Its query was admitted, so newcomers must not starve it. Such sites have
+ *       twice as much time as the small ones, and share it in the same way.
  * </ul>
  *
  * <p>Until a token proves heavy, the work that its {@link TokenSites} have had moves each of them
@@ -34,7 +37,15 @@ final class RunQueue {
   private static final long HALF_LIFE_MILLIS = 1500;
 
   /** A heavy asker's frames take about as long again, and that time is charged to no lane. */
-  private static final int HEAVY_PRICE = 4;
+  private static final int HEAVY_PRICE = 16;
+
+  /** What a lane is charged for each millisecond. */
+  private static final int USUAL_PRICE = 4;
+
+  private static final int OVERDUE_PRICE = 2;
+
+  private static final long OVERDUE_WORK_MILLIS = 400;
+  private static final double OVERDUE_SHARE = 0.2;
 
   /** Behind so many small sites, each new one costs its asker a millisecond at once. */
   private static final int FLOOD_SITES = 512;
@@ -50,7 +61,7 @@ final class RunQueue {
    */
   private static final double BEHIND_SHARE = 0.6;
 
-  private static final int BEHIND_DISCOUNT = 4;
+  private static final int BEHIND_PRICE = 1;
 
   /** See {@link #keepsItsPlace}. */
   private static final long KEPT_MILLIS = 3000;
@@ -81,16 +92,20 @@ final class RunQueue {
     }
   }
 
-  private final Lane small = new Lane(1);
-  private final Lane large = new Lane(1);
+  private final Lane small = new Lane(USUAL_PRICE);
+  private final Lane large = new Lane(USUAL_PRICE);
   private final Lane heavy = new Lane(HEAVY_PRICE);
-  private final List<Lane> lanes = List.of(small, large, heavy);
+  private final Lane overdue = new Lane(OVERDUE_PRICE);
+  private final List<Lane> lanes = List.of(small, large, heavy, overdue);
 
   private final Usage usage = new Usage(HALF_LIFE_MILLIS);
   private final Map<Asker, TokenSites> byToken = new HashMap<>();
   private final PriorityQueue<SiteSlot> smallSites = new PriorityQueue<>(ORDER);
   private final PriorityQueue<SiteSlot> largeSites = new PriorityQueue<>(ORDER);
   private final FairQueue<SiteSlot> heavySites =
+      new FairQueue<>(usage, () -> new PriorityQueue<>(ORDER));
+
+  private final FairQueue<SiteSlot> overdueSites =
       new FairQueue<>(usage, () -> new PriorityQueue<>(ORDER));
 
   private final Backlog backlog = new Backlog();
@@ -219,7 +234,7 @@ final class RunQueue {
       }
     }
     // A sweep takes time for every slot, so it waits until many have closed.
-    if (slot.isQueued && 2 * ++closedSlots > small.size + large.size + heavy.size) {
+    if (slot.isQueued && 2 * ++closedSlots > size()) {
       closedSlots = 0;
       Predicate<SiteSlot> isClosed = each -> each.site == null && each.reports.isEmpty();
       smallSites.removeIf(isClosed);
@@ -228,14 +243,19 @@ final class RunQueue {
       small.size = smallSites.size();
       large.size = largeSites.size();
       heavy.size = heavySites.size();
+      overdueSites.removeIf(isClosed);
+      overdue.size = overdueSites.size();
     }
   }
 
   private void enqueue(SiteSlot slot, long now) {
     slot.arrival = arrivals++;
     slot.dueAt = slot.openedAt;
-    slot.wasHeavyAt = slot.lane == heavy ? now : slot.wasHeavyAt;
-    if (isHeavy(slot, now)) {
+    slot.wasHeavyAt = slot.lane == heavy || slot.lane == overdue ? now : slot.wasHeavyAt;
+    if (isHeavy(slot, now) && slot.workedMillis >= OVERDUE_WORK_MILLIS && slot.hasUsed(OVERDUE_SHARE, now)) {
+      slot.lane = overdue;
+      overdueSites.add(slot.asker, slot);
+    } else if (isHeavy(slot, now)) {
       // Work moves a site back, so that a token's large query lets its small ones pass.
       slot.dueAt +=
           Math.clamp(now + SiteSlot.LARGE_MILLIS - slot.openedAt, 0, 2 * slot.workedMillis);
@@ -279,12 +299,14 @@ final class RunQueue {
     }
     for (Lane lane : lanes) { // A lane saves nothing up while it is empty.
       boolean mustRepay = lane != small && small.size > 0 && (lane == heavy || lane.size > 0);
-      long most = mustRepay ? Long.MAX_VALUE : chosen.charged + BEHIND_DISCOUNT * MOST_DEBT_MILLIS;
+      long most = mustRepay ? Long.MAX_VALUE : chosen.charged + USUAL_PRICE * MOST_DEBT_MILLIS;
       lane.charged = Math.clamp(lane.charged, chosen.charged, most);
     }
     chosen.size--;
     SiteSlot next =
-        chosen == heavy ? heavySites.poll(now) : (chosen == large ? largeSites : smallSites).poll();
+        chosen == heavy || chosen == overdue
+            ? (chosen == heavy ? heavySites : overdueSites).poll(now)
+            : (chosen == large ? largeSites : smallSites).poll();
     if (next != null) {
       countWait(next, now);
       next.leaveBacklog(true, now);
@@ -309,11 +331,10 @@ final class RunQueue {
     usage.add(slot.asker, millis, now);
     hasHeavyNews |= usage.isHeavy(slot.asker, heavyMillis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
-    if (slot.lane != null && (slot.lane == heavy || millis < heavyMillis)) {
+    if (slot.lane != null && (slot.lane == heavy || slot.lane == overdue || millis < heavyMillis)) {
       boolean isBehind =
-          slot.lane == large
-              && now - slot.openedAt > BEHIND_SHARE * (slot.deadline - slot.openedAt);
-      slot.lane.charged += (isBehind ? 1 : BEHIND_DISCOUNT * slot.lane.price) * millis;
+          slot.lane == large && slot.hasUsed(BEHIND_SHARE, now);
+      slot.lane.charged += (isBehind ? BEHIND_PRICE : slot.lane.price) * millis;
     }
   }
 
@@ -322,6 +343,10 @@ final class RunQueue {
   }
 
   boolean isEmpty() {
-    return small.size + large.size + heavy.size == 0;
+    return size() == 0;
+  }
+
+  private int size() {
+    return small.size + large.size + heavy.size + overdue.size;
   }
 }

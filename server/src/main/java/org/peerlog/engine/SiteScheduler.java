@@ -35,6 +35,7 @@ final class SiteScheduler {
   private final MessageSink sink;
   private final TimerQueue timers;
   private final RunQueue runQueue;
+  private long countedDisplacedMillis;
 
   SiteScheduler(EngineHost host, MessageSink sink, TimerQueue timers, long heavyMillis) {
     this.host = host;
@@ -104,12 +105,25 @@ final class SiteScheduler {
       long began = host.workMillis();
       slice.accept(slot, site);
       runQueue.countWork(slot, host.workMillis() - began, now);
+      countDisplacement(slot, now);
       if (slot.site != null && site.hasWork()) {
         continueUnlessCongested(slot);
       }
     }
     if (!slot.reports.isEmpty()) {
       runQueue.add(slot, host.nowMillis());
+    }
+  }
+
+  /**
+   * Uploads and the like hold a query up as other queries do. A query's trial is left out, since a
+   * new node spends much of that on compiling the query's own code.
+   */
+  private void countDisplacement(SiteSlot slot, long now) {
+    long millis = host.displacedMillis() - countedDisplacedMillis;
+    countedDisplacedMillis += millis;
+    if (millis > 0 && now - slot.askedAt > Load.TRIAL_MILLIS) {
+      slot.add(new Load(millis, 0));
     }
   }
 

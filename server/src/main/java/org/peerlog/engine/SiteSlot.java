@@ -120,6 +120,11 @@ final class SiteSlot {
     criticalPath = criticalPath.then(step);
   }
 
+  /** Whether so much has gone of the time that it had when it opened. */
+  boolean hasUsed(double share, long now) {
+    return now - openedAt > share * (deadline - openedAt);
+  }
+
   long allowedMillis() {
     return deadline - askedAt;
   }

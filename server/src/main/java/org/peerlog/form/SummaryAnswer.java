@@ -151,6 +151,11 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   }
 
   @Override
+  public boolean hasSomethingToSend() {
+    return client().hasSomethingToSend();
+  }
+
+  @Override
   public boolean mayBeRefused() {
     return client().mayBeRefused();
   }

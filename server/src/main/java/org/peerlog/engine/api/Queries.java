@@ -30,6 +30,11 @@ public interface Queries {
   interface Client extends AnswerListener {
     void confirmed();
 
+    /** If not, it gains nothing from being confirmed, and can still be refused instead. */
+    default boolean hasSomethingToSend() {
+      return true;
+    }
+
     /** The query has been cancelled. Of this and a verdict, the first to come counts. */
     void refused(Busy busy);
   }

@@ -86,6 +86,9 @@ final class AnswerStream implements Queries.Client {
   private @Nullable List<Wait> waiting;
   private @Nullable Verdict verdict;
 
+  /** Whether there has been a row, or word of a peer that is awaited. */
+  private volatile boolean hasHadNews;
+
   // Confined to the event loop.
   private final HttpServerResponse response;
   private final Vertx vertx;
@@ -151,6 +154,12 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
+  /** Takes no lock, since admission asks while it holds its own. */
+  @Override
+  public boolean hasSomethingToSend() {
+    return hasHadNews && format.hasVerdict();
+  }
+
   @Override
   public synchronized boolean mayBeRefused() {
     return state == State.HELD;
@@ -168,6 +177,7 @@ final class AnswerStream implements Queries.Client {
     if (!hearsEngine()) {
       return;
     }
+    hasHadNews |= !rows.isEmpty();
     try {
       unsent.addAll(rows, this);
       added(rows);
@@ -193,6 +203,7 @@ final class AnswerStream implements Queries.Client {
   @Override
   public synchronized void waiting(List<Wait> peers) {
     waiting = peers;
+    hasHadNews |= !peers.isEmpty();
     sendSoon();
   }
 

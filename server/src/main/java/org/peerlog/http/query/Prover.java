@@ -268,6 +268,11 @@ final class Prover {
                     public void confirmed() {}
 
                     @Override
+                    public boolean hasSomethingToSend() {
+                      return false;
+                    }
+
+                    @Override
                     public void refused(Queries.Busy busy) {
                       result.completeExceptionally(Refusal.busy(busy.retryAfter()));
                     }

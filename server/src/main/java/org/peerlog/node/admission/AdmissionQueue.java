@@ -213,7 +213,7 @@ final class AdmissionQueue {
     if (isHeldUp && (isDue || ticket.earliestDeadline - now <= TICK_MILLIS)) {
       withdraw(ticket);
     } else if (isDue
-        || (!isHeldUp && waiting.size() == 0 && ticket.isUnlikelyToBeQueued(isCold, now))) {
+        || (!isHeldUp && waiting.size() == 0 && ticket.isUnlikelyToBeQueued(isCold, now) && ticket.decision.hasSomethingToSend())) {
       ticket.isConfirmed = true;
       ticket.decision.confirm();
     }

@@ -195,6 +195,11 @@ public final class Admissions implements Queries {
     }
 
     @Override
+    public boolean hasSomethingToSend() {
+      return client instanceof Client started && started.hasSomethingToSend();
+    }
+
+    @Override
     public long queryId() {
       return query;
     }

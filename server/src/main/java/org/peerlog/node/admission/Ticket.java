@@ -53,6 +53,11 @@ final class Ticket {
     void confirm();
 
     void refuse();
+
+    /** Whether its client would be sent anything, were it confirmed. */
+    default boolean hasSomethingToSend() {
+      return true;
+    }
   }
 
   Ticket(long query, Asker asker, long arrivedAt, long deadline, Decision decision) {

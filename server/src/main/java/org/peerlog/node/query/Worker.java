@@ -47,6 +47,7 @@ final class Worker implements EngineHost, Jobs.Job {
   private final WorkClock workClock = new WorkClock();
   private final FrameIntake<Consumer<Engine>> events = new FrameIntake<>(workClock::nanos);
   private final LinkNews<Engine> news = new LinkNews<>(this::enqueue);
+  private final Displacement displacement = Displacement.ofThisProcess(workClock::nanos);
   private final Jobs.Waker waker;
   private volatile boolean running = true;
   private volatile @Nullable Heartbeat turn;
@@ -142,6 +143,7 @@ final class Worker implements EngineHost, Jobs.Job {
     long now = start;
     boolean isIdle;
     monitor.beginTurn(nowMillis());
+    displacement.beginTurn();
     measureAwakeShare(now);
     do {
       long began = now;
@@ -161,6 +163,7 @@ final class Worker implements EngineHost, Jobs.Job {
     } while (!isIdle && now - start < TURN_NANOS);
     links.flush();
     monitor.endTurn(nowMillis());
+    displacement.endTurn(!isIdle);
     footprint = engine.footprint();
     if (!isIdle) {
       return now;
@@ -171,6 +174,11 @@ final class Worker implements EngineHost, Jobs.Job {
   @Override
   public long workMillis() {
     return TimeUnit.NANOSECONDS.toMillis(workClock.nanos());
+  }
+
+  @Override
+  public long displacedMillis() {
+    return displacement.millis();
   }
 
   private void guarded(Consumer<Engine> event) {
