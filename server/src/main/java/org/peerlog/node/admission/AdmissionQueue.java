@@ -107,7 +107,7 @@ final class AdmissionQueue {
       ticket.decision.refuse();
     } else if ((waiting.size() >= MAX_WAITING && ahead > 0)
         || window.pace.refuses(ticket, ahead, now)
-        || pace.refuses(ticket, running.size(), now)) {
+        || originRefuses(ticket, running.size(), now)) {
       ticket.decision.refuse();
     } else {
       ticket.hasPlace = pace.isOverloaded(now) && window.hasRoom();
@@ -180,7 +180,7 @@ final class AdmissionQueue {
       // Where links are full, a withdrawal wastes their time. A full worker needs the second look.
       if ((isMuchQueued || !ticket.hasPlace)
           && ticket.isOnTrial(now)
-          && pace.refuses(ticket, ahead, now)) {
+          && originRefuses(ticket, ahead, now)) {
         withdraw(ticket);
       } else {
         review(ticket, now);
@@ -217,6 +217,22 @@ final class AdmissionQueue {
       ticket.isConfirmed = true;
       ticket.decision.confirm();
     }
+  }
+
+  /**
+   * Whether the origin has too many queries to take this one as well. Another token's flood counts
+   * for only so much, since workers make it stand aside, and it is refused first.
+   */
+  private boolean originRefuses(Ticket ticket, int ahead, long now) {
+    if (pace.hasPlace(ticket, ahead, now)) {
+      return false;
+    }
+    int most = 2 * (windowOf(ticket.asker).running() + 1);
+    int counted = 0;
+    for (Window window : windows.values()) {
+      counted += Math.min(window.running(), most);
+    }
+    return pace.refuses(ticket, counted, now);
   }
 
   /** Whether the running queries have spent a third of their time waiting for others. */

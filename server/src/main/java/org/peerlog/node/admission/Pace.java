@@ -59,7 +59,7 @@ final class Pace {
         (recentArrivals(now) - 1) * ticket.allowedMillis() / 2 > all * ARRIVAL_MILLIS;
     boolean cannotFit =
         now - ticket.arrivedAt >= SAMPLE_MILLIS
-            && all * SAMPLE_MILLIS > SLOW_START * mostLeft * (ticket.deadline - now);
+            && all * SAMPLE_MILLIS > SLOW_START * mostLeft * (judgedMillis(ticket) - (now - ticket.arrivedAt));
     if (cannotFit || (isFilling && size > places(ticket, mostLeft))) {
       overloadedUntil = now + OVERLOAD_MILLIS;
     }
@@ -67,11 +67,15 @@ final class Pace {
 
   /** Whether a query with so many ahead of it must be refused, which prolongs the overload. */
   boolean refuses(Ticket ticket, int ahead, long now) {
-    if (!isOverloaded(now) || ahead <= places(ticket, recentDepartures(now) + 1)) {
+    if (hasPlace(ticket, ahead, now)) {
       return false;
     }
     prolongOverload(now);
     return true;
+  }
+
+  boolean hasPlace(Ticket ticket, int ahead, long now) {
+    return !isOverloaded(now) || ahead <= places(ticket, recentDepartures(now) + 1);
   }
 
   void prolongOverload(long now) {
@@ -90,9 +94,13 @@ final class Pace {
     return keepSince(departures, now - SAMPLE_MILLIS);
   }
 
-  /** With under five seconds, a share of the time could be less than the distance alone takes. */
   private static double places(Ticket ticket, double left) {
-    return FEW_AHEAD + WAIT_SHARE * Math.max(5000, ticket.allowedMillis()) * left / SAMPLE_MILLIS;
+    return FEW_AHEAD + WAIT_SHARE * judgedMillis(ticket) * left / SAMPLE_MILLIS;
+  }
+
+  /** A short deadline may be less than the distance alone takes, and says nothing about load. */
+  private static long judgedMillis(Ticket ticket) {
+    return Math.max(5000, ticket.allowedMillis());
   }
 
   private static int keepSince(LongArrayFIFOQueue times, long since) {

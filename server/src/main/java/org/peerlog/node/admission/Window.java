@@ -36,6 +36,10 @@ final class Window {
     this.size = initial;
   }
 
+  int running() {
+    return running;
+  }
+
   boolean hasRoom() {
     return running + 1 <= size;
   }
