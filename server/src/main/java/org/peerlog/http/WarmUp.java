@@ -26,7 +26,8 @@ final class WarmUp {
       "POST /v1/peers/a/query HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
           .formatted(BODY.length(), BODY);
 
-  private static final int REFUSALS = Integer.getInteger("refusals", 300);
+  /** Enough to have the code compiled that accepts, reads and refuses. See {@link Crowd}. */
+  private static final int REFUSALS = 400;
 
   private static final int PATIENCE_MILLIS = 10_000;
 

@@ -68,6 +68,32 @@ class RunQueueTest {
   }
 
   @Test
+  void aSurgeOfNewcomersLeavesALongQueryThatWasAdmittedMostOfTheWorker() {
+    var admitted = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
+    queue.open(admitted, now);
+    queue.add(admitted, now);
+    work(300, 5);
+    for (int query = 1; query <= 100; query++) {
+      open(query, new Asker(query, "newcomer"));
+    }
+    work(8500 / 5, 5);
+    assertThat(admitted.workedMillis).isGreaterThan(5000);
+  }
+
+  @Test
+  void andAnyNumberOfLongQueriesLeaveTheSmallOnesAThird() {
+    for (int query = 0; query < 10; query++) {
+      var runaway = new SiteSlot(query, 0, 0, new Asker(query % 2, "runaway"), now + 10_000);
+      queue.open(runaway, now);
+      queue.add(runaway, now);
+    }
+    work(1200, 5);
+    SiteSlot modest = open(10, new Asker(2, "modest"));
+    work(60, 1);
+    assertThat(modest.workedMillis).isGreaterThanOrEqualTo(19);
+  }
+
+  @Test
   void aHeavyMembersManySitesAndTokensGetOnlyAFifthOfTheTurnsFromAModestOne() {
     assertModestGetsFourFifths(query -> new Asker(1, "token " + query % 20));
   }

@@ -41,6 +41,7 @@ class AdmissionQueueTest {
     int refusals;
     int confirmations;
     boolean isCancelled;
+    boolean hasRows = true;
     long decidedAt;
     long queued;
     long worked;
@@ -68,6 +69,11 @@ class AdmissionQueueTest {
     @Override
     public void confirm() {
       confirmations++;
+    }
+
+    @Override
+    public boolean hasSomethingToSend() {
+      return hasRows;
     }
 
     @Override
@@ -180,6 +186,34 @@ class AdmissionQueueTest {
     pass(DEADLINE / 10);
     assertThat(modest.wasServed()).isTrue();
     assertThat(admissionQueue.waiting()).as("the queue is bounded").isLessThan(19_000);
+  }
+
+  /** The flood's queries are each too cheap to shrink its window, and some have little time. */
+  @Test
+  void anOverloadByOneTokenGetsNoneOfAnothersRefused() {
+    var modest = new ArrayList<Client>();
+    for (int i = 0; i < 3000; i++) {
+      ask("greedy", i % 3 == 0 ? 1000 : 3 * DEADLINE, 300);
+      if (i % 30 == 29) {
+        modest.add(ask("modest", DEADLINE, 0));
+      }
+      pass(i < 500 ? 15 : 3);
+    }
+    assertThat(clients).anyMatch(client -> client.refusals > 0);
+    assertThat(modest).allMatch(client -> client.refusals == 0);
+  }
+
+  @Test
+  void aQueryWithNothingToSendCanStillBeRefusedWhenLoadComesLater() {
+    Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
+    client.hasRows = false;
+    for (; now < DEADLINE; now += 25) {
+      long queued = Math.max(0, now - 2000);
+      client.ticket.progress(new Load(queued, now - queued));
+      admissionQueue.tick(1, now);
+    }
+    assertThat(client.confirmations).isZero();
+    assertThat(client.refusals).isOne();
   }
 
   @Test

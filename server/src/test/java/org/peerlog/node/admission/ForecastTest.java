@@ -42,6 +42,8 @@ class ForecastTest {
 
   @Test
   void twoNodesCannotSpeakForAHubHoweverOftenTheyDoButThreeAreBelieved() {
+    hear(HUB, new LoadNote(FULL, 0, 0));
+    now += 2000;
     for (int frame = 0; frame < 20; frame++) {
       assertThat(hear(10 + frame % 2, new LoadNote(0, HUB, FULL))).isZero();
     }
@@ -50,7 +52,20 @@ class ForecastTest {
   }
 
   @Test
+  void noNumberOfWitnessesCanHaveAHubTakenForFullThatHasNotLatelySaidSo() {
+    for (int frame = 0; frame < 100; frame++) {
+      assertThat(hear(10 + frame % 9, new LoadNote(0, HUB, FULL))).isZero();
+    }
+    hear(HUB, new LoadNote(FULL, 0, 0));
+    now += 11_000;
+    for (int frame = 0; frame < 100; frame++) {
+      assertThat(hear(10 + frame % 9, new LoadNote(0, HUB, FULL))).isZero();
+    }
+  }
+
+  @Test
   void aHubsOwnWordOverrulesWitnesses() {
+    hear(HUB, new LoadNote(FULL, 0, 0));
     for (int witness = 10; witness < 15; witness++) {
       hear(witness, new LoadNote(0, HUB, FULL));
     }
@@ -58,14 +73,15 @@ class ForecastTest {
   }
 
   @Test
-  void butNotAboutThisNodeWhoseLinkMayBeWhatIsFull() {
+  void whatTheySayOfThisNodeRefusesNothingButIsASignThatItsLinkIsFull() {
     for (int query = 0; query < 20; query++) {
       forecast.needed(IntSet.of(0));
     }
     for (int witness = 10; witness < 15; witness++) {
       hear(witness, new LoadNote(0, 0, FULL));
     }
-    assertThat(hear(0, new LoadNote(0, 0, 0))).isGreaterThan(FULL / 2);
+    assertThat(hear(0, new LoadNote(0, 0, 0))).isZero();
+    assertThat(forecast.hasSignOfLoad(now)).isTrue();
   }
 
   private long hear(int sender, LoadNote note) {

@@ -36,6 +36,13 @@ class PaceTest {
     assertThat(pace.isOverloaded(NOW + 5000)).isFalse();
   }
 
+  @Test
+  void aQueryWithAShortDeadlineDoesNotMakeAnOverloadOfAShortQueue() {
+    pass(0);
+    pace.judge(new Ticket(2, ticket.asker, 0, 1000, new Ignored()), 20, 40, NOW);
+    assertThat(pace.isOverloaded(NOW)).isFalse();
+  }
+
   private void pass(int arrivalsPerSecond) {
     for (long now = 1; now <= NOW; now++) {
       if (now * arrivalsPerSecond % 1000 == 0 && arrivalsPerSecond > 0) {

@@ -1,0 +1,72 @@
+package org.peerlog.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** One event loop in virtual time, on which a refusal takes a fifth of a millisecond. */
+class CrowdTest {
+  private static final int MODEST = 255;
+
+  private final Crowd crowd = new Crowd();
+  private double now = 1_000_000;
+  private double longestWait;
+  private int refused;
+  private int refusedModest;
+
+  @Test
+  void aCrowdAtASlowNodeIsReadWithinItsFirstSecond() {
+    serve(2000, 1, 5, query -> query % 4);
+    assertThat(longestWait).isLessThan(700);
+  }
+
+  @Test
+  void alsoIfEachOfThemHasItsOwnToken() {
+    serve(2000, 1, 5, query -> query);
+    assertThat(longestWait).isLessThan(700);
+  }
+
+  @Test
+  void aModestTokenIsNotRefusedWithAFlood() {
+    serve(2000, 1, 5, query -> query % 100 == 0 ? MODEST : 1);
+    assertThat(refused).isGreaterThan(1000);
+    assertThat(refusedModest).isZero();
+  }
+
+  @Test
+  void whatCameDuringAPauseIsNotRefused() {
+    for (int pause = 0; pause < 3; pause++) {
+      double began = now;
+      now += 2000;
+      serve(began, 200, 10, 0.2, _ -> 1);
+    }
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void norIsALightLoadAtANodeThatIsStillLoadingItsCode() {
+    double began = now;
+    now += 1000;
+    serve(began, 100, 50, 10, _ -> 1);
+    assertThat(refused).isZero();
+  }
+
+  private void serve(int queries, double gapMillis, double readMillis, IntUnaryOperator senders) {
+    serve(now, queries, gapMillis, readMillis, senders);
+  }
+
+  private void serve(
+      double firstAt, int queries, double gapMillis, double readMillis, IntUnaryOperator senders) {
+    for (int query = 0; query < queries; query++) {
+      double cameAt = firstAt + query * gapMillis;
+      now = Math.max(now, cameAt);
+      longestWait = Math.max(longestWait, now - cameAt);
+      int sender = senders.applyAsInt(query);
+      boolean isRefused = crowd.refuses(sender, (long) (now - cameAt), (long) now);
+      refused += isRefused ? 1 : 0;
+      refusedModest += isRefused && sender == MODEST ? 1 : 0;
+      now += isRefused ? 0.2 : readMillis;
+    }
+  }
+}
