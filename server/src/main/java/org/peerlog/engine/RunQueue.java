@@ -1,11 +1,9 @@
 package org.peerlog.engine;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Load;
@@ -14,8 +12,8 @@ import org.peerlog.fairness.FairQueue;
 import org.peerlog.fairness.Usage;
 
 /**
- * Decides whose turn it is at one worker, and measures the {@link Backlog}. Sites wait in four
- * lanes, which share the worker's time while they compete.
+ * Decides whose turn it is at one worker, and measures the {@link Backlog}. Sites wait in lanes,
+ * which share the worker's time while they compete.
  *
  * <ul>
  *   <li><em>Small</em> sites go in the order in which their queries reached this node, so a query
@@ -25,9 +23,14 @@ import org.peerlog.fairness.Usage;
  *       much time as the small ones, whose sixty hops therefore do not each wait behind them.
  *   <li>The sites of {@linkplain Usage#isHeavy heavy askers} have a quarter as much, however many
  *       they are, and share it as a {@link FairQueue} says.
- *   <li>A heavy asker's site that has worked for long, and has used a fifth of its time, is
- *       <em>overdue</em>. Its query was admitted, so newcomers must not starve it. Such sites have
- *       twice as much time as the small ones, and share it in the same way.
+ * </ul>
+ *
+ * <p>A large or heavy site that has used much of its time belongs to a query that was admitted, so
+ * newcomers must not keep it waiting. It moves to one of two more lanes, which are shared by asker.
+ *
+ * <ul>
+ *   <li><em>Starved</em> sites have had little work, and probably need little more. They have as much time as the small ones.
+ *   <li><em>Overdue</em> sites have had much. They have twice as much time as the small ones.
  * </ul>
  *
  * <p>Until a token proves heavy, the work that its {@link TokenSites} have had moves each of them
@@ -36,16 +39,10 @@ import org.peerlog.fairness.Usage;
 final class RunQueue {
   private static final long HALF_LIFE_MILLIS = 1500;
 
+  private static final int USUAL_PRICE = 2;
+
   /** A heavy asker's frames take about as long again, and that time is charged to no lane. */
-  private static final int HEAVY_PRICE = 16;
-
-  /** What a lane is charged for each millisecond. */
-  private static final int USUAL_PRICE = 4;
-
-  private static final int OVERDUE_PRICE = 2;
-
-  private static final long OVERDUE_WORK_MILLIS = 400;
-  private static final double OVERDUE_SHARE = 0.2;
+  private static final int HEAVY_PRICE = 4 * USUAL_PRICE;
 
   /** Behind so many small sites, each new one costs its asker a millisecond at once. */
   private static final int FLOOD_SITES = 512;
@@ -55,13 +52,17 @@ final class RunQueue {
 
   private static final long MOST_SETBACK_MILLIS = 500;
 
-  /**
-   * A large site that has used this share of its time pays a fraction of its price. That lengthens
-   * the small sites' queue and so gets new queries refused, which is right only if it may be late.
-   */
-  private static final double BEHIND_SHARE = 0.6;
+  /** A site with little work is starved once it has used this share of its time. */
+  private static final double STARVED_SHARE = 0.2;
 
-  private static final int BEHIND_PRICE = 1;
+  /**
+   * A large site is overdue once it has used this share of its time. That lengthens the small
+   * sites' queue and so gets new queries refused, which is right only if it may be late.
+   */
+  private static final double OVERDUE_SHARE = 0.6;
+
+  /** A heavy asker's site has had much less until then. */
+  private static final double HEAVY_OVERDUE_SHARE = 0.3;
 
   /** See {@link #keepsItsPlace}. */
   private static final long KEPT_MILLIS = 3000;
@@ -74,39 +75,23 @@ final class RunQueue {
   /** Among no more heavy tokens than this, the least served does not wait for long. */
   private static final int FEW_TOKENS = 8;
 
-  /** A sweep visits every small site, so no asker may cause one more often than this. */
-  private static final long SWEEP_MILLIS = 25;
+  /** A sweep visits every site of a lane, so there is none more often than this. */
+  private static final long HEAVY_SWEEP_MILLIS = 25;
 
-  private static final Comparator<SiteSlot> ORDER =
-      Comparator.<SiteSlot>comparingLong(slot -> slot.dueAt)
-          .thenComparingLong(slot -> slot.arrival);
-
-  /** The next turn goes to the lane that has been charged least, as in stride scheduling. */
-  static final class Lane {
-    private final int price;
-    private long charged;
-    private int size;
-
-    private Lane(int price) {
-      this.price = price;
-    }
-  }
-
-  private final Lane small = new Lane(USUAL_PRICE);
-  private final Lane large = new Lane(USUAL_PRICE);
-  private final Lane heavy = new Lane(HEAVY_PRICE);
-  private final Lane overdue = new Lane(OVERDUE_PRICE);
-  private final List<Lane> lanes = List.of(small, large, heavy, overdue);
+  private static final long AGE_SWEEP_MILLIS = 100;
 
   private final Usage usage = new Usage(HALF_LIFE_MILLIS);
   private final Map<Asker, TokenSites> byToken = new HashMap<>();
-  private final PriorityQueue<SiteSlot> smallSites = new PriorityQueue<>(ORDER);
-  private final PriorityQueue<SiteSlot> largeSites = new PriorityQueue<>(ORDER);
-  private final FairQueue<SiteSlot> heavySites =
-      new FairQueue<>(usage, () -> new PriorityQueue<>(ORDER));
 
-  private final FairQueue<SiteSlot> overdueSites =
-      new FairQueue<>(usage, () -> new PriorityQueue<>(ORDER));
+  private final Lane.InOrder small = new Lane.InOrder(USUAL_PRICE);
+  private final Lane.InOrder large = new Lane.InOrder(USUAL_PRICE);
+  private final Lane.ByAsker heavy = new Lane.ByAsker(HEAVY_PRICE, usage);
+
+  // No usage is added, so askers take turns: an admitted query's share must not depend on the past.
+  private final Lane overdue = new Lane.ByAsker(USUAL_PRICE / 2, new Usage(Long.MAX_VALUE));
+  private final Lane starved = new Lane.ByAsker(USUAL_PRICE, new Usage(Long.MAX_VALUE));
+
+  private final List<Lane> lanes = List.of(small, large, heavy, overdue, starved);
 
   private final Backlog backlog = new Backlog();
   private final Backlog heavyBacklog = new Backlog();
@@ -119,7 +104,8 @@ final class RunQueue {
   /** Whether an asker may have turned heavy since the small lane was last swept. */
   private boolean hasHeavyNews;
 
-  private long nextSweepAt = Long.MIN_VALUE;
+  private long nextHeavySweepAt = Long.MIN_VALUE;
+  private long nextAgeSweepAt = Long.MIN_VALUE;
 
   RunQueue(long heavyMillis) {
     this.heavyMillis = heavyMillis;
@@ -128,8 +114,8 @@ final class RunQueue {
   /** For a site that has its first work. Returns where it is counted until its first turn. */
   Backlog open(SiteSlot slot, long now) {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
-    usage.add(slot.asker, small.size > FLOOD_SITES ? 1 : 0, now);
-    if (tokenOf(slot).fills(small.size) && backlog.lastedMillis(now) > 0) {
+    usage.add(slot.asker, small.size() > FLOOD_SITES ? 1 : 0, now);
+    if (tokenOf(slot).fills(small.size()) && backlog.lastedMillis(now) > 0) {
       // Enough to keep the token heavy for at least one half-life.
       usage.add(slot.asker, 2 * heavyMillis - usage.of(slot.asker, now), now);
     }
@@ -138,30 +124,6 @@ final class RunQueue {
     slot.backlog.arrive(now);
     hasHeavyNews |= slot.backlog == heavyBacklog;
     return slot.backlog;
-  }
-
-  /**
-   * Many sites may have come before their asker proved heavy. They would stand aside on reaching
-   * the front, so they do that now, and nobody is refused on their account.
-   */
-  private void moveHeavySites(long now) {
-    hasHeavyNews = false;
-    nextSweepAt = now + SWEEP_MILLIS;
-    List<SiteSlot> moving = new ArrayList<>();
-    smallSites.removeIf(slot -> isHeavy(slot, now) && moving.add(slot));
-    moving.sort(ORDER);
-    moving.forEach(slot -> requeueSmall(slot, now));
-  }
-
-  /** For a site that has been taken from the small lane. It is counted where it now waits. */
-  private void requeueSmall(SiteSlot slot, long now) {
-    small.size--;
-    enqueue(slot, now);
-    if (slot.lane == heavy && slot.backlog == backlog) {
-      slot.leaveBacklog(false, now);
-      slot.backlog = heavyBacklog;
-      heavyBacklog.arrive(now);
-    }
   }
 
   private TokenSites tokenOf(SiteSlot slot) {
@@ -174,8 +136,11 @@ final class RunQueue {
 
   /** The lasting wait for a new site, unless its asker is heavy. */
   int backlogMillis(long now) {
-    if (hasHeavyNews && now >= nextSweepAt && backlog.lastingMillis(Long.MAX_VALUE, now) > 0) {
-      moveHeavySites(now);
+    // Sites that came before their asker proved heavy must get nobody refused.
+    if (hasHeavyNews && now >= nextHeavySweepAt && backlog.lastingMillis(Long.MAX_VALUE, now) > 0) {
+      hasHeavyNews = false;
+      nextHeavySweepAt = now + HEAVY_SWEEP_MILLIS;
+      move(small, slot -> isHeavy(slot, now), now);
     }
     return backlog.lastingMillis(Long.MAX_VALUE, now);
   }
@@ -185,10 +150,10 @@ final class RunQueue {
     if (!isHeavy(slot, now)) {
       return backlogMillis(now);
     }
-    long tokens = heavySites.tokens();
+    long tokens = heavy.sites.tokens();
     boolean isModest =
         2 * tokens * usage.of(slot.asker, now) < usage.ofMember(slot.asker.member(), now);
-    long mostAhead = isModest ? 0 : tokens * heavySites.sizeOf(slot.asker);
+    long mostAhead = isModest ? 0 : tokens * heavy.sites.sizeOf(slot.asker);
     return heavyBacklog.lastingMillis(tokens > FEW_TOKENS ? Long.MAX_VALUE : mostAhead, now);
   }
 
@@ -207,7 +172,7 @@ final class RunQueue {
    * then gave way, none would finish. So a member's main query keeps its place for a while.
    */
   private boolean keepsItsPlace(SiteSlot slot, long now) {
-    return large.size > FEW_TOKENS
+    return large.size() > FEW_TOKENS
         && slot.workedMillis < KEPT_MILLIS
         && 2 * slot.workedMillis > usage.ofMember(slot.asker.member(), now);
   }
@@ -236,37 +201,54 @@ final class RunQueue {
     // A sweep takes time for every slot, so it waits until many have closed.
     if (slot.isQueued && 2 * ++closedSlots > size()) {
       closedSlots = 0;
-      Predicate<SiteSlot> isClosed = each -> each.site == null && each.reports.isEmpty();
-      smallSites.removeIf(isClosed);
-      largeSites.removeIf(isClosed);
-      heavySites.removeIf(isClosed);
-      small.size = smallSites.size();
-      large.size = largeSites.size();
-      heavy.size = heavySites.size();
-      overdueSites.removeIf(isClosed);
-      overdue.size = overdueSites.size();
+      lanes.forEach(lane -> lane.removeIf(each -> each.site == null && each.reports.isEmpty()));
     }
   }
 
   private void enqueue(SiteSlot slot, long now) {
     slot.arrival = arrivals++;
-    slot.dueAt = slot.openedAt;
     slot.wasHeavyAt = slot.lane == heavy || slot.lane == overdue ? now : slot.wasHeavyAt;
-    if (isHeavy(slot, now) && slot.workedMillis >= OVERDUE_WORK_MILLIS && slot.hasUsed(OVERDUE_SHARE, now)) {
-      slot.lane = overdue;
-      overdueSites.add(slot.asker, slot);
-    } else if (isHeavy(slot, now)) {
-      // Work moves a site back, so that a token's large query lets its small ones pass.
-      slot.dueAt +=
-          Math.clamp(now + SiteSlot.LARGE_MILLIS - slot.openedAt, 0, 2 * slot.workedMillis);
-      slot.lane = heavy;
-      heavySites.add(slot.asker, slot);
+    slot.lane = laneFor(slot, now);
+    // Work moves a site back, so that a token's large query lets its small ones pass.
+    if (slot.lane == heavy) {
+      slot.dueAt =
+          slot.openedAt
+              + Math.clamp(now + SiteSlot.LARGE_MILLIS - slot.openedAt, 0, 2 * slot.workedMillis);
+    } else if (slot.lane == starved) {
+      slot.dueAt = slot.openedAt + SETBACK_PER_WORK * slot.workedMillis;
     } else {
-      slot.lane = slot.isLarge() ? large : small;
-      slot.dueAt = dueAt(slot);
-      (slot.lane == large ? largeSites : smallSites).add(slot);
+      slot.dueAt = slot.lane == overdue ? slot.openedAt : dueAt(slot);
     }
-    slot.lane.size++;
+    slot.lane.add(slot);
+  }
+
+  private Lane laneFor(SiteSlot slot, long now) {
+    Lane usual = isHeavy(slot, now) ? heavy : slot.isLarge() ? large : small;
+    if (usual == small || now - slot.openedAt < Load.TRIAL_MILLIS) {
+      return usual;
+    } else if (!slot.isLong()) {
+      return slot.hasUsed(STARVED_SHARE, now) ? starved : usual;
+    }
+    return slot.hasUsed(usual == heavy ? HEAVY_OVERDUE_SHARE : OVERDUE_SHARE, now)
+        ? overdue
+        : usual;
+  }
+
+  private void move(Lane from, Predicate<SiteSlot> moves, long now) {
+    List<SiteSlot> moving = new ArrayList<>();
+    from.removeIf(slot -> moves.test(slot) && moving.add(slot));
+    moving.sort(Lane.ORDER);
+    moving.forEach(slot -> requeue(slot, now));
+  }
+
+  /** For a site that has been taken from its lane without a turn. It is counted where it waits. */
+  private void requeue(SiteSlot slot, long now) {
+    enqueue(slot, now);
+    if (slot.lane != small && slot.backlog == backlog && isHeavy(slot, now)) {
+      slot.leaveBacklog(false, now);
+      slot.backlog = heavyBacklog;
+      heavyBacklog.arrive(now);
+    }
   }
 
   /** A light site's place. One that has been heavy has lost the place that it first had. */
@@ -282,31 +264,28 @@ final class RunQueue {
   }
 
   @Nullable SiteSlot next(long now) {
-    // Many sites may have come before their asker's first ones showed it to be heavy.
-    while (smallSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
-      requeueSmall(smallSites.remove(), now);
+    if (now >= nextAgeSweepAt && large.size() + heavy.size() > 0) {
+      nextAgeSweepAt = now + AGE_SWEEP_MILLIS;
+      Predicate<SiteSlot> isOld =
+          slot -> laneFor(slot, now) == starved || laneFor(slot, now) == overdue;
+      move(large, isOld, now);
+      move(heavy, isOld, now);
     }
-    while (largeSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
-      large.size--;
-      enqueue(largeSites.remove(), now);
-    }
+    requeueMisplaced(small, now);
+    requeueMisplaced(large, now);
     Lane chosen = null;
     for (Lane lane : lanes) {
-      chosen = lane.size > 0 && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
+      chosen = lane.size() > 0 && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
     }
     if (chosen == null) {
       return null;
     }
     for (Lane lane : lanes) { // A lane saves nothing up while it is empty.
-      boolean mustRepay = lane != small && small.size > 0 && (lane == heavy || lane.size > 0);
+      boolean mustRepay = lane != small && small.size() > 0 && (lane == heavy || lane.size() > 0);
       long most = mustRepay ? Long.MAX_VALUE : chosen.charged + USUAL_PRICE * MOST_DEBT_MILLIS;
       lane.charged = Math.clamp(lane.charged, chosen.charged, most);
     }
-    chosen.size--;
-    SiteSlot next =
-        chosen == heavy || chosen == overdue
-            ? (chosen == heavy ? heavySites : overdueSites).poll(now)
-            : (chosen == large ? largeSites : smallSites).poll();
+    SiteSlot next = chosen.poll(now);
     if (next != null) {
       countWait(next, now);
       next.leaveBacklog(true, now);
@@ -315,6 +294,13 @@ final class RunQueue {
       turns++;
     }
     return next;
+  }
+
+  /** Many sites may have come before their asker's first ones showed it to be heavy. */
+  private void requeueMisplaced(Lane.InOrder lane, long now) {
+    while (lane.sites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
+      requeue(lane.sites.remove(), now);
+    }
   }
 
   /** A wait counts only if another query had a turn in it, so a query alone is never queued. */
@@ -331,15 +317,13 @@ final class RunQueue {
     usage.add(slot.asker, millis, now);
     hasHeavyNews |= usage.isHeavy(slot.asker, heavyMillis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
-    if (slot.lane != null && (slot.lane == heavy || slot.lane == overdue || millis < heavyMillis)) {
-      boolean isBehind =
-          slot.lane == large && slot.hasUsed(BEHIND_SHARE, now);
-      slot.lane.charged += (isBehind ? BEHIND_PRICE : slot.lane.price) * millis;
+    if (slot.lane != null && (slot.lane instanceof Lane.ByAsker || millis < heavyMillis)) {
+      slot.lane.charged += slot.lane.price * millis;
     }
   }
 
   boolean hasLightWork() {
-    return small.size + large.size > 0;
+    return small.size() + large.size() > 0;
   }
 
   boolean isEmpty() {
@@ -347,6 +331,6 @@ final class RunQueue {
   }
 
   private int size() {
-    return small.size + large.size + heavy.size + overdue.size;
+    return small.size() + large.size() + heavy.size() + overdue.size() + starved.size();
   }
 }

@@ -35,6 +35,7 @@ final class SiteScheduler {
   private final MessageSink sink;
   private final TimerQueue timers;
   private final RunQueue runQueue;
+  private final LongSites longSites = new LongSites();
   private long countedDisplacedMillis;
 
   SiteScheduler(EngineHost host, MessageSink sink, TimerQueue timers, long heavyMillis) {
@@ -109,6 +110,7 @@ final class SiteScheduler {
       if (slot.site != null && site.hasWork()) {
         continueUnlessCongested(slot);
       }
+      trackIfLong(slot, now);
     }
     if (!slot.reports.isEmpty()) {
       runQueue.add(slot, host.nowMillis());
@@ -143,7 +145,24 @@ final class SiteScheduler {
     }
   }
 
+  private void trackIfLong(SiteSlot slot, long now) {
+    if (!slot.isQueued || !slot.isLarge()) {
+      longSites.remove(slot);
+    } else if (longSites.add(slot, now) && now - slot.askedAt < Load.TRIAL_MILLIS) {
+      timers
+          .newTimer(() -> warnIfTooMany(slot))
+          .runNoLaterThan(Math.max(now, slot.askedAt + Load.JUDGED_MILLIS));
+    }
+  }
+
+  private void warnIfTooMany(SiteSlot slot) {
+    if (!slot.hasWarned && !longSites.hasPlaceFor(slot, host.nowMillis())) {
+      warn(slot, Cause.OVER_SHARE, Load.TRIAL_MILLIS);
+    }
+  }
+
   void closed(SiteSlot slot) {
+    longSites.remove(slot);
     runQueue.closed(slot, host.nowMillis());
   }
 

@@ -18,6 +18,9 @@ final class SiteSlot {
   /** A site is large once it has worked for this long. */
   static final long LARGE_MILLIS = 20;
 
+  /** And it is long once it has worked for this long. */
+  private static final long LONG_MILLIS = 200;
+
   final long query;
   final long attempt;
   final int originNode;
@@ -86,7 +89,7 @@ final class SiteSlot {
   long arrival;
 
   /** Which part of the run queue pays for its work. Null until it is first queued. */
-  RunQueue.@Nullable Lane lane;
+  @Nullable Lane lane;
 
   /** At the origin: each applies a report, and waits for the site's turn. */
   final Queue<Deferred> reports = new ArrayDeque<>(0);
@@ -103,6 +106,10 @@ final class SiteSlot {
 
   boolean isLarge() {
     return workedMillis > LARGE_MILLIS;
+  }
+
+  boolean isLong() {
+    return workedMillis >= LONG_MILLIS;
   }
 
   /** Makes a change that its token's sums must follow. */

@@ -44,13 +44,13 @@ final class WarmUp {
         var _ = socket.getInputStream().readAllBytes();
       }
     }
-      QueryRequest request =
-          QueryRequest.read(
-              BODY.getBytes(UTF_8),
-              (_, _) -> {
-                throw new IllegalStateException("the request names no form");
-              });
-      Query query = Query.parse(request.query(), Program.EMPTY);
-      var _ = new AnswerLines(query.columns().stream().map(Term.Variable::name).toList()).take();
+    QueryRequest request =
+        QueryRequest.read(
+            BODY.getBytes(UTF_8),
+            (_, _) -> {
+              throw new IllegalStateException("the request names no form");
+            });
+    Query query = Query.parse(request.query(), Program.EMPTY);
+    var _ = new AnswerLines(query.columns().stream().map(Term.Variable::name).toList()).take();
   }
 }

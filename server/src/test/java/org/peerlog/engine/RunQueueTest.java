@@ -94,6 +94,18 @@ class RunQueueTest {
   }
 
   @Test
+  void aModestQueryIsNotStarvedBehindLargeOnesThatCameFirst() {
+    for (int query = 1; query <= 20; query++) {
+      open(query, new Asker(query, "large"));
+    }
+    var modest = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
+    queue.open(modest, now);
+    queue.add(modest, now);
+    work(4000 / 5, 5);
+    assertThat(modest.workedMillis).isGreaterThan(150);
+  }
+
+  @Test
   void aHeavyMembersManySitesAndTokensGetOnlyAFifthOfTheTurnsFromAModestOne() {
     assertModestGetsFourFifths(query -> new Asker(1, "token " + query % 20));
   }

@@ -66,6 +66,7 @@ final class LoadedNode implements EngineHost, PerfectLinks {
   /** When the work that it has done so far will be over. */
   private long freeAt;
 
+  private long tickedAt;
   private boolean isTurnPlanned;
   private long alarmAt = Long.MAX_VALUE;
 
@@ -142,6 +143,9 @@ final class LoadedNode implements EngineHost, PerfectLinks {
     long nanos = Math.round(usualNanos * slowness * cluster.slowness / cores);
     freeAt = nowNanos() + nanos;
     busyNanos += nanos;
+    if (freeAt >= tickedAt + 2 * Admissions.TICK_MILLIS * MILLISECOND) {
+      tickAdmission();
+    }
   }
 
   private void planTurn() {
@@ -180,9 +184,15 @@ final class LoadedNode implements EngineHost, PerfectLinks {
     submit(
         running -> {
           monitor.measured(running.backlogMillis(), nowMillis());
-          admissions.tick(running.footprint().sites());
+          tickAdmission();
           scheduler.after(Admissions.TICK_MILLIS * MILLISECOND, this::tick);
         });
+  }
+
+  /** Admission has a thread of its own, so it also ticks in the middle of a long turn. */
+  private void tickAdmission() {
+    tickedAt = nowNanos();
+    admissions.tick(engine.footprint().sites());
   }
 
   @Override

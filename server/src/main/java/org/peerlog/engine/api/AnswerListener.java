@@ -16,7 +16,7 @@ public interface AnswerListener {
 
   void verdict(Verdict verdict);
 
-  /** False once the client may have been sent a part of the answer. */
+  /** False once the query counts as admitted, or its client may have had a part of the answer. */
   default boolean mayBeRefused() {
     return true;
   }

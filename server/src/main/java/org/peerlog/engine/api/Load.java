@@ -13,6 +13,9 @@ public record Load(long queuedMillis, long workedMillis) {
   /** A query is refused by this age, so that its client hears within a second, or is admitted. */
   public static final long TRIAL_MILLIS = 850;
 
+  /** It is judged from this age, when the burst that it may have come in has stopped arriving. */
+  public static final long JUDGED_MILLIS = 700;
+
   /** Every query tolerates a backlog of this share of its time. */
   private static final double TOLERATED_SHARE = 0.04;
 

@@ -255,7 +255,8 @@ final class Attempt {
     if (now < lookAt) {
       return;
     }
-    lookAt = now + Math.max(LOOK_MILLIS, (now - startedAt) / Hedging.AGE_DIVISOR);
+    // It takes two looks to find a node quiet, and both must fit in the wait for a hedge.
+    lookAt = now + Math.max(LOOK_MILLIS, (now - startedAt) / Hedging.AGE_DIVISOR / 2);
     IntSet owing = new IntLinkedOpenHashSet();
     ledger.outstanding().forEach(each -> owing.add(each.message().node()));
     owing.remove(context.node());

@@ -22,7 +22,8 @@ import org.peerlog.fairness.Usage;
  *       queries hold others up.
  *   <li>Near the end of its first second, the {@link Pace} of the running queries, and of its
  *       token's waiting ones, says whether this origin has too many. If so, it stays only if it has
- *       started, and those ahead of it will leave in time.
+ *       started, and those ahead of it will leave in time. A query with a short deadline stays only
+ *       if load has not held it up.
  *   <li>A running query's reply is held back while load threatens it. So if load does make it late,
  *       it can still be refused, and never ends with {@code deadline}.
  * </ol>
@@ -50,6 +51,12 @@ final class AdmissionQueue {
   /** Some of a query's trial must remain, or it could never be refused. */
   private static final long MOST_UNREAD_MILLIS = 500;
 
+  /** About the last ten queries that have finished are remembered. */
+  private static final double FADING = 0.9;
+
+  /** Even at a light load, a quick query spends much of its few milliseconds in queues. */
+  private static final long HARMLESS_EXCESS_MILLIS = 100;
+
   private final Forecast forecast;
   private final int firstWindow;
   private final Map<Asker, Window> windows = new HashMap<>();
@@ -67,6 +74,11 @@ final class AdmissionQueue {
 
   /** The last tick, or the one before if the last was late: requests may be read only after it. */
   private long stalledSince;
+
+  /** A fading sum of {@link Ticket#excessQueuedMillis}, of queries that have just finished. */
+  private double finishedExcess;
+
+  private long finishedExcessUntil = Long.MIN_VALUE;
 
   private boolean isTickDue;
   private long sites;
@@ -130,6 +142,9 @@ final class AdmissionQueue {
   void finish(Ticket ticket, long now) {
     if (running.get(ticket) instanceof Window window) {
       pace.depart(now);
+      finishedExcess = now < finishedExcessUntil ? FADING * finishedExcess : 0;
+      finishedExcess += ticket.excessQueuedMillis(now) - HARMLESS_EXCESS_MILLIS;
+      finishedExcessUntil = now + Load.TRIAL_MILLIS;
       window.review(ticket, now);
       window.finish(ticket, now < cheapUntil, now);
       cheapUntil = ticket.isCostly() ? cheapUntil : now + Window.RECENT_MILLIS;
@@ -153,6 +168,9 @@ final class AdmissionQueue {
       }
       if (ticket.isOnTrial(now) && now - ticket.arrivedAt < sinceMillis) {
         withdraw(ticket);
+        if (isOverShare) {
+          window.turnedAway(now);
+        }
       }
     }
   }
@@ -171,23 +189,26 @@ final class AdmissionQueue {
     windows.values().forEach(window -> window.pass(millis, now));
     // Queries that are far away, or wait for a peer that has failed, are slow without any load.
     boolean isMuchQueued = isMuchQueued(now);
-    boolean isLoaded = now < loadedUntil || isMuchQueued;
+    // A running query reports a wait only when it is over, and by then it may have finished.
+    boolean wasMuchQueued = now < finishedExcessUntil && finishedExcess > 0;
+    boolean isLoaded = now < loadedUntil || isMuchQueued || wasMuchQueued;
+    int behind = waitingBesideFloods(now);
     int ahead = 0;
     for (Ticket ticket : List.copyOf(running.keySet())) {
       if (isLoaded && ticket.isAtEndOfTrial(now)) {
-        pace.judge(ticket, running.size(), waiting.size(), now);
+        pace.judge(ticket, running.size(), behind, now);
       }
+      boolean isTooLate = isLoaded && ticket.cannotCatchUp(now) && isHeldUp(ticket, now);
       // Where links are full, a withdrawal wastes their time. A full worker needs the second look.
-      if ((isMuchQueued || !ticket.hasPlace)
-          && ticket.isOnTrial(now)
-          && originRefuses(ticket, ahead, now)) {
+      boolean isJudged = ticket.isOnTrial(now) && (isMuchQueued || !ticket.hasPlace);
+      if (isTooLate || (isJudged && originRefuses(ticket, ahead, now))) {
         withdraw(ticket);
       } else {
         review(ticket, now);
         ahead++;
       }
     }
-    waiting.removeIf(ticket -> givesUp(ticket, isLoaded, now));
+    waiting.removeIf(ticket -> givesUp(ticket, isLoaded, behind, now));
     windows.keySet().removeIf(asker -> waiting.sizeOf(asker) == 0 && windowOf(asker).isAtRest(now));
     isTickDue = !isEmpty();
   }
@@ -203,20 +224,34 @@ final class AdmissionQueue {
     }
     boolean isCold = usedMillis < COLD_MILLIS;
     // A query that is slow in itself must get a verdict that says so: asking again would not help.
-    boolean isHeldUp =
-        ticket.wasWarned
-            || ticket.lostMillis(now) > (now - ticket.arrivedAt) / 3
-            || now < loadedUntil
-            || (isCold && sites >= FEW_SITES);
+    boolean isHeldUp = isHeldUp(ticket, now) || (isCold && sites + waiting.size() >= FEW_SITES);
     boolean isDue = ticket.deadline - now <= TICK_MILLIS;
     ticket.isAlone &= sites <= running.size() && running.size() <= 2;
     if (isHeldUp && (isDue || ticket.earliestDeadline - now <= TICK_MILLIS)) {
       withdraw(ticket);
     } else if (isDue
-        || (!isHeldUp && waiting.size() == 0 && ticket.isUnlikelyToBeQueued(isCold, now) && ticket.decision.hasSomethingToSend())) {
+        || (!isHeldUp
+            && waiting.size() == 0
+            && ticket.isUnlikelyToBeQueued(isCold, now)
+            && ticket.decision.hasSomethingToSend())) {
       ticket.isConfirmed = true;
       ticket.decision.confirm();
     }
+  }
+
+  /** A flood's waiting queries will be refused, so they are no reason to refuse others. */
+  private int waitingBesideFloods(long now) {
+    int count = waiting.size();
+    for (var each : windows.entrySet()) {
+      count -= each.getValue().pace.isOverloaded(now) ? waiting.sizeOf(each.getKey()) : 0;
+    }
+    return count;
+  }
+
+  private boolean isHeldUp(Ticket ticket, long now) {
+    return ticket.wasWarned
+        || ticket.lostMillis(now) > (now - ticket.arrivedAt) / 3
+        || now < loadedUntil;
   }
 
   /**
@@ -239,7 +274,7 @@ final class AdmissionQueue {
   private boolean isMuchQueued(long now) {
     long excess = 0;
     for (Ticket ticket : running.keySet()) {
-      excess += 3 * ticket.queuedMillis(now) - (now - ticket.startedAt);
+      excess += ticket.excessQueuedMillis(now);
     }
     return excess > 0;
   }
@@ -249,14 +284,20 @@ final class AdmissionQueue {
     ticket.decision.refuse();
   }
 
-  private boolean givesUp(Ticket ticket, boolean isLoaded, long now) {
+  private boolean givesUp(Ticket ticket, boolean isLoaded, int behind, long now) {
     Window window = windowOf(ticket.asker);
     boolean givesUp = ticket.deadline - now <= Math.max(TICK_MILLIS, ticket.allowedMillis() / 8);
     if (ticket.isAtEndOfTrial(now)) {
+      if (isLoaded && !window.pace.isOverloaded(now)) {
+        pace.judge(ticket, running.size(), behind, now);
+      }
       if (isLoaded || window.isCongested(now)) {
         window.pace.judge(ticket, waiting.sizeOf(ticket.asker), 0, now);
       }
-      givesUp |= pace.isOverloaded(now) || window.pace.isOverloaded(now);
+      givesUp |=
+          pace.isOverloaded(now)
+              || !window.mayKeepWaiting(waiting.sizeOf(ticket.asker), now)
+              || (isLoaded && ticket.cannotCatchUp(now));
     }
     if (givesUp) {
       ticket.decision.refuse();

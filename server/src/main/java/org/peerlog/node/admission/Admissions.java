@@ -257,9 +257,11 @@ public final class Admissions implements Queries {
       }
     }
 
+    /** After its trial a refusal is a miss, so a query that has lost its memory tries again. */
     @Override
     public boolean mayBeRefused() {
-      return requireNonNull(client).mayBeRefused();
+      return clockMillis.getAsLong() - ticket.arrivedAt <= Load.TRIAL_MILLIS
+          && requireNonNull(client).mayBeRefused();
     }
 
     @Override

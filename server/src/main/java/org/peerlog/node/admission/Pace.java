@@ -22,6 +22,12 @@ final class Pace {
   /** So many may be ahead by chance. */
   private static final int FEW_AHEAD = 3;
 
+  /** So many more may be ahead before that is taken for an overload. */
+  private static final int CHANCE_MARGIN = 4;
+
+  /** A stall of one sample is no overload, so the pace of this many is remembered. */
+  private static final int USUAL_SAMPLES = 4;
+
   /** A large origin's part of a burst begins up to this many times slower than it goes on. */
   private static final double SLOW_START = 2.5;
 
@@ -30,6 +36,7 @@ final class Pace {
 
   private final LongArrayFIFOQueue arrivals = new LongArrayFIFOQueue(1);
   private final LongArrayFIFOQueue departures = new LongArrayFIFOQueue(1);
+  private final LongArrayFIFOQueue usualDepartures = new LongArrayFIFOQueue(1);
   private long overloadedUntil = Long.MIN_VALUE;
 
   /** Also for a query that is refused. */
@@ -41,6 +48,8 @@ final class Pace {
   /** Only for a query that has had its turn. */
   void depart(long now) {
     departures.enqueue(now);
+    usualDepartures.enqueue(now);
+    var _ = usualDepartures(now);
     var _ = recentDepartures(now);
   }
 
@@ -51,7 +60,7 @@ final class Pace {
    * @param behind how many wait for a place in this queue
    */
   void judge(Ticket ticket, int size, int behind, long now) {
-    int left = recentDepartures(now);
+    double left = Math.max(recentDepartures(now), usualDepartures(now));
     double mostLeft = left + Math.sqrt(left) + 2; // The count may be low by chance.
     int all = size + behind;
     // The queries that follow a burst would take far longer to build such a queue.
@@ -59,8 +68,9 @@ final class Pace {
         (recentArrivals(now) - 1) * ticket.allowedMillis() / 2 > all * ARRIVAL_MILLIS;
     boolean cannotFit =
         now - ticket.arrivedAt >= SAMPLE_MILLIS
-            && all * SAMPLE_MILLIS > SLOW_START * mostLeft * (judgedMillis(ticket) - (now - ticket.arrivedAt));
-    if (cannotFit || (isFilling && size > places(ticket, mostLeft))) {
+            && all * SAMPLE_MILLIS
+                > SLOW_START * mostLeft * (judgedMillis(ticket) - (now - ticket.arrivedAt));
+    if (cannotFit || (isFilling && size > CHANCE_MARGIN + places(ticket, mostLeft))) {
       overloadedUntil = now + OVERLOAD_MILLIS;
     }
   }
@@ -92,6 +102,11 @@ final class Pace {
 
   private int recentDepartures(long now) {
     return keepSince(departures, now - SAMPLE_MILLIS);
+  }
+
+  /** The mean for one sample. */
+  private double usualDepartures(long now) {
+    return (double) keepSince(usualDepartures, now - USUAL_SAMPLES * SAMPLE_MILLIS) / USUAL_SAMPLES;
   }
 
   private static double places(Ticket ticket, double left) {

@@ -11,9 +11,6 @@ final class Ticket {
   /** A query is costly once its longest chain has worked for this long. */
   private static final long COSTLY_MILLIS = 100;
 
-  /** At this age, the burst that a query may have come in has stopped arriving. */
-  private static final long JUDGED_MILLIS = 700;
-
   private static final long SHORT_TRIAL_MILLIS = 100;
   private static final long LONG_TRIAL_MILLIS = 1000;
 
@@ -88,7 +85,12 @@ final class Ticket {
   }
 
   boolean isAtEndOfTrial(long now) {
-    return isOnTrial(now) && now - arrivedAt >= JUDGED_MILLIS;
+    return isOnTrial(now) && now - arrivedAt >= Load.JUDGED_MILLIS;
+  }
+
+  /** Whether its trial is ending, and was so much of its time that a slow one can't be made up. */
+  boolean cannotCatchUp(long now) {
+    return isAtEndOfTrial(now) && allowedMillis() < 4 * Load.TRIAL_MILLIS;
   }
 
   boolean isCostly() {
@@ -116,6 +118,11 @@ final class Ticket {
   /** The time that it has spent waiting for other queries, before and after its start. */
   long lostMillis(long now) {
     return startedAt - arrivedAt + queuedMillis(now);
+  }
+
+  /** Positive if it has spent over a third of its running time waiting for others. */
+  long excessQueuedMillis(long now) {
+    return 3 * queuedMillis(now) - (now - startedAt);
   }
 
   long allowedMillis() {

@@ -1,11 +1,13 @@
 package org.peerlog.node.admission;
 
 import org.jspecify.annotations.Nullable;
+import org.peerlog.engine.api.Load;
 
 /**
  * How many of one token's queries may run at once: a congestion window, as in TCP. Each query that
- * ends cheaply adds a place, so it doubles in each round while all is well. Each that holds others
- * up takes two away, but one such query at a time is ordinary use, and is free.
+ * ends cheaply, and has not waited long, adds a place, so it doubles in each round while all is
+ * well. Each that holds others up takes two away, but one such query at a time is ordinary use, and
+ * is free.
  */
 final class Window {
   private static final long CONGESTED_MILLIS = 3000;
@@ -15,6 +17,17 @@ final class Window {
 
   /** A token that has earned them may keep this many places beyond those that it uses. */
   private static final int SPARE_PLACES = 16;
+
+  /**
+   * A query that waits for longer at workers shows that more places would only hold more memory.
+   */
+  private static final long MOST_QUEUED_MILLIS = 250;
+
+  /** Such waits may be others' doing, so they leave a window this many times its first size. */
+  private static final int SURE_MULTIPLE = 4;
+
+  /** So many may wait for a congested window beyond their trial. */
+  private static final int FEW_WAITING = 2;
 
   private static final int FEW_ARRIVALS = 8;
 
@@ -26,6 +39,7 @@ final class Window {
 
   private final int initial;
   private double size;
+  private long turnedAwayUntil = Long.MIN_VALUE;
   private int running;
   private long congestedUntil = Long.MIN_VALUE;
   private long cheapUntil = Long.MIN_VALUE;
@@ -77,7 +91,10 @@ final class Window {
     if (!ticket.isCostly()) {
       cheapUntil = now + RECENT_MILLIS;
       // It stays near what is in use, since success with a few queries says nothing about many.
-      size = Math.min(size + 1, initial + SPARE_PLACES + 2 * running);
+      size =
+          ticket.queuedMillis(now) > MOST_QUEUED_MILLIS && size > SURE_MULTIPLE * initial
+              ? size - 0.5
+              : Math.min(size + 1, initial + SPARE_PLACES + 2 * running);
     } else if (pace.isOverloaded(now) && now > cheapUntil && hasNeighbours) {
       size = 0;
       congestedUntil = now + Math.min(2 * (now - ticket.startedAt), RECENT_MILLIS);
@@ -95,6 +112,18 @@ final class Window {
       boolean isFlooded = pace.isOverloaded(now) || pace.recentArrivals(now) > FEW_ARRIVALS;
       size += Math.min(initial, size + 0.5) * millis / (isFlooded ? 4000.0 : 1000.0);
     }
+  }
+
+  /** A node has refused one of its queries, for having too many like it. */
+  void turnedAway(long now) {
+    turnedAwayUntil = now + Load.TRIAL_MILLIS;
+  }
+
+  /** Whether its queue, which is so long, can be counted on to move. */
+  boolean mayKeepWaiting(int waiting, long now) {
+    return !pace.isOverloaded(now)
+        && now >= turnedAwayUntil
+        && (waiting <= FEW_WAITING || !isCongested(now));
   }
 
   /** A window that is merely full, as it may be after a start, is not congested. */

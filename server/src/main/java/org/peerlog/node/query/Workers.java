@@ -99,13 +99,7 @@ public final class Workers implements Queries, Links.Listener, AutoCloseable {
     ticker = new AdmissionTicker(admissions, () -> total(Engine.Footprint::sites));
     for (int i = 0; i < settings.threads(); i++) {
       workers.add(
-          new Worker(
-              i,
-              context,
-              links,
-              jobs,
-              admissions,
-              i == 0 ? null : workers.getFirst()));
+          new Worker(i, context, links, jobs, admissions, i == 0 ? null : workers.getFirst()));
     }
     malformed = Counter.builder("peerlog.query.frames.malformed").register(metrics);
     bundles =

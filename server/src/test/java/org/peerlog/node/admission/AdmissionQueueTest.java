@@ -29,6 +29,7 @@ class AdmissionQueueTest {
   private final List<Client> running = new ArrayList<>();
   private long now;
   private long busyUntil;
+  private boolean isBacklogReported = true;
 
   /** How long the bottleneck takes over each query. */
   private long serviceMillis = SERVICE_MILLIS;
@@ -191,6 +192,7 @@ class AdmissionQueueTest {
   /** The flood's queries are each too cheap to shrink its window, and some have little time. */
   @Test
   void anOverloadByOneTokenGetsNoneOfAnothersRefused() {
+    isBacklogReported = false;
     var modest = new ArrayList<Client>();
     for (int i = 0; i < 3000; i++) {
       ask("greedy", i % 3 == 0 ? 1000 : 3 * DEADLINE, 300);
@@ -214,6 +216,35 @@ class AdmissionQueueTest {
     }
     assertThat(client.confirmations).isZero();
     assertThat(client.refusals).isOne();
+  }
+
+  /** Its token is heavy, so no node reports a backlog, and a wait is known only when it is over. */
+  @Test
+  void anOverloadByOneTokenHoldsLittleWorkAndIsRefusedInTheFirstSecond() {
+    isBacklogReported = false;
+    serviceMillis = 4;
+    for (int i = 0; i < 15_000; i++) {
+      ask("greedy", DEADLINE, 0);
+      pass(1);
+      assertThat(running).as("each holds memory").hasSizeLessThan(200);
+    }
+    pass(DEADLINE);
+    assertThat(clients)
+        .allMatch(
+            client ->
+                client.wasRefusedPromptly()
+                    || (client.wasServed() && client.endsAt <= client.deadline));
+    assertThat(clients).filteredOn(Client::wasServed).hasSizeGreaterThan(15_000 / 4 * 9 / 10);
+  }
+
+  @Test
+  void aQueryWithLittleTimeThatLoadHoldsUpIsRefusedInItsFirstSecond() {
+    Client client = ask("auditor", 2000, DEADLINE);
+    for (; now < 2000; now += 25) {
+      client.ticket.progress(new Load(now * 9 / 10, now / 10));
+      admissionQueue.tick(100, now);
+    }
+    assertThat(client.wasRefusedPromptly()).isTrue();
   }
 
   @Test
@@ -407,7 +438,8 @@ class AdmissionQueueTest {
           });
       if (now % 25 == 0) {
         forecast.needed(IntSet.of(BOTTLENECK));
-        forecast.hear(BOTTLENECK, new LoadNote((int) Math.max(0, busyUntil - now), 0, 0), now);
+        long backlog = isBacklogReported ? Math.max(0, busyUntil - now) : 0;
+        forecast.hear(BOTTLENECK, new LoadNote((int) backlog, 0, 0), now);
         admissionQueue.tick(running.size(), now);
       }
       admissionQueue.admit(now);
