@@ -1,6 +1,6 @@
 # B107: a crowd at restarted nodes gets replies seconds after their deadlines
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,21 @@ A cold node reads, parses and checks each query before admission may refuse it, 
 
 ## Fix
 
-None has been made. The next thing to try: refuse unread a query that has waited long among others, and rehearse that before listening.
+An event loop that has read nothing but late queries, over 32 of them and for 100 ms, refuses the next without reading its token or its body (`Crowd`). A token with few of those queries is still read.
+A pause alone refuses nothing, since a loop then catches up sooner. `WarmUp` rehearses that refusal 400 times before the node listens. Admission also has [its own thread](B117-late-refusals-in-a-burst.md) now.
 
 ## Test
 
-`acceptance/cases/run.py B107` runs `overload/crowd_at_restart.py`, which CI expects to fail.
+`CrowdTest`. Its crowd waits 8 s if nothing is refused unread. These are two runs each of the case's crowd, on two one-core nodes:
+
+| rehearsals | the nodes serve after | replies over a second past the deadline | slowest reply |
+|---|---|---|---|
+| 1 | 3.9 to 4.0 s | 131, and none | 2.5 s |
+| 300 | 4.2 to 4.7 s | none | 1.6 s |
+| 1,000 | 5.4 to 5.5 s | none | 1.4 s |
+| 3,000 | 6.7 to 7.2 s | none | 1.2 s |
+
+## Cost
+
+A node with one core starts about half a second later. A burst that takes over 0.4 s to read is partly refused, even if it would fit.
+About a third of that crowd's refusals still come after its first second, which is [B109](B109-admitted-queries-miss.md).

@@ -1,6 +1,6 @@
 # B108: in a steady overload by one token, about 40% of the admitted queries miss
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,21 @@ On warm nodes with no fault, 2,361 queries got a late 429 and 3,393 completed. T
 
 ## Cause
 
-By reading, cheap queries open `Window` with no bound, until sites are turned away for memory long after the first second. `AdmissionQueue` judges a waiting query only between 700 and 850 ms.
+A trace showed two causes. A token's `Window` grew with every cheap query, however long that had waited, until its sites filled the memory.
+And the origin saw no sign of load, so it never judged its waiting queries: a heavy token's sites count in no backlog, and a running query reports a wait only once it is over.
+With only the first mended, 3,900 queries waited at the origin, and more missed than before.
 
 ## Fix
 
-None has been made. The next thing to try: make admission fail closed, as for B109.
+- A window above four times its first size shrinks with each query that has waited at workers for over 250 ms.
+- The waits of queries that have just finished are a sign of load too.
+- A congested token keeps at most two queries waiting beyond their first second.
+- A query that loses its memory after its first second starts again, as one whose answer has begun does, and gets 429 only when no time is left.
 
 ## Test
 
-`acceptance/cases/run.py B108` runs `overload/overload_by_one_token.py`, which CI expects to fail.
+`AdmissionQueueTest.anOverloadByOneTokenHoldsLittleWorkAndIsRefusedInTheFirstSecond`. In the case, 2,655 of 4,622 admitted audits missed just before the fix, and none of 3,598 after it. The slowest reply fell from 10.1 s to 1.2 s.
+
+## Cost
+
+None was seen: goodput in the case rose from 122 to 226 a second, of a capacity of 260.

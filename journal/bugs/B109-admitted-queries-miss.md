@@ -12,8 +12,20 @@ Admission fails open. A query stays unless a heuristic objects during one tick, 
 
 ## Fix
 
-None has been made. The next thing to try: refuse at 700 ms each query that can't show that it lost little time, and bound the unfinished ones. A prototype passed the cases, but served only 7% to 24% of a burst that fits, and gave up streaming.
+It is partly mended, by [B108's fix](B108-steady-overload-makes-queries-miss.md) and by three more rules. [The note on admission](../admission.md#bounding-what-is-admitted) has the figures and what was tried.
+
+- A worker admits one long query for each 2.5 s of a newcomer's deadline (`LongSites`).
+- A query with under 3.4 s is refused in its first second if load has held it up.
+- A large or heavy site that has used much of its time has a sure share of the worker (`RunQueue`).
+
+What remains is a burst of ordinary audits that needs one to four times its deadline, and a query that waits for new JVMs or behind long queries at a hub.
+An origin still admits a burst unless it has evidence against it, since that of a burst that just fits looks the same.
 
 ## Test
 
-`acceptance/cases/run.py B109` runs `overload/burst_that_cannot_fit.py`, which CI expects to fail. The same happens on new JVMs (19%), beside a fault (6.5%) and at a full hub (1.6%). The case covers the burst, and the promise check's `storm` scenario covers the fault.
+`acceptance/cases/run.py B109` runs `overload/burst_that_cannot_fit.py`, which CI expects to fail. `LongSitesTest`, `RunQueueTest.aModestQueryIsNotStarvedBehindLargeOnesThatCameFirst` and
+`AdmissionQueueTest.aQueryWithLittleTimeThatLoadHoldsUpIsRefusedInItsFirstSecond` hold what is mended.
+
+## Cost
+
+Of many long queries at once, a worker takes four if they have 10 s, even if more would fit. In an overload, a query with a short deadline is refused if it has not finished in 0.7 s.

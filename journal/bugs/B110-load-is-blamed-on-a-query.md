@@ -8,12 +8,27 @@ A query that needed 4 s of 10 ended with `deadline`, while 1,000 later audits we
 
 ## Cause
 
-Its response begins early, so it can no longer get 429. `RunQueue` then counts it as heavy, and gives it a fifth of the worker or less.
+A response began after 0.1 to 1 s, even with nothing to send, and the query could then no longer get 429. `RunQueue` gave it a fifth of the worker or less, as a heavy asker's.
+Later queries could take its memory. And time that uploads took from the worker counted as its own work.
 
 ## Fix
 
-None has been made. The next thing to try: hold the response until the verdict, and guarantee admitted queries a share. That costs streaming.
+It is mended for a query that has sent nothing, and made rarer for the others.
+
+- A response begins only with its first row, or with word of a peer that is awaited. CSV and proofs never begin early.
+- A heavy asker's site that has worked for 200 ms, and has used 30% of its time, is *overdue*. Such sites have twice the time of the small ones.
+- Time that a worker loses to the node's other work counts as load (`Displacement`), after a query's first second. Load must take a third of a query's time before it gets 429.
+
+What remains is a query that has sent rows, and then loses its memory or more time than that share makes up for. It still ends with `limit` or `deadline`.
+A 200 can't be taken back, and a first row can't foresee later load, so only holding every answer until its verdict mends that. That gives up P56, and is the next thing to try.
 
 ## Test
 
-`acceptance/cases/run.py B110` runs `overload/surge_after_the_response_began.py`, which CI expects to fail. There are two more causes, which the case does not cover. `MemoryBudget` revokes the largest account whatever its age, so later queries make an admitted one end with `limit`. And `RunQueue` counts a wait only if another query had a turn, so other members' uploads make one end with `deadline`.
+`AdmissionQueueTest.soCanOneThatHasFoundRows` is expected to fail. `aQueryWithNothingToSendCanStillBeRefusedWhenLoadComesLater`, `DisplacementTest` and
+`RunQueueTest.aSurgeOfNewcomersLeavesALongQueryThatWasAdmittedMostOfTheWorker` hold what is mended.
+The review's three cases pass: the query completed 3 times of 3 in the surge and beside later queries' tables, and got 429 at its deadline beside the uploads.
+
+## Cost
+
+Long queries can now take two thirds of a busy worker, where they had a fifth. Together with [starved sites](../admission.md#bounding-what-is-admitted) that is three quarters.
+A client gets the line of columns only with its first row. A runaway that finds no row gets 429, and not `deadline`, if load has come by its deadline.

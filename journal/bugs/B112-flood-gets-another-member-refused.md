@@ -1,6 +1,6 @@
 # B112: one token's flood gets another member refused
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,19 @@ Status: open
 
 ## Cause
 
-By reading, `Pace` nearly always finds that a query with a deadline of 1 s can't fit, so the whole node is called overloaded. It then refuses by one count of running queries, which the flood fills.
+Three things made one token's flood the whole origin's overload. `Pace` nearly always found that a query with a deadline of 1 s can't fit. The flood's waiting queries counted as part of everyone's burst.
+And the origin then refused by one count of running queries, which the flood filled.
 
 ## Fix
 
-None has been made. The next thing to try: bound what each token has admitted.
+An overload is judged as if each query had at least 5 s, and without the waiting queries of tokens that are overloaded themselves.
+When the origin is overloaded all the same, another token's running queries count for at most about twice as many as the newcomer's own token has.
+The fuzzer's refusals had a second cause, [B131](B131-heavy-flood-counts-as-backlog.md), and its late replies that of [B117](B117-late-refusals-in-a-burst.md). Its run of 30 minutes has not been repeated.
 
 ## Test
 
-`acceptance/cases/run.py B112` runs `overload/flood_of_another_token.py`, which CI expects to fail. It depends on chance, so it tries up to seven floods.
+`AdmissionQueueTest.anOverloadByOneTokenGetsNoneOfAnothersRefused` and `PaceTest.aQueryWithAShortDeadlineDoesNotMakeAnOverloadOfAShortQueue`. In the case, none of the other member's audits was refused in any of seven floods.
+
+## Cost
+
+An overloaded origin can run a few more queries than before, since modest tokens are let in.

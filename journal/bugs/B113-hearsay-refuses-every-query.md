@@ -1,6 +1,6 @@
 # B113: three lying nodes get every query refused at an idle node
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -12,8 +12,14 @@ Status: open
 
 ## Fix
 
-None has been made. The next thing to try: believe it only if the node's own threads are busy.
+Witnesses are believed about a node only within 10 s of that node's own word that it has a backlog. So they can't have an idle hub taken for full either.
+What they say of the origin itself refuses nothing. Its link may really be full, so that only makes it look at its own `Pace`.
 
 ## Test
 
-`acceptance/cases/run.py B113` runs `security/hearsay_refuses_every_query.py`, which CI expects to fail.
+`ForecastTest.noNumberOfWitnessesCanHaveAHubTakenForFullThatHasNotLatelySaidSo` and `whatTheySayOfThisNodeRefusesNothingButIsASignThatItsLinkIsFull`. The case passes.
+The second replaces a test that demanded the bug. Two other tests of witnesses now have the hub speak first.
+
+## Cost
+
+In an overload, an origin lets a query through to the hub at least every 10 s, to hear it at first hand. Three nodes can still prolong a hub's real backlog by up to 10 s.

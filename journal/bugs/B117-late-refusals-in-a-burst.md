@@ -1,6 +1,6 @@
 # B117: refusals come long after their deadlines, and the load simulation could not see it
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,18 @@ In a simulated burst that can't fit, 49 replies came over a second after their d
 
 ## Cause
 
-`LoadedAudit` throws when a reply is late, but a refusal ends inside a future, which swallows the error. Why the refusals are late has not been traced.
+Admission ticked between a worker's turns, and in that burst some turns take seconds. A query that had not started had no other timer.
+`LoadedAudit` threw when a reply was late, but a refusal ends inside a future, which swallowed the error.
 
 ## Fix
 
-None has been made. The next thing to try: trace that, and then move the check from `LoadedAudit` to `LoadedCluster.finish`, so that it holds in every scenario.
+Admission has a thread of its own (`AdmissionTicker`), and workers no longer tick it. The simulation follows: a node ticks inside a long turn, and knows how long a request has lain unread, as it does on Linux.
+`LoadedCluster.finish` now checks the time of every reply, in every scenario.
 
 ## Test
 
-`LoadTest.andEveryRefusalToo` checks the time of every reply of that burst, and is marked `@KnownBug`. Seed 111 of the flood with new names had 12 late refusals too, which no test checks.
+`AdmissionTickerTest`, and `LoadTest.andEveryRefusalToo`. With the ticks between turns, the last reply of that burst came after 12.7 s. It now comes after 10.0 s.
+
+## Cost
+
+One more thread, which wakes 40 times a second until a node has had no query for 10 s.

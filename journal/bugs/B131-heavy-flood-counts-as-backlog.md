@@ -1,6 +1,6 @@
 # B131: a flood of sites counts as everyone's backlog after its member is known to be heavy
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -15,24 +15,15 @@ So the node forecast a wait of 8 to 35 s for a query that would have passed them
 
 ## Fix
 
-It is mended only for a flood under one token. When a token with a volley of new sites is found heavy, at a new site or after work, all its waiting sites leave the common backlog at once. The order of turns is unchanged.
+Before a worker reports a backlog, it moves every waiting site whose asker has turned heavy to the heavy lane. That covers a member's flood under many names.
+It replaces a first fix, which counted one token's sites elsewhere but left them in their lane, and so caused [B132](B132-volley-that-is-light-again-is-not-counted.md).
 
 ## Test
 
-In `RunQueueTest`, `aFloodThatGoesOnIsNotEveryonesBacklogWhileAnOlderSiteIsAheadOfIt` and `aFloodThatProvesCostlyIsNotEveryonesBacklogWhileAnOlderSiteIsAheadOfIt`.
-With the fix, none of 12 runs of the command above had a refusal. `AbuseIT` is unchanged: one commit let it excuse nine refusals, a review found that less strict, and the next commit undid it.
-
-## Attempts to break it, and what is left
-
-A reviewer who had not written the fix saw both tests fail without it, and attacked it with unit tests. The backlogs' counts stayed right through 180,000 random steps, and provoked passes came to 12 visits for each site opened. Two attacks worked:
-
-- A flood that is spread over many tokens' names still counts as everyone's backlog. `aFloodThatGoesOnUnderTheSameHundredNamesIsNotEveryonesBacklog` shows that, and is expected to fail.
-- The fix causes [B132](B132-volley-that-is-light-again-is-not-counted.md).
-
-The next thing to try, for both: when a member or a token turns heavy, move all its waiting sites to the heavy lane, so that lane and count agree. That changes the order of turns, so `LoadTest` must be run.
-
-On cores that were shared with other tests, before the fix, the client was also refused because one token's queries made the whole origin count as overloaded. That is B112.
+In `RunQueueTest`, `aFloodThatGoesOnIsNotEveryonesBacklogWhileAnOlderSiteIsAheadOfIt`, `aFloodThatProvesCostlyIsNotEveryonesBacklogWhileAnOlderSiteIsAheadOfIt` and
+`aFloodThatGoesOnUnderTheSameHundredNamesIsNotEveryonesBacklog`. A reviewer who did not write the first fix wrote the last, which failed with that fix.
+`AbuseIT` is unchanged: one commit let it excuse nine refusals, a review found that less strict, and the next commit undid it.
 
 ## Cost
 
-One pass over the worker's small sites each time that a token with a volley turns heavy. It was not measured.
+One pass over the worker's small sites, at most every 25 ms, while it has a backlog and a heavy asker. It was not measured.

@@ -1,6 +1,6 @@
 # B132: a volley whose asker is light again is missing from the backlog
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -9,12 +9,16 @@ A node could so admit a query that it should refuse at once, against P52 of [the
 
 ## Cause
 
-B131's fix counts a heavy asker's waiting sites in the heavy backlog, and leaves them in the small lane. If the asker stops being heavy before they reach the front, they keep their places, and nothing counts them again.
+B131's first fix counted a heavy asker's waiting sites in the heavy backlog, and left them in the small lane. If the asker stopped being heavy before they reached the front, they kept their places, and nothing counted them again.
 
 ## Fix
 
-None has been made, and B131's journal says what to try. B131's fix stays, since without it one member's flood gets others' queries refused, and this needs a volley that stops and then waits for over a second.
+A site now leaves the common backlog only when it leaves the small lane.
 
 ## Test
 
-`RunQueueTest.aVolleyThatIsLightAgainCountsAsBacklog`, which is expected to fail.
+In `RunQueueTest`, `aVolleyThatIsLightAgainCountsAsBacklog`, which was expected to fail until now, and `aVolleyThatHasLeftTheBacklogIsInNobodysWayOnceItIsLightAgain`.
+
+## Cost
+
+A volley that was moved stays in the heavy lane until each of its sites has had a turn, even if its asker is light again.

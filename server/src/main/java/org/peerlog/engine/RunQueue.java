@@ -29,7 +29,8 @@ import org.peerlog.fairness.Usage;
  * newcomers must not keep it waiting. It moves to one of two more lanes, which are shared by asker.
  *
  * <ul>
- *   <li><em>Starved</em> sites have had little work, and probably need little more. They have as much time as the small ones.
+ *   <li><em>Starved</em> sites have had little work, and probably need little more. They have as
+ *       much time as the small ones.
  *   <li><em>Overdue</em> sites have had much. They have twice as much time as the small ones.
  * </ul>
  *

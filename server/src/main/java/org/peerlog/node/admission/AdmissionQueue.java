@@ -229,11 +229,9 @@ final class AdmissionQueue {
     ticket.isAlone &= sites <= running.size() && running.size() <= 2;
     if (isHeldUp && (isDue || ticket.earliestDeadline - now <= TICK_MILLIS)) {
       withdraw(ticket);
-    } else if (isDue
-        || (!isHeldUp
-            && waiting.size() == 0
-            && ticket.isUnlikelyToBeQueued(isCold, now)
-            && ticket.decision.hasSomethingToSend())) {
+    } else if (ticket.decision.hasSomethingToSend()
+        && (isDue
+            || (!isHeldUp && waiting.size() == 0 && ticket.isUnlikelyToBeQueued(isCold, now)))) {
       ticket.isConfirmed = true;
       ticket.decision.confirm();
     }

@@ -207,8 +207,18 @@ class AdmissionQueueTest {
 
   @Test
   void aQueryWithNothingToSendCanStillBeRefusedWhenLoadComesLater() {
+    assertRefusedWhenLoadComesLater(/* hasRows= */ false);
+  }
+
+  @Test
+  @KnownBug(id = "B110", cause = "Its rows have left, so it can only end with `deadline`.")
+  void soCanOneThatHasFoundRows() {
+    assertRefusedWhenLoadComesLater(/* hasRows= */ true);
+  }
+
+  private void assertRefusedWhenLoadComesLater(boolean hasRows) {
     Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
-    client.hasRows = false;
+    client.hasRows = hasRows;
     for (; now < DEADLINE; now += 25) {
       long queued = Math.max(0, now - 2000);
       client.ticket.progress(new Load(queued, now - queued));
