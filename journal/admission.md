@@ -16,7 +16,7 @@ Our test hid that: it ran only the seed that we had tuned on, and left out late 
 2. **A worker measures its `Backlog`:** the sites that await a first turn, times the recent pace of first turns. The pace is by the clock, so it includes TLS and the kernel.
    A new queue is not reported for 0.3 s, and up to 0.6 s of it is overlooked at first, which lets a burst in.
 3. **Every frame carries a `LoadNote`:** the sender's backlog, and that of the fullest node that the sender often needs and has just heard from. It also carries a clock, and a lasting extra delay on a link (`LinkDelay`) counts as its sender's backlog.
-4. **The origin keeps a `Forecast`** for the nodes that a third of its queries need. A node's backlog is believed from that node, or from three others that heard it there.
+4. **The origin keeps a `Forecast`** for the nodes that a third of its queries need. A node's backlog is believed from that node, and for 10 s afterwards from three others that heard it there.
 5. **A query's id fixes the backlog that it tolerates:** a twenty-fifth of its deadline, plus an exponential draw with a mean of 200 ms. All nodes agree on it, so ten full nodes refuse no more than one does.
    The query is refused if the forecast is longer, or if it meets a longer backlog in its first 0.85 s.
 6. **Each token has a `Window`.** A cheap query adds a place, and a costly one takes two away.
@@ -25,6 +25,28 @@ Our test hid that: it ran only the seed that we had tuned on, and left out late 
 8. **A response is held back** while load threatens the query, so that a late one gets 429 and not `deadline`.
 
 DAGOR, WeChat's overload control, is its nearest relative.
+
+## Bounding what is admitted
+
+A review found that admission failed open ([B107 to B122](bugs)). These rules were added to those above. The constants were tuned on seeds 111, 112, 117 and 214.
+
+- **Decisions have a thread of their own,** and an event loop that has fallen behind refuses queries unread (`Crowd`).
+- **A window stops growing once its queries queue,** so the excess waits at the origin, where it holds little memory and can be refused.
+- **A worker admits few long queries** (`LongSites`): one for each 2.5 s of the newcomer's deadline. Another member's count for at most one more than the newcomer's own token has.
+- **What is admitted keeps a share.** A large or heavy site that has used a fifth of its time, and has worked for under 200 ms, is *starved*. Such sites have as much time as the small ones.
+  One that has worked for longer is *overdue* at 60% of its time, or 30% if its asker is heavy. Those have twice as much. In both lanes the members take turns.
+- **A query with under 3.4 s** is refused at the end of its trial if load has held it up.
+- **A response begins with its first row,** so until then it can still become a 429.
+
+These were switches in a working copy.
+
+| tried | result |
+|---|---|
+| Starved and overdue sites in one lane | Of a hundred huge audits, at most two finished, where about ten had. |
+| A fifth of the worker for starved sites, least served asker first | At the start of an overload, 11 to 15 small audits missed on seed 111, since the busiest member never had a turn there. |
+| Counting every large site that waits as long | Up to 8 audits in 500 were refused at half load. Most of those ahead were modest ones, stuck behind one or two huge ones. |
+| Refusing whatever waits for a congested window | A light load beside its own token's large audits was refused. |
+| Keeping whatever waits for a congested window | Audits waited 7 s to start at a small origin, and 10 of 259 missed. |
 
 ## The origin's own pace
 
@@ -312,7 +334,6 @@ The first six have tests that fail, which are marked `@KnownBug` ([B118](bugs/B1
 - Beside a flood at a one-core origin, others' p99 rises by 0.28 s on seed 113 and by 0.41 s on seed 114, since a round of the flood's frames is sent and received in one piece.
 - A member that floods under a new name for each query gets a window for each, and its origin's `Pace` still lets about five run. Up to 1.5% of other origins' audits were refused, though none that was admitted missed.
 - A burst that takes over 0.3 s to be read is partly refused, even if it would fit.
-- Three nodes together can speak for any other, and a member has two.
 - A query that is refused after it began has been disclosed to the peers that it reached. One whose response began just before a surge can still be late.
 - Time before the request is read, as in the kernel's queue of connections, is not seen. It is only guessed from late ticks, and only while the origin has other queries.
 

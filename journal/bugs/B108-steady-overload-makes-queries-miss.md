@@ -16,7 +16,7 @@ With only the first mended, 3,900 queries waited at the origin, and more missed 
 
 - A window above four times its first size shrinks with each query that has waited at workers for over 250 ms.
 - The waits of queries that have just finished are a sign of load too.
-- A congested token keeps at most two queries waiting beyond their first second.
+- A congested token keeps a query waiting beyond its first second only if its queue would clear in half of that query's time.
 - A query that loses its memory after its first second starts again, as one whose answer has begun does, and gets 429 only when no time is left.
 
 ## Test

@@ -13,10 +13,15 @@ with `query.delegate` off.
 
 ## Fix
 
-None has been made. The removal stays, since the mechanism let a replica's host falsify audits. This belongs with the work on admission, B107 to B118.
+Four of the six runs now meet their bounds. `Pace` remembers its last 3 s before it finds an overload, and leaves out a flood's waiting queries. Refusals no longer wait for a worker ([B117](B117-late-refusals-in-a-burst.md)).
+The removal stays, since the mechanism let a replica's host falsify audits.
+
+Two runs remain. On seed 111, four very large audits reach the hub within five seconds, and beside a flood it has too little time for both them and the newcomers. About 15 of 986 are refused.
+With a smaller share for the admitted audits none was, but admitted audits then missed in an overload, which is worse.
+On seed 112, a token's very large audits fill its window at a one-core origin, and 9 of its 54 are refused. That was 2 before a waiting query had to show that its queue moves ([B108](B108-steady-overload-makes-queries-miss.md)).
 
 ## Test
 
-The six runs of `LoadTest` that are marked `B122`. They keep their bounds and seeds, and are expected to fail. The other seed of each still passes, and runs unmarked.
+The two runs of `LoadTest` that are marked `B122`. They keep their bounds and seeds, and are expected to fail. The other seed of each still passes, and runs unmarked.
 
 A reviewer who did not write that split read it: each of the six runs still has both its seeds, with the same setting and bounds.

@@ -28,7 +28,6 @@ class LoadTest {
   private static final Setting CONSORTIUM = new Setting(400, 200, Conditions.LOSSY, 113, 114);
 
   @Test
-  @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
   void nothingIsRefusedFromColdOnALossyNetwork() {
     INTERNET.on(111).check(LoadScenarios::fromCold, LoadTest::assertAllOnTime);
   }
@@ -39,7 +38,6 @@ class LoadTest {
   }
 
   @Test
-  @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
   void nothingIsRefusedSoonAfterEveryNodeHasRestarted() {
     INTERNET.on(111).check(LoadScenarios::afterRestart, LoadTest::assertRestartIsHandled);
   }
@@ -115,7 +113,6 @@ class LoadTest {
   }
 
   @Test
-  @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
   void andSoIsOneThatJustFitsTwelveNodes() {
     checkBurstIsServed(new Setting(12, 300, Conditions.NEAR, 115), 10);
   }
@@ -309,7 +306,7 @@ class LoadTest {
         .check(scenarios -> scenarios.burst(2000, 0.2), LoadTest::assertFewAreMissed);
   }
 
-  /** The cluster itself fails if a verdict, but not if a refusal, comes over a second late. */
+  /** The cluster itself fails if any reply comes over a second late. */
   @Test
   @Tag("long")
   void aBurstThatCannotFitGetsEveryReplyWithinASecondOfTheDeadline() {
@@ -318,7 +315,6 @@ class LoadTest {
 
   @Test
   @Tag("long")
-  @KnownBug(id = "B122", cause = "A busy origin can no longer pass queries to its other copy.")
   void andSoDoesThatOfSeed117() {
     checkBurstIsAnsweredInTime(117);
   }
@@ -332,7 +328,6 @@ class LoadTest {
 
   @Test
   @Tag("long")
-  @KnownBug(id = "B117", cause = "Some of the burst is refused long after its deadline.")
   void andEveryRefusalToo() {
     new Setting(400, 50, Conditions.NEAR, 115, 117)
         .check(

@@ -294,7 +294,7 @@ final class AdmissionQueue {
       }
       givesUp |=
           pace.isOverloaded(now)
-              || !window.mayKeepWaiting(waiting.sizeOf(ticket.asker), now)
+              || !window.mayKeepWaiting(ticket, waiting.sizeOf(ticket.asker), now)
               || (isLoaded && ticket.cannotCatchUp(now));
     }
     if (givesUp) {

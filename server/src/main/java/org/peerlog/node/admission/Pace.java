@@ -88,6 +88,12 @@ final class Pace {
     return !isOverloaded(now) || ahead <= places(ticket, recentDepartures(now) + 1);
   }
 
+  /** Whether so many would leave in half of this query's time, at the pace of the last seconds. */
+  boolean clearsInTime(Ticket ticket, int ahead, long now) {
+    double left = usualDepartures(now) + 1.0 / USUAL_SAMPLES;
+    return 2L * ahead * SAMPLE_MILLIS <= left * ticket.allowedMillis();
+  }
+
   void prolongOverload(long now) {
     overloadedUntil = isOverloaded(now) ? now + OVERLOAD_MILLIS : overloadedUntil;
   }

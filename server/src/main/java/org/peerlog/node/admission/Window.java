@@ -26,9 +26,6 @@ final class Window {
   /** Such waits may be others' doing, so they leave a window this many times its first size. */
   private static final int SURE_MULTIPLE = 4;
 
-  /** So many may wait for a congested window beyond their trial. */
-  private static final int FEW_WAITING = 2;
-
   private static final int FEW_ARRIVALS = 8;
 
   /** How long a cheap query is remembered, and the longest pause after a costly one. */
@@ -120,10 +117,10 @@ final class Window {
   }
 
   /** Whether its queue, which is so long, can be counted on to move. */
-  boolean mayKeepWaiting(int waiting, long now) {
+  boolean mayKeepWaiting(Ticket ticket, int waiting, long now) {
     return !pace.isOverloaded(now)
         && now >= turnedAwayUntil
-        && (waiting <= FEW_WAITING || !isCongested(now));
+        && (!isCongested(now) || pace.clearsInTime(ticket, waiting, now));
   }
 
   /** A window that is merely full, as it may be after a start, is not congested. */
