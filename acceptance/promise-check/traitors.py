@@ -244,7 +244,7 @@ class Traitor:
 
     def collisions(self, victim, depot):
         member.main = lambda case: None  # or importing the case would run it
-        from one_frame_stalls_a_worker import collisions
+        from collisions import collisions
         return self.strike(victim, depot, [collisions(self.mal, query) for query in (2, 3)])
 
     def fan_out(self, victim, depot):

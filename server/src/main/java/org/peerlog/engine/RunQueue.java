@@ -1,10 +1,9 @@
 package org.peerlog.engine;
 
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.engine.api.Load;
@@ -13,8 +12,8 @@ import org.peerlog.fairness.FairQueue;
 import org.peerlog.fairness.Usage;
 
 /**
- * Decides whose turn it is at one worker, and measures the {@link Backlog}. Sites wait in three
- * lanes, which share the worker's time while they compete.
+ * Decides whose turn it is at one worker, and measures the {@link Backlog}. Sites wait in lanes,
+ * which share the worker's time while they compete.
  *
  * <ul>
  *   <li><em>Small</em> sites go in the order in which their queries reached this node, so a query
@@ -26,14 +25,25 @@ import org.peerlog.fairness.Usage;
  *       they are, and share it as a {@link FairQueue} says.
  * </ul>
  *
+ * <p>A large or heavy site that has used much of its time belongs to a query that was admitted, so
+ * newcomers must not keep it waiting. It moves to one of two more lanes, which are shared by asker.
+ *
+ * <ul>
+ *   <li><em>Starved</em> sites have had little work, and probably need little more. They have as
+ *       much time as the small ones.
+ *   <li><em>Overdue</em> sites have had much. They have twice as much time as the small ones.
+ * </ul>
+ *
  * <p>Until a token proves heavy, the work that its {@link TokenSites} have had moves each of them
  * back in its lane, by at most half a second.
  */
 final class RunQueue {
   private static final long HALF_LIFE_MILLIS = 1500;
 
+  private static final int USUAL_PRICE = 2;
+
   /** A heavy asker's frames take about as long again, and that time is charged to no lane. */
-  private static final int HEAVY_PRICE = 4;
+  private static final int HEAVY_PRICE = 4 * USUAL_PRICE;
 
   /** Behind so many small sites, each new one costs its asker a millisecond at once. */
   private static final int FLOOD_SITES = 512;
@@ -43,13 +53,17 @@ final class RunQueue {
 
   private static final long MOST_SETBACK_MILLIS = 500;
 
-  /**
-   * A large site that has used this share of its time pays a fraction of its price. That lengthens
-   * the small sites' queue and so gets new queries refused, which is right only if it may be late.
-   */
-  private static final double BEHIND_SHARE = 0.6;
+  /** A site with little work is starved once it has used this share of its time. */
+  private static final double STARVED_SHARE = 0.2;
 
-  private static final int BEHIND_DISCOUNT = 4;
+  /**
+   * A large site is overdue once it has used this share of its time. That lengthens the small
+   * sites' queue and so gets new queries refused, which is right only if it may be late.
+   */
+  private static final double OVERDUE_SHARE = 0.6;
+
+  /** A heavy asker's site has had much less until then. */
+  private static final double HEAVY_OVERDUE_SHARE = 0.3;
 
   /** See {@link #keepsItsPlace}. */
   private static final long KEPT_MILLIS = 3000;
@@ -62,32 +76,23 @@ final class RunQueue {
   /** Among no more heavy tokens than this, the least served does not wait for long. */
   private static final int FEW_TOKENS = 8;
 
-  private static final Comparator<SiteSlot> ORDER =
-      Comparator.<SiteSlot>comparingLong(slot -> slot.dueAt)
-          .thenComparingLong(slot -> slot.arrival);
+  /** A sweep visits every site of a lane, so there is none more often than this. */
+  private static final long HEAVY_SWEEP_MILLIS = 25;
 
-  /** The next turn goes to the lane that has been charged least, as in stride scheduling. */
-  static final class Lane {
-    private final int price;
-    private long charged;
-    private int size;
-
-    private Lane(int price) {
-      this.price = price;
-    }
-  }
-
-  private final Lane small = new Lane(1);
-  private final Lane large = new Lane(1);
-  private final Lane heavy = new Lane(HEAVY_PRICE);
-  private final List<Lane> lanes = List.of(small, large, heavy);
+  private static final long AGE_SWEEP_MILLIS = 100;
 
   private final Usage usage = new Usage(HALF_LIFE_MILLIS);
   private final Map<Asker, TokenSites> byToken = new HashMap<>();
-  private final PriorityQueue<SiteSlot> smallSites = new PriorityQueue<>(ORDER);
-  private final PriorityQueue<SiteSlot> largeSites = new PriorityQueue<>(ORDER);
-  private final FairQueue<SiteSlot> heavySites =
-      new FairQueue<>(usage, () -> new PriorityQueue<>(ORDER));
+
+  private final Lane.InOrder small = new Lane.InOrder(USUAL_PRICE);
+  private final Lane.InOrder large = new Lane.InOrder(USUAL_PRICE);
+  private final Lane.ByAsker heavy = new Lane.ByAsker(HEAVY_PRICE, usage);
+
+  // No usage is added, so askers take turns: an admitted query's share must not depend on the past.
+  private final Lane overdue = new Lane.ByAsker(USUAL_PRICE / 2, new Usage(Long.MAX_VALUE));
+  private final Lane starved = new Lane.ByAsker(USUAL_PRICE, new Usage(Long.MAX_VALUE));
+
+  private final List<Lane> lanes = List.of(small, large, heavy, overdue, starved);
 
   private final Backlog backlog = new Backlog();
   private final Backlog heavyBacklog = new Backlog();
@@ -97,6 +102,12 @@ final class RunQueue {
   private long turns;
   private int closedSlots;
 
+  /** Whether an asker may have turned heavy since the small lane was last swept. */
+  private boolean hasHeavyNews;
+
+  private long nextHeavySweepAt = Long.MIN_VALUE;
+  private long nextAgeSweepAt = Long.MIN_VALUE;
+
   RunQueue(long heavyMillis) {
     this.heavyMillis = heavyMillis;
   }
@@ -104,43 +115,16 @@ final class RunQueue {
   /** For a site that has its first work. Returns where it is counted until its first turn. */
   Backlog open(SiteSlot slot, long now) {
     // A flood of sites must make its asker heavy before it passes for everyone's backlog.
-    usage.add(slot.asker, small.size > FLOOD_SITES ? 1 : 0, now);
-    if (tokenOf(slot).fills(small.size) && backlog.lastedMillis(now) > 0) {
+    usage.add(slot.asker, small.size() > FLOOD_SITES ? 1 : 0, now);
+    if (tokenOf(slot).fills(small.size()) && backlog.lastedMillis(now) > 0) {
       // Enough to keep the token heavy for at least one half-life.
       usage.add(slot.asker, 2 * heavyMillis - usage.of(slot.asker, now), now);
     }
     slot.openedAt = now;
     slot.backlog = isHeavy(slot, now) ? heavyBacklog : backlog;
     slot.backlog.arrive(now);
-    tokenOf(slot).mayBeInLightBacklog |= slot.backlog == backlog;
-    recountVolley(slot, now);
+    hasHeavyNews |= slot.backlog == heavyBacklog;
     return slot.backlog;
-  }
-
-  /**
-   * A volley whose asker has proved heavy will stand aside, so it stops counting as everyone's
-   * backlog at once. Its sites change lanes only as they reach the front, which may be much later.
-   */
-  private void recountVolley(SiteSlot slot, long now) {
-    if (slot.token instanceof TokenSites token
-        && token.mayBeInLightBacklog
-        && token.isVolley()
-        && isHeavy(slot, now)) {
-      token.mayBeInLightBacklog = false;
-      for (SiteSlot waiting : smallSites) {
-        if (waiting.token == token) {
-          countAsHeavy(waiting, now);
-        }
-      }
-    }
-  }
-
-  private void countAsHeavy(SiteSlot slot, long now) {
-    if (slot.backlog == backlog) {
-      slot.leaveBacklog(false, now);
-      slot.backlog = heavyBacklog;
-      heavyBacklog.arrive(now);
-    }
   }
 
   private TokenSites tokenOf(SiteSlot slot) {
@@ -153,6 +137,12 @@ final class RunQueue {
 
   /** The lasting wait for a new site, unless its asker is heavy. */
   int backlogMillis(long now) {
+    // Sites that came before their asker proved heavy must get nobody refused.
+    if (hasHeavyNews && now >= nextHeavySweepAt && backlog.lastingMillis(Long.MAX_VALUE, now) > 0) {
+      hasHeavyNews = false;
+      nextHeavySweepAt = now + HEAVY_SWEEP_MILLIS;
+      move(small, slot -> isHeavy(slot, now), now);
+    }
     return backlog.lastingMillis(Long.MAX_VALUE, now);
   }
 
@@ -161,10 +151,10 @@ final class RunQueue {
     if (!isHeavy(slot, now)) {
       return backlogMillis(now);
     }
-    long tokens = heavySites.tokens();
+    long tokens = heavy.sites.tokens();
     boolean isModest =
         2 * tokens * usage.of(slot.asker, now) < usage.ofMember(slot.asker.member(), now);
-    long mostAhead = isModest ? 0 : tokens * heavySites.sizeOf(slot.asker);
+    long mostAhead = isModest ? 0 : tokens * heavy.sites.sizeOf(slot.asker);
     return heavyBacklog.lastingMillis(tokens > FEW_TOKENS ? Long.MAX_VALUE : mostAhead, now);
   }
 
@@ -183,7 +173,7 @@ final class RunQueue {
    * then gave way, none would finish. So a member's main query keeps its place for a while.
    */
   private boolean keepsItsPlace(SiteSlot slot, long now) {
-    return large.size > FEW_TOKENS
+    return large.size() > FEW_TOKENS
         && slot.workedMillis < KEPT_MILLIS
         && 2 * slot.workedMillis > usage.ofMember(slot.asker.member(), now);
   }
@@ -210,34 +200,56 @@ final class RunQueue {
       }
     }
     // A sweep takes time for every slot, so it waits until many have closed.
-    if (slot.isQueued && 2 * ++closedSlots > small.size + large.size + heavy.size) {
+    if (slot.isQueued && 2 * ++closedSlots > size()) {
       closedSlots = 0;
-      Predicate<SiteSlot> isClosed = each -> each.site == null && each.reports.isEmpty();
-      smallSites.removeIf(isClosed);
-      largeSites.removeIf(isClosed);
-      heavySites.removeIf(isClosed);
-      small.size = smallSites.size();
-      large.size = largeSites.size();
-      heavy.size = heavySites.size();
+      lanes.forEach(lane -> lane.removeIf(each -> each.site == null && each.reports.isEmpty()));
     }
   }
 
   private void enqueue(SiteSlot slot, long now) {
     slot.arrival = arrivals++;
-    slot.dueAt = slot.openedAt;
-    slot.wasHeavyAt = slot.lane == heavy ? now : slot.wasHeavyAt;
-    if (isHeavy(slot, now)) {
-      // Work moves a site back, so that a token's large query lets its small ones pass.
-      slot.dueAt +=
-          Math.clamp(now + SiteSlot.LARGE_MILLIS - slot.openedAt, 0, 2 * slot.workedMillis);
-      slot.lane = heavy;
-      heavySites.add(slot.asker, slot);
+    slot.wasHeavyAt = slot.lane == heavy || slot.lane == overdue ? now : slot.wasHeavyAt;
+    slot.lane = laneFor(slot, now);
+    // Work moves a site back, so that a token's large query lets its small ones pass.
+    if (slot.lane == heavy) {
+      slot.dueAt =
+          slot.openedAt
+              + Math.clamp(now + SiteSlot.LARGE_MILLIS - slot.openedAt, 0, 2 * slot.workedMillis);
+    } else if (slot.lane == starved) {
+      slot.dueAt = slot.openedAt + SETBACK_PER_WORK * slot.workedMillis;
     } else {
-      slot.lane = slot.isLarge() ? large : small;
-      slot.dueAt = dueAt(slot);
-      (slot.lane == large ? largeSites : smallSites).add(slot);
+      slot.dueAt = slot.lane == overdue ? slot.openedAt : dueAt(slot);
     }
-    slot.lane.size++;
+    slot.lane.add(slot);
+  }
+
+  private Lane laneFor(SiteSlot slot, long now) {
+    Lane usual = isHeavy(slot, now) ? heavy : slot.isLarge() ? large : small;
+    if (usual == small || now - slot.openedAt < Load.TRIAL_MILLIS) {
+      return usual;
+    } else if (!slot.isLong()) {
+      return slot.hasUsed(STARVED_SHARE, now) ? starved : usual;
+    }
+    return slot.hasUsed(usual == heavy ? HEAVY_OVERDUE_SHARE : OVERDUE_SHARE, now)
+        ? overdue
+        : usual;
+  }
+
+  private void move(Lane from, Predicate<SiteSlot> moves, long now) {
+    List<SiteSlot> moving = new ArrayList<>();
+    from.removeIf(slot -> moves.test(slot) && moving.add(slot));
+    moving.sort(Lane.ORDER);
+    moving.forEach(slot -> requeue(slot, now));
+  }
+
+  /** For a site that has been taken from its lane without a turn. It is counted where it waits. */
+  private void requeue(SiteSlot slot, long now) {
+    enqueue(slot, now);
+    if (slot.lane != small && slot.backlog == backlog && isHeavy(slot, now)) {
+      slot.leaveBacklog(false, now);
+      slot.backlog = heavyBacklog;
+      heavyBacklog.arrive(now);
+    }
   }
 
   /** A light site's place. One that has been heavy has lost the place that it first had. */
@@ -253,33 +265,28 @@ final class RunQueue {
   }
 
   @Nullable SiteSlot next(long now) {
-    // Many sites may have come before their asker's first ones showed it to be heavy.
-    while (smallSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
-      small.size--;
-      enqueue(smallSites.remove(), now);
-      if (first.lane == heavy) {
-        countAsHeavy(first, now);
-      }
+    if (now >= nextAgeSweepAt && large.size() + heavy.size() > 0) {
+      nextAgeSweepAt = now + AGE_SWEEP_MILLIS;
+      Predicate<SiteSlot> isOld =
+          slot -> laneFor(slot, now) == starved || laneFor(slot, now) == overdue;
+      move(large, isOld, now);
+      move(heavy, isOld, now);
     }
-    while (largeSites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
-      large.size--;
-      enqueue(largeSites.remove(), now);
-    }
+    requeueMisplaced(small, now);
+    requeueMisplaced(large, now);
     Lane chosen = null;
     for (Lane lane : lanes) {
-      chosen = lane.size > 0 && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
+      chosen = lane.size() > 0 && (chosen == null || lane.charged < chosen.charged) ? lane : chosen;
     }
     if (chosen == null) {
       return null;
     }
     for (Lane lane : lanes) { // A lane saves nothing up while it is empty.
-      boolean mustRepay = lane != small && small.size > 0 && (lane == heavy || lane.size > 0);
-      long most = mustRepay ? Long.MAX_VALUE : chosen.charged + BEHIND_DISCOUNT * MOST_DEBT_MILLIS;
+      boolean mustRepay = lane != small && small.size() > 0 && (lane == heavy || lane.size() > 0);
+      long most = mustRepay ? Long.MAX_VALUE : chosen.charged + USUAL_PRICE * MOST_DEBT_MILLIS;
       lane.charged = Math.clamp(lane.charged, chosen.charged, most);
     }
-    chosen.size--;
-    SiteSlot next =
-        chosen == heavy ? heavySites.poll(now) : (chosen == large ? largeSites : smallSites).poll();
+    SiteSlot next = chosen.poll(now);
     if (next != null) {
       countWait(next, now);
       next.leaveBacklog(true, now);
@@ -288,6 +295,13 @@ final class RunQueue {
       turns++;
     }
     return next;
+  }
+
+  /** Many sites may have come before their asker's first ones showed it to be heavy. */
+  private void requeueMisplaced(Lane.InOrder lane, long now) {
+    while (lane.sites.peek() instanceof SiteSlot first && isMisplaced(first, now)) {
+      requeue(lane.sites.remove(), now);
+    }
   }
 
   /** A wait counts only if another query had a turn in it, so a query alone is never queued. */
@@ -302,21 +316,22 @@ final class RunQueue {
     slot.add(new Load(0, millis));
     slot.recount(() -> slot.workedMillis += millis);
     usage.add(slot.asker, millis, now);
-    recountVolley(slot, now);
+    hasHeavyNews |= usage.isHeavy(slot.asker, heavyMillis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
-    if (slot.lane != null && (slot.lane == heavy || millis < heavyMillis)) {
-      boolean isBehind =
-          slot.lane == large
-              && now - slot.openedAt > BEHIND_SHARE * (slot.deadline - slot.openedAt);
-      slot.lane.charged += (isBehind ? 1 : BEHIND_DISCOUNT * slot.lane.price) * millis;
+    if (slot.lane != null && (slot.lane instanceof Lane.ByAsker || millis < heavyMillis)) {
+      slot.lane.charged += slot.lane.price * millis;
     }
   }
 
   boolean hasLightWork() {
-    return small.size + large.size > 0;
+    return small.size() + large.size() > 0;
   }
 
   boolean isEmpty() {
-    return small.size + large.size + heavy.size == 0;
+    return size() == 0;
+  }
+
+  private int size() {
+    return small.size() + large.size() + heavy.size() + overdue.size() + starved.size();
   }
 }

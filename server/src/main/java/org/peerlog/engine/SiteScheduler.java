@@ -35,6 +35,8 @@ final class SiteScheduler {
   private final MessageSink sink;
   private final TimerQueue timers;
   private final RunQueue runQueue;
+  private final LongSites longSites = new LongSites();
+  private long countedDisplacedMillis;
 
   SiteScheduler(EngineHost host, MessageSink sink, TimerQueue timers, long heavyMillis) {
     this.host = host;
@@ -104,12 +106,26 @@ final class SiteScheduler {
       long began = host.workMillis();
       slice.accept(slot, site);
       runQueue.countWork(slot, host.workMillis() - began, now);
+      countDisplacement(slot, now);
       if (slot.site != null && site.hasWork()) {
         continueUnlessCongested(slot);
       }
+      trackIfLong(slot, now);
     }
     if (!slot.reports.isEmpty()) {
       runQueue.add(slot, host.nowMillis());
+    }
+  }
+
+  /**
+   * Uploads and the like hold a query up as other queries do. A query's trial is left out, since a
+   * new node spends much of that on compiling the query's own code.
+   */
+  private void countDisplacement(SiteSlot slot, long now) {
+    long millis = host.displacedMillis() - countedDisplacedMillis;
+    countedDisplacedMillis += millis;
+    if (millis > 0 && now - slot.askedAt > Load.TRIAL_MILLIS) {
+      slot.add(new Load(millis, 0));
     }
   }
 
@@ -129,7 +145,24 @@ final class SiteScheduler {
     }
   }
 
+  private void trackIfLong(SiteSlot slot, long now) {
+    if (!slot.isQueued || !slot.isLarge()) {
+      longSites.remove(slot);
+    } else if (longSites.add(slot, now) && now - slot.askedAt < Load.TRIAL_MILLIS) {
+      timers
+          .newTimer(() -> warnIfTooMany(slot))
+          .runNoLaterThan(Math.max(now, slot.askedAt + Load.JUDGED_MILLIS));
+    }
+  }
+
+  private void warnIfTooMany(SiteSlot slot) {
+    if (!slot.hasWarned && !longSites.hasPlaceFor(slot, host.nowMillis())) {
+      warn(slot, Cause.OVER_SHARE, Load.TRIAL_MILLIS);
+    }
+  }
+
   void closed(SiteSlot slot) {
+    longSites.remove(slot);
     runQueue.closed(slot, host.nowMillis());
   }
 

@@ -18,6 +18,9 @@ final class SiteSlot {
   /** A site is large once it has worked for this long. */
   static final long LARGE_MILLIS = 20;
 
+  /** And it is long once it has worked for this long. */
+  private static final long LONG_MILLIS = 200;
+
   final long query;
   final long attempt;
   final int originNode;
@@ -95,7 +98,7 @@ final class SiteSlot {
   long arrival;
 
   /** Which part of the run queue pays for its work. Null until it is first queued. */
-  RunQueue.@Nullable Lane lane;
+  @Nullable Lane lane;
 
   /** At the origin: each applies a report, and waits for the site's turn. */
   final Queue<Deferred> reports = new ArrayDeque<>(0);
@@ -114,6 +117,10 @@ final class SiteSlot {
     return workedMillis > LARGE_MILLIS;
   }
 
+  boolean isLong() {
+    return workedMillis >= LONG_MILLIS;
+  }
+
   /** Makes a change that its token's sums must follow. */
   void recount(Runnable change) {
     if (token instanceof TokenSites sums) {
@@ -127,6 +134,11 @@ final class SiteSlot {
 
   void add(Load step) {
     criticalPath = criticalPath.then(step);
+  }
+
+  /** Whether so much has gone of the time that it had when it opened. */
+  boolean hasUsed(double share, long now) {
+    return now - openedAt > share * (deadline - openedAt);
   }
 
   long allowedMillis() {

@@ -22,9 +22,12 @@ final class WarmUp {
        "deadline_ms": 1000}\
       """;
 
-  /** A query would be refused for want of a token, and the metrics would show that. */
   private static final String REQUEST =
-      "GET /healthz HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
+      "POST /v1/peers/a/query HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+          .formatted(BODY.length(), BODY);
+
+  /** Enough to have the code compiled that accepts, reads and refuses. See {@link Crowd}. */
+  private static final int REFUSALS = 400;
 
   private static final int PATIENCE_MILLIS = 10_000;
 
@@ -34,18 +37,20 @@ final class WarmUp {
    * @param port on the loopback address
    */
   static void run(int port) throws IOException {
-    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      socket.setSoTimeout(PATIENCE_MILLIS);
-      socket.getOutputStream().write(REQUEST.getBytes(UTF_8));
-      QueryRequest request =
-          QueryRequest.read(
-              BODY.getBytes(UTF_8),
-              (_, _) -> {
-                throw new IllegalStateException("the request names no form");
-              });
-      Query query = Query.parse(request.query(), Program.EMPTY);
-      var _ = new AnswerLines(query.columns().stream().map(Term.Variable::name).toList()).take();
-      var _ = socket.getInputStream().readAllBytes();
+    for (int i = 0; i < REFUSALS; i++) {
+      try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        socket.setSoTimeout(PATIENCE_MILLIS);
+        socket.getOutputStream().write(REQUEST.getBytes(UTF_8));
+        var _ = socket.getInputStream().readAllBytes();
+      }
     }
+    QueryRequest request =
+        QueryRequest.read(
+            BODY.getBytes(UTF_8),
+            (_, _) -> {
+              throw new IllegalStateException("the request names no form");
+            });
+    Query query = Query.parse(request.query(), Program.EMPTY);
+    var _ = new AnswerLines(query.columns().stream().map(Term.Variable::name).toList()).take();
   }
 }

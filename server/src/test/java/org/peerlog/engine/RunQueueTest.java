@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
-import org.peerlog.KnownBug;
 import org.peerlog.engine.api.EngineLimits;
 import org.peerlog.fairness.Asker;
 
@@ -66,6 +65,44 @@ class RunQueueTest {
       }
     }
     assertThat(turns).isBetween(45, 55);
+  }
+
+  @Test
+  void aSurgeOfNewcomersLeavesALongQueryThatWasAdmittedMostOfTheWorker() {
+    var admitted = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
+    queue.open(admitted, now);
+    queue.add(admitted, now);
+    work(300, 5);
+    for (int query = 1; query <= 100; query++) {
+      open(query, new Asker(query, "newcomer"));
+    }
+    work(8500 / 5, 5);
+    assertThat(admitted.workedMillis).isGreaterThan(5000);
+  }
+
+  @Test
+  void andAnyNumberOfLongQueriesLeaveTheSmallOnesAThird() {
+    for (int query = 0; query < 10; query++) {
+      var runaway = new SiteSlot(query, 0, 0, new Asker(query % 2, "runaway"), now + 10_000);
+      queue.open(runaway, now);
+      queue.add(runaway, now);
+    }
+    work(1200, 5);
+    SiteSlot modest = open(10, new Asker(2, "modest"));
+    work(60, 1);
+    assertThat(modest.workedMillis).isGreaterThanOrEqualTo(19);
+  }
+
+  @Test
+  void aModestQueryIsNotStarvedBehindLargeOnesThatCameFirst() {
+    for (int query = 1; query <= 20; query++) {
+      open(query, new Asker(query, "large"));
+    }
+    var modest = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
+    queue.open(modest, now);
+    queue.add(modest, now);
+    work(4000 / 5, 5);
+    assertThat(modest.workedMillis).isGreaterThan(150);
   }
 
   @Test
@@ -195,7 +232,6 @@ class RunQueueTest {
   }
 
   @Test
-  @KnownBug(id = "B131", cause = "only one token's volley leaves the common backlog")
   void aFloodThatGoesOnUnderTheSameHundredNamesIsNotEveryonesBacklog() {
     open(0, AUDITOR);
     var flood = new ArrayList<SiteSlot>();
@@ -211,7 +247,6 @@ class RunQueueTest {
   }
 
   @Test
-  @KnownBug(id = "B132", cause = "its sites keep their places, and nothing counts them again")
   void aVolleyThatIsLightAgainCountsAsBacklog() {
     for (int query = 1; query <= 160; query++) {
       open(query, new Asker(100 + query, "older"));
@@ -231,6 +266,17 @@ class RunQueueTest {
       now += 10;
     }
     assertThat((long) forecast).as("waited %d", now - began).isGreaterThan((now - began) / 2);
+  }
+
+  @Test
+  void aVolleyThatHasLeftTheBacklogIsInNobodysWayOnceItIsLightAgain() {
+    SiteSlot last = floodBehindAnOlderSite();
+    queue.countWork(last, 400, now);
+    assertThat(queue.backlogMillis(now)).isZero();
+    now += 4000;
+    assertThat(queue.isHeavy(last, now)).isFalse();
+    open(500, AUDITOR);
+    assertThat(List.of(next().query, next().query, next().query)).contains(500L);
   }
 
   /** Returns the flood's last site. */

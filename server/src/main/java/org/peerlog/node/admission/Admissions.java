@@ -118,11 +118,6 @@ public final class Admissions implements Queries {
     return new LoadMonitor(forecast);
   }
 
-  /** Whether a query waits or runs, so that ticks must be on time. {@link #admit} begins that. */
-  public boolean hasQueries() {
-    return tickUntil == Long.MAX_VALUE;
-  }
-
   /** False on a node that has been asked nothing for a while. Only {@link #admit} ends that. */
   public boolean needsTicks() {
     return clockMillis.getAsLong() < tickUntil;
@@ -200,6 +195,11 @@ public final class Admissions implements Queries {
     }
 
     @Override
+    public boolean hasSomethingToSend() {
+      return client instanceof Client started && started.hasSomethingToSend();
+    }
+
+    @Override
     public long queryId() {
       return query;
     }
@@ -257,9 +257,11 @@ public final class Admissions implements Queries {
       }
     }
 
+    /** After its trial a refusal is a miss, so a query that has lost its memory tries again. */
     @Override
     public boolean mayBeRefused() {
-      return requireNonNull(client).mayBeRefused();
+      return clockMillis.getAsLong() - ticket.arrivedAt <= Load.TRIAL_MILLIS
+          && requireNonNull(client).mayBeRefused();
     }
 
     @Override

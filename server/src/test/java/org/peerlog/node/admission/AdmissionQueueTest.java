@@ -29,6 +29,7 @@ class AdmissionQueueTest {
   private final List<Client> running = new ArrayList<>();
   private long now;
   private long busyUntil;
+  private boolean isBacklogReported = true;
 
   /** How long the bottleneck takes over each query. */
   private long serviceMillis = SERVICE_MILLIS;
@@ -41,6 +42,7 @@ class AdmissionQueueTest {
     int refusals;
     int confirmations;
     boolean isCancelled;
+    boolean hasRows = true;
     long decidedAt;
     long queued;
     long worked;
@@ -68,6 +70,11 @@ class AdmissionQueueTest {
     @Override
     public void confirm() {
       confirmations++;
+    }
+
+    @Override
+    public boolean hasSomethingToSend() {
+      return hasRows;
     }
 
     @Override
@@ -180,6 +187,74 @@ class AdmissionQueueTest {
     pass(DEADLINE / 10);
     assertThat(modest.wasServed()).isTrue();
     assertThat(admissionQueue.waiting()).as("the queue is bounded").isLessThan(19_000);
+  }
+
+  /** The flood's queries are each too cheap to shrink its window, and some have little time. */
+  @Test
+  void anOverloadByOneTokenGetsNoneOfAnothersRefused() {
+    isBacklogReported = false;
+    var modest = new ArrayList<Client>();
+    for (int i = 0; i < 3000; i++) {
+      ask("greedy", i % 3 == 0 ? 1000 : 3 * DEADLINE, 300);
+      if (i % 30 == 29) {
+        modest.add(ask("modest", DEADLINE, 0));
+      }
+      pass(i < 500 ? 15 : 3);
+    }
+    assertThat(clients).anyMatch(client -> client.refusals > 0);
+    assertThat(modest).allMatch(client -> client.refusals == 0);
+  }
+
+  @Test
+  void aQueryWithNothingToSendCanStillBeRefusedWhenLoadComesLater() {
+    assertRefusedWhenLoadComesLater(/* hasRows= */ false);
+  }
+
+  @Test
+  @KnownBug(id = "B110", cause = "Its rows have left, so it can only end with `deadline`.")
+  void soCanOneThatHasFoundRows() {
+    assertRefusedWhenLoadComesLater(/* hasRows= */ true);
+  }
+
+  private void assertRefusedWhenLoadComesLater(boolean hasRows) {
+    Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
+    client.hasRows = hasRows;
+    for (; now < DEADLINE; now += 25) {
+      long queued = Math.max(0, now - 2000);
+      client.ticket.progress(new Load(queued, now - queued));
+      admissionQueue.tick(1, now);
+    }
+    assertThat(client.confirmations).isZero();
+    assertThat(client.refusals).isOne();
+  }
+
+  /** Its token is heavy, so no node reports a backlog, and a wait is known only when it is over. */
+  @Test
+  void anOverloadByOneTokenHoldsLittleWorkAndIsRefusedInTheFirstSecond() {
+    isBacklogReported = false;
+    serviceMillis = 4;
+    for (int i = 0; i < 15_000; i++) {
+      ask("greedy", DEADLINE, 0);
+      pass(1);
+      assertThat(running).as("each holds memory").hasSizeLessThan(200);
+    }
+    pass(DEADLINE);
+    assertThat(clients)
+        .allMatch(
+            client ->
+                client.wasRefusedPromptly()
+                    || (client.wasServed() && client.endsAt <= client.deadline));
+    assertThat(clients).filteredOn(Client::wasServed).hasSizeGreaterThan(15_000 / 4 * 9 / 10);
+  }
+
+  @Test
+  void aQueryWithLittleTimeThatLoadHoldsUpIsRefusedInItsFirstSecond() {
+    Client client = ask("auditor", 2000, DEADLINE);
+    for (; now < 2000; now += 25) {
+      client.ticket.progress(new Load(now * 9 / 10, now / 10));
+      admissionQueue.tick(100, now);
+    }
+    assertThat(client.wasRefusedPromptly()).isTrue();
   }
 
   @Test
@@ -373,7 +448,8 @@ class AdmissionQueueTest {
           });
       if (now % 25 == 0) {
         forecast.needed(IntSet.of(BOTTLENECK));
-        forecast.hear(BOTTLENECK, new LoadNote((int) Math.max(0, busyUntil - now), 0, 0), now);
+        long backlog = isBacklogReported ? Math.max(0, busyUntil - now) : 0;
+        forecast.hear(BOTTLENECK, new LoadNote((int) backlog, 0, 0), now);
         admissionQueue.tick(running.size(), now);
       }
       admissionQueue.admit(now);
