@@ -8,12 +8,18 @@ Status: open
 
 ## Cause
 
-Queries that wait for a peer count against no limit (`Admissions`), so all start again together, and `Blame` keeps the name.
+There are two. `Blame` kept the name from the last attempt that had run to its end. And queries that wait for a peer count against no limit (`Admissions`), so all start again together.
 
 ## Fix
 
-None has been made. The next thing to try: bound the queries that wait.
+The first is mended with [B84](B84-dead-peer-is-not-named.md): a peer that is back is no longer called `unreachable`.
+
+The second remains. In the case, about 11 s of work gathers for a hub, and comes back with 4 to 9 s left. Only a refusal in a query's first second would keep the promise, and its cost is not known then, since the peer that would show it is away. A bound that is low enough for the case, about 15 queries, would give 429 to most queries that need a dead peer, in place of the verdict that names it. It has not been tried.
 
 ## Test
 
-`acceptance/cases/run.py B85` runs `overload/peer_comes_back.py`, which CI expects to fail.
+`BlameTest.aPeerThatIsBackButHasNotFinishedIsLateAndNotUnreachable` shows the first cause, and fails without the fix. `acceptance/cases/run.py B85` runs `overload/peer_comes_back.py`, which CI expects to fail. Of its 55 queries, none now says `unreachable`, 12 complete, and 43 end with `deadline`.
+
+## Cost
+
+As for B84.

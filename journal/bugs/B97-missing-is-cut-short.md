@@ -1,6 +1,6 @@
 # B97: `missing` is cut short, and does not say so
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Of 1,501 peers that could not answer, 501 were not named. None of those was a me
 
 ## Cause
 
-`MissingPeers` keeps about 1,000 entries.
+`MissingPeers` and `Outbox` each kept about 1,000 entries.
 
 ## Fix
 
-None has been made. The next thing to try: charge the entries to the query's memory instead.
+Every name is kept once for each of its reasons, and is charged to the query's memory. Only further details of the same name and reason stop at 1,000. A site sends 500 failures in a report, and the rest in later ones.
 
 ## Test
 
-`acceptance/cases/run.py B97` runs `promises/missing_is_cut_short.py`, which CI expects to fail.
+`BlameTest.aDeadMemberIsNamedAndAwaitedAfterAnyNumberOfOtherFailures` has 3,001 names, and fails without the fix. The review's case passes. `LargeValuesTest` had a test that required the list to be cut short. It now requires the exact number of names.
+
+## Cost
+
+A verdict can be long. A query that calls more unknown names than its memory can list, at about 400 bytes each, ends with `limit`.

@@ -241,7 +241,7 @@ public final class Engine {
       case Message.Finish finish -> sites.finish(node, finish);
       case Message.Poll poll -> answer(node, poll);
       case Message.Serving serving ->
-          advance(serving.query(), coordinator -> coordinator.receive(serving));
+          advance(serving.query(), coordinator -> coordinator.receive(node, serving));
       case Message.Report report -> {
         Runnable apply =
             () -> toCoordinator(node, report, origin -> origin.receive(node, report, bytes));

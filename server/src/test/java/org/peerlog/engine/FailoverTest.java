@@ -98,7 +98,7 @@ class FailoverTest {
     three.pass(100);
     three.hold((_, to) -> to >= 6); // So no later attempt runs to its end.
     three.origin().restored(2);
-    assertThat(three.finish(answer).missing()).containsExactly("c unreachable");
+    assertThat(three.finish(answer).missing()).containsExactly("c unreachable", "d deadline");
   }
 
   @Test

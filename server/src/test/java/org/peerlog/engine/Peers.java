@@ -80,6 +80,7 @@ final class Peers {
   private final Map<Integer, Long> epochs = new HashMap<>();
   private final Set<List<Integer>> probes = new HashSet<>();
   private BiPredicate<Integer, Integer> isHeld = (_, _) -> false;
+  private BiPredicate<Integer, Integer> isCut = (_, _) -> false;
   private final List<Delivery> held = new ArrayList<>();
   private final List<Disclosures.Disclosure> disclosed = new ArrayList<>();
   private IntPredicate isCongested = _ -> false;
@@ -159,6 +160,26 @@ final class Peers {
   /** With so much memory on each node. */
   Peers(long memoryBytes, String... rules) {
     this(EngineLimits.usual(0), memoryBytes, rules);
+  }
+
+  /** All the peers after b have their copies on b's nodes. */
+  Peers onSharedNodes() {
+    List<Peer> moved =
+        directory.peers().stream()
+            .map(peer -> peer.id() == 0 ? peer : new Peer(peer.id(), peer.name(), 2, 3))
+            .toList();
+    useDirectoryAt(_ -> true, old -> new Directory(1, old.nodes(), moved));
+    return this;
+  }
+
+  /** A frame on any of these links is lost, and its sender hears of that a moment later. */
+  void cut(BiPredicate<Integer, Integer> links) {
+    isCut = links;
+  }
+
+  /** Lets time pass with no work done. */
+  void skip(long millis) {
+    nowMillis += millis;
   }
 
   /** Peer K has its copies on nodes 2K and 2K + 1. */
@@ -541,7 +562,9 @@ final class Peers {
       LoadNote.writeBusyPercent(frame, LoadNote.busyPercentOf(honest));
       heard.get(to / 2).append(new String(frame, ISO_8859_1));
       Runnable delivery = () -> engines.get(to).receive(node, frame);
-      if (isHeld.test(node, to)) {
+      if (isCut.test(node, to) || isCut.test(to, node)) {
+        network.add(() -> engines.get(node).lost(to));
+      } else if (isHeld.test(node, to)) {
         held.add(new Delivery(to, delivery));
       } else {
         network.add(delivery);

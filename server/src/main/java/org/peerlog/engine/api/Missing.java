@@ -29,6 +29,13 @@ public record Missing(String peer, Reason reason, String detail) {
         peer.name().toString(), Reason.UNREACHABLE, "neither of its copies could be reached");
   }
 
+  /** The same for entries that differ only in their detail. */
+  public record Cause(String peer, Reason reason) {}
+
+  public Cause cause() {
+    return new Cause(peer, reason);
+  }
+
   /** With its two strings, at two bytes a character, and its place in a set. */
   public int memoryBytes() {
     return 192 + 2 * (peer.length() + detail.length());

@@ -2,6 +2,8 @@ package org.peerlog.engine.exchange;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -20,8 +22,13 @@ import org.peerlog.value.Row;
  * any rows of the answer, failures, and counts for the query's statistics.
  */
 public final class Outbox {
-  /** More than this from one site adds nothing for the reader of a verdict. */
-  private static final int MAX_FAILURES = 1000;
+  /** Of failures that differ from an earlier one only in their detail. */
+  private static final int MOST_FURTHER_DETAILS = 1000;
+
+  /** Even the longest then take less than half of a frame. The rest wait for the next report. */
+  private static final int FAILURES_PER_REPORT = 500;
+
+  private static final int PEER_BYTES = 32;
 
   /** What an entry of a batch takes besides its row. */
   private static final int ENTRY_BYTES = 6;
@@ -33,10 +40,12 @@ public final class Outbox {
   private final Runnable whenFull;
   private final Int2ObjectMap<Draft> drafts = new Int2ObjectLinkedOpenHashMap<>(4);
   private final Set<Message.Failure> everFailed = new HashSet<>();
-  private List<Message.Failure> failures = new ArrayList<>();
+  private final Set<Missing.Cause> causes = new HashSet<>();
+  private final ArrayDeque<Message.Failure> failures = new ArrayDeque<>(0);
   private List<Row> rows = new ArrayList<>();
   private int deepestFailure = -1;
   private int deepestUnsent;
+  private int restLevel = -1;
   private long localBytes;
   private long rowBytes;
   private long reservedRowBytes;
@@ -46,8 +55,8 @@ public final class Outbox {
     final int node;
     final BatchWriter batch;
 
-    /** One of the peers that it is for. */
-    final int peer;
+    /** Those that it is for. */
+    final IntLinkedOpenHashSet peers = new IntLinkedOpenHashSet(2);
 
     /** The deepest that any of its entries works at. */
     int level;
@@ -55,9 +64,8 @@ public final class Outbox {
     /** The same, but for its inquiries. */
     int workLevel;
 
-    private Draft(int node, int peer, BatchWriter batch) {
+    private Draft(int node, BatchWriter batch) {
       this.node = node;
-      this.peer = peer;
       this.batch = batch;
     }
   }
@@ -97,8 +105,11 @@ public final class Outbox {
   private Draft draftFor(int node, int peer, int level) {
     Draft draft = drafts.get(node);
     if (draft == null) {
-      draft = new Draft(node, peer, new BatchWriter(memory));
+      draft = new Draft(node, new BatchWriter(memory));
       drafts.put(node, draft);
+    }
+    if (draft.peers.add(peer) && draft.peers.size() > 1) {
+      memory.reserve(PEER_BYTES);
     }
     draft.level = Math.max(draft.level, level);
     if (draft.batch.size() > fullBytes) {
@@ -127,20 +138,39 @@ public final class Outbox {
 
   public void fail(int level, Missing missing) {
     var failure = new Message.Failure(level, missing);
-    if ((everFailed.size() < MAX_FAILURES || level > deepestFailure) && everFailed.add(failure)) {
+    boolean isNeeded = causes.add(missing.cause()) || level > deepestFailure;
+    if ((isNeeded || everFailed.size() - causes.size() < MOST_FURTHER_DETAILS)
+        && everFailed.add(failure)) {
       memory.reserve(missing.memoryBytes());
       failures.add(failure);
       deepestFailure = Math.max(deepestFailure, level);
     }
   }
 
-  /** Leaves the outbox empty. */
+  /** Whether there is something that the last report had no room for. */
+  public boolean hasRest() {
+    return restLevel >= 0;
+  }
+
+  /** The deepest level of that rest, or -1 if there is none. */
+  int restLevel() {
+    return restLevel;
+  }
+
+  /** Takes all that one report has room for. */
   Contents take() {
-    var contents = new Contents(new ArrayList<>(drafts.values()), rows, failures, localBytes);
+    List<Message.Failure> reported = new ArrayList<>();
+    while (!failures.isEmpty() && reported.size() < FAILURES_PER_REPORT) {
+      reported.add(failures.remove());
+    }
+    restLevel = failures.isEmpty() ? -1 : deepestFailure;
+    var contents = new Contents(new ArrayList<>(drafts.values()), rows, reported, localBytes);
+    for (Draft draft : contents.drafts) {
+      memory.release(PEER_BYTES * (draft.peers.size() - 1L));
+    }
     drafts.clear();
     deepestUnsent = 0;
     rows = new ArrayList<>();
-    failures = new ArrayList<>();
     memory.resize(reservedRowBytes, 0);
     reservedRowBytes = 0;
     rowBytes = 0;

@@ -131,10 +131,10 @@ public final class Reporter {
     long bytes = contents.localBytes();
     for (Outbox.Draft draft : contents.drafts()) {
       long id = siteId + messagesSent++;
-      produced.add(new Message.Produced(id, draft.node, draft.level, draft.peer));
+      produced.add(Message.Produced.of(id, draft.node, draft.level, List.copyOf(draft.peers)));
       if (draft.workLevel > 0) {
         inquiries.noteSent(
-            new Message.Produced(id, draft.node, draft.workLevel, draft.peer),
+            new Message.Produced(id, draft.node, draft.workLevel, draft.peers.firstInt()),
             draft.batch.hasCalls());
       }
       byte[] batch = draft.batch.finish();
@@ -156,7 +156,9 @@ public final class Reporter {
     consumed.clear();
     // While an inquiry is open, its waits count as work and need no other release. So a site that
     // never replies can't make the attempt look complete.
-    int leftoverLevel = Math.max(progress.leftoverLevel, inquiries.deepestOpenLevel());
+    int leftoverLevel =
+        Math.max(
+            Math.max(progress.leftoverLevel, outbox.restLevel()), inquiries.deepestOpenLevel());
     if (leftoverLevel >= 0) {
       long id = siteId + messagesSent++;
       produced.add(new Message.Produced(id, node, leftoverLevel, progress.busiestPeer));

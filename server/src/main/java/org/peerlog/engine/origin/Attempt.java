@@ -1,21 +1,25 @@
 package org.peerlog.engine.origin;
 
-import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Question;
+import org.peerlog.engine.origin.Debts.Debt;
 import org.peerlog.engine.path.PathChecks;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.value.Value;
 
 /** One try at a query, along one route, from its first message until its ledger is settled. */
 final class Attempt {
@@ -53,6 +57,11 @@ final class Attempt {
   private final IntSet checkedNodes = new IntLinkedOpenHashSet(0);
   private final IntSet quietNodes = new IntLinkedOpenHashSet(0);
   private final MissingPeers missing = new MissingPeers();
+  private final Map<Integer, Debt> absent = new LinkedHashMap<>();
+
+  /** The node that each peer has reported from. */
+  private final Map<Integer, Integer> heardFrom = new LinkedHashMap<>();
+
   private boolean hasModeRefusal;
   private long nextId;
   private long stallMillis = STALL_MILLIS;
@@ -119,11 +128,22 @@ final class Attempt {
       if (!results.add(sender, applied, context.directory())) {
         return false;
       }
+      for (Message.PeerWork work : applied.peers()) {
+        if (heardFrom.put(work.peer(), sender) == null) {
+          blame.debts.heardFrom(work.peer());
+        }
+      }
       stallMillis = STALL_MILLIS;
       movedAt = context.nowMillis();
       checkAt = movedAt + stallMillis;
       for (Message.Failure failure : applied.failures()) {
-        missing.add(blame.reported(failure.missing(), sender, route), context.directory());
+        Missing reported = blame.reported(failure.missing(), sender, route);
+        missing.add(reported);
+        if (reported.isUnreachable()
+            && context.directory().peer(Value.of(reported.peer())) instanceof Peer peer) {
+          blame.debts.foundAbsent(
+              absent.computeIfAbsent(peer.id(), _ -> Debt.ofAbsent(peer, sender, reported)));
+        }
         hasModeRefusal |= failure.missing().reason() == Missing.Reason.NO_MODE;
       }
       for (Message.Produced message : applied.produced()) {
@@ -223,19 +243,46 @@ final class Attempt {
     return missing.toList();
   }
 
-  /** The peers that have been sent work and have not reported it done, each with a witness. */
-  Int2IntMap awaitedPeers() {
-    Int2IntMap peers = new Int2IntLinkedOpenHashMap();
+  /** The members of whom a site has said that neither copy could be used. */
+  List<Debt> absent() {
+    return List.copyOf(absent.values());
+  }
+
+  Set<Integer> peersHeardFrom() {
+    return heardFrom.keySet();
+  }
+
+  /** The peers that have been sent work and have not reported it done. */
+  Collection<Debt> awaited() {
+    Map<Integer, Debt> debts = new LinkedHashMap<>();
+    IntSet wholeNodes = new IntOpenHashSet(0);
     int unlisted = 0;
     for (Ledger.Outstanding each : ledger.outstanding()) {
-      int peer = each.message().peer();
-      if (peer != ANY_PEER
-          && !peers.containsKey(peer)
-          && (context.directory().peer(peer) != null || unlisted++ < MOST_UNLISTED_PEERS)) {
-        peers.put(peer, ledger.witnessOf(each));
+      int node = each.message().node();
+      for (int i = 0; i < each.message().peerCount(); i++) {
+        int peer = each.message().peerAt(i);
+        if (peer == ANY_PEER) {
+          wholeNodes.add(node);
+        } else if (debts.containsKey(peer)
+            || context.directory().peer(peer) != null
+            || unlisted++ < MOST_UNLISTED_PEERS) {
+          boolean isOwnWork = each.sender() == node;
+          // What others have sent here is on hand, and waits only for its turn.
+          boolean isIncidental = node == context.node() && !isOwnWork;
+          debts.merge(
+              peer,
+              new Debt(peer, ledger.witnessOf(each), isOwnWork, isIncidental, null),
+              (first, next) -> first.isIncidental() ? next : first);
+        }
       }
     }
-    return peers;
+    heardFrom.forEach(
+        (peer, node) -> {
+          if (wholeNodes.contains((int) node)) {
+            debts.putIfAbsent(peer, new Debt(peer, node, true, true, null));
+          }
+        });
+    return debts.values();
   }
 
   /** The longest that any node at either end of an outstanding message has been suspected. */
@@ -280,12 +327,10 @@ final class Attempt {
    * Finds out why nothing moves, if nothing does. A fault can only hide at one end of an
    * outstanding message, or between them. Only a query that is kept waiting probes, so a healthy
    * mesh carries no heartbeats.
-   *
-   * @return whether a check was due
    */
-  boolean probeIfStalled(long now) {
+  void probeIfStalled(long now) {
     if (now < checkAt) {
-      return false;
+      return;
     }
     stallMillis = Math.min(2 * stallMillis, MAX_STALL_MILLIS);
     checkAt = now + stallMillis;
@@ -318,7 +363,6 @@ final class Attempt {
           }
           context.links().probe(node);
         });
-    return true;
   }
 
   /**

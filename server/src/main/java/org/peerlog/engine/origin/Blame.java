@@ -1,6 +1,5 @@
 package org.peerlog.engine.origin;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -12,11 +11,15 @@ import org.peerlog.directory.NodeAddress;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Wait;
+import org.peerlog.engine.origin.Debts.Debt;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.value.Value;
 
 /**
  * Whom an incomplete verdict names, and in what words.
+ *
+ * <p>The rule: at the deadline, each peer that was called and still owes an answer is named, with
+ * its present reason, and no other. {@link Debts} says who they are.
  *
  * <p>Invariant: a member's entry has only the origin's words or those of its own nodes. If it rests
  * on the word of any other node, it says which.
@@ -30,8 +33,10 @@ final class Blame {
   private final int originPeer;
   private final RoutePlanner routePlanner;
 
-  /** From the last attempt that ran to its end, if that lacked a peer that may yet come back. */
-  private List<Missing> absent = List.of();
+  final Debts debts = new Debts();
+
+  /** What earlier attempts were told that waiting will not change, such as a denial. */
+  private MissingPeers refusals = new MissingPeers();
 
   Blame(CoordinatorContext context, long query, int originPeer, RoutePlanner routePlanner) {
     this.routePlanner = routePlanner;
@@ -40,8 +45,22 @@ final class Blame {
     this.originPeer = originPeer;
   }
 
-  void settledWithout(List<Missing> missing) {
-    absent = missing;
+  /** Keeps what an attempt has found out, since the deadline may pass before another finds it. */
+  void carryOver(Attempt attempt) {
+    debts.carryOver(attempt, context.nowMillis());
+    if (attempt.isSettled()) {
+      refusals = new MissingPeers();
+    }
+    for (Missing each : attempt.missing()) {
+      // A call that fitted no mode is tried again as it was written.
+      if (!isAbsence(each) && (attempt.isSettled() || each.reason() != Missing.Reason.NO_MODE)) {
+        refusals.add(each);
+      }
+    }
+  }
+
+  long memoryBytes() {
+    return debts.memoryBytes() + refusals.memoryBytes();
   }
 
   /** What the verdict may say of a failure that a site has reported. */
@@ -75,32 +94,26 @@ final class Blame {
     return new Missing(missing.peer(), missing.reason(), detail);
   }
 
-  List<Missing> absent() {
-    return absent;
-  }
-
-  boolean hasAbsentPeers() {
-    return !absent.isEmpty();
-  }
-
-  /** A peer that is back is no longer named, unless its absence is all that made the query late. */
-  void cameBack(String peer) {
-    List<Missing> others =
-        absent.stream().filter(each -> !each.isUnreachable() || !each.peer().equals(peer)).toList();
-    if (others.stream().anyMatch(Missing::isUnreachable)) {
-      absent = others;
+  /** The failures, of this attempt or an earlier one, that are not debts. */
+  List<Missing> refusals(@Nullable Attempt attempt) {
+    var all = new MissingPeers();
+    refusals.toList().forEach(all::add);
+    if (attempt != null) {
+      attempt.missing().stream().filter(each -> !isAbsence(each)).forEach(all::add);
     }
+    return all.toList();
   }
 
   /** Never empty: if no other peer is at fault, the origin is. */
   List<Missing> atDeadline(@Nullable Attempt attempt) {
-    List<Missing> missing = hasAbsentPeers() || attempt == null ? absent : unanswered(attempt);
+    List<Missing> missing = new ArrayList<>(refusals(attempt));
+    missing.addAll(owing(attempt));
     return missing.isEmpty() ? List.of(late(originPeer)) : missing;
   }
 
-  /** The peers that the attempt lacks so far, and that may still answer. */
-  List<Wait> waits(Attempt attempt) {
-    return unanswered(attempt).stream()
+  /** The peers that the query lacks so far, and that may still answer. */
+  List<Wait> waits(@Nullable Attempt attempt) {
+    return owing(attempt).stream()
         .filter(each -> each.isUnreachable() || each.reason() == Missing.Reason.DEADLINE)
         .map(
             each ->
@@ -116,7 +129,7 @@ final class Blame {
     for (String name : names) {
       if (directory.peer(Value.of(name)) == null) {
         String detail = "as_of names it, but it is not in the directory of " + nameOf(originPeer);
-        unknown.add(new Missing(name, Missing.Reason.UNKNOWN_PEER, detail), directory);
+        unknown.add(new Missing(name, Missing.Reason.UNKNOWN_PEER, detail));
       }
     }
     return unknown.toList();
@@ -158,24 +171,51 @@ final class Blame {
         : "#" + peer;
   }
 
-  private List<Missing> unanswered(Attempt attempt) {
-    List<Missing> missing = new ArrayList<>(attempt.missing());
-    Int2IntMap witnesses = attempt.awaitedPeers();
-    for (int id : witnesses.keySet()) {
-      missing.add(
-          context.directory().peer(id) instanceof Peer peer
-                  && context.health().isDown(peer, context.nowMillis())
-              ? Missing.unreachable(peer)
-              : attribute(late(id), witnesses.get(id)));
+  private boolean isAbsence(Missing missing) {
+    return missing.isUnreachable() && context.directory().peer(Value.of(missing.peer())) != null;
+  }
+
+  private List<Missing> owing(@Nullable Attempt attempt) {
+    List<Missing> owing = new ArrayList<>();
+    List<Missing> incidental = new ArrayList<>(0);
+    for (Debt debt : debts.all(attempt, context.nowMillis())) {
+      Missing missing = presentReason(debt);
+      (debt.isIncidental() && !missing.isUnreachable() ? incidental : owing).add(missing);
     }
-    return missing;
+    return owing.isEmpty() ? incidental : owing;
+  }
+
+  /** A node may be up long before its copy serves, so only a copy's own word ends an absence. */
+  private Missing presentReason(Debt debt) {
+    if (context.directory().peer(debt.peer()) instanceof Peer peer) {
+      boolean isOutOfReach =
+          isOutOfReach(debt, peer, peer.primary()) && isOutOfReach(debt, peer, peer.replica());
+      if (debt.absence() instanceof Missing absence) {
+        if (isOutOfReach || !debts.hasReturned(peer.id())) {
+          return absence;
+        }
+        String detail = "it could not be reached for a time, and came back too late to finish";
+        return attribute(
+            new Missing(absence.peer(), Missing.Reason.DEADLINE, detail), debt.witness());
+      }
+      if (isOutOfReach) {
+        return unreachable(peer);
+      }
+    }
+    return attribute(late(debt.peer()), debt.witness());
+  }
+
+  private boolean isOutOfReach(Debt debt, Peer peer, int node) {
+    return context.health().isDown(node, context.nowMillis())
+        || routePlanner.isUnavailable(peer.id(), node)
+        || (!debt.isOwnWork() && routePlanner.isCutOff(node, context.nowMillis()));
   }
 
   private boolean isTrusted(int reporter, @Nullable Peer about) {
     return reporter == context.node() || (about != null && about.livesOn(reporter));
   }
 
-  /** For a peer that the origin's own route leaves out. */
+  /** For a peer that the origin itself finds no way to. */
   private Missing unreachable(Peer peer) {
     Missing missing = Missing.unreachable(peer);
     if (routePlanner.lacksOriginAt(peer.primary()) || routePlanner.lacksOriginAt(peer.replica())) {

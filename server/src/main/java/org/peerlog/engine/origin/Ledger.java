@@ -43,6 +43,9 @@ final class Ledger {
   private int deepestFailure = -1;
   private long heldBytes;
 
+  /** How many peers the outstanding messages are for, besides the first of each. */
+  private long otherPeers;
+
   record Outstanding(int sender, Message.Produced message) {}
 
   record Applied(int node, Message.Report report) {}
@@ -70,8 +73,9 @@ final class Ledger {
     long name = Message.nameOf(sender, message.id());
     if (outstanding.put(SecretSeed.scramble(name), new Outstanding(sender, message))
         instanceof Outstanding repeated) {
-      outstandingByLevel.add(repeated.message.level(), -1);
+      forget(repeated);
     }
+    otherPeers += message.otherPeers().size();
     outstandingByLevel.add(message.level(), 1);
     if (sites.get(message.node()) instanceof SiteReports reports
         && reports.blockedBy != null
@@ -160,7 +164,8 @@ final class Ledger {
   }
 
   long memoryBytes() {
-    return heldBytes + 2L * Message.ENTRY_BYTES * outstanding.size(); // Two records each.
+    // Two records for each message.
+    return heldBytes + Message.ENTRY_BYTES * (2L * outstanding.size() + otherPeers);
   }
 
   Collection<Outstanding> outstanding() {
@@ -178,6 +183,11 @@ final class Ledger {
         : each.sender;
   }
 
+  private void forget(Outstanding gone) {
+    outstandingByLevel.add(gone.message.level(), -1);
+    otherPeers -= gone.message.otherPeers().size();
+  }
+
   private boolean causesAreKnown(SiteReports reports, Message.Report report) {
     for (long name : report.consumed()) {
       if (!(outstanding.get(SecretSeed.scramble(name)) instanceof Outstanding sent
@@ -192,7 +202,7 @@ final class Ledger {
   private void apply(SiteReports reports, Message.Report report) {
     for (long name : report.consumed()) {
       if (outstanding.remove(SecretSeed.scramble(name)) instanceof Outstanding done) {
-        outstandingByLevel.add(done.message.level(), -1);
+        forget(done);
       }
     }
     for (Message.Produced message : report.produced()) {

@@ -4,30 +4,24 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.peerlog.directory.Directory;
 import org.peerlog.engine.api.Missing;
-import org.peerlog.value.Value;
 
 /**
- * What the sites of one attempt have reported as missing, in bounded memory.
+ * The failures that sites have reported. Their owner charges them to the query's memory.
  *
- * <p>Invariant: however much is reported, each member of the directory is named once for each of
- * its reasons. Only further details, and further names that are nobody's, are dropped.
+ * <p>Invariant: however much is reported, each name is kept once for each of its reasons. Only
+ * further details are dropped.
  */
 final class MissingPeers {
-  static final int MOST_KEPT = 1000;
+  private static final int MOST_FURTHER_DETAILS = 1000;
 
   private final Set<Missing> kept = new LinkedHashSet<>();
-  private final Set<Cause> membersNamed = new HashSet<>();
+  private final Set<Missing.Cause> causes = new HashSet<>();
   private long bytes;
 
-  private record Cause(String peer, Missing.Reason reason) {}
-
-  void add(Missing missing, Directory directory) {
-    boolean isFirstOfMember =
-        directory.peer(Value.of(missing.peer())) != null
-            && membersNamed.add(new Cause(missing.peer(), missing.reason()));
-    if ((isFirstOfMember || kept.size() < MOST_KEPT) && kept.add(missing)) {
+  void add(Missing missing) {
+    boolean isFirst = causes.add(missing.cause());
+    if ((isFirst || kept.size() - causes.size() < MOST_FURTHER_DETAILS) && kept.add(missing)) {
       bytes += missing.memoryBytes();
     }
   }

@@ -19,7 +19,7 @@ public final class NodeHealth {
   private static final long SHUN_MILLIS = 2000;
 
   /** So a peer with two silent copies is known in about a second, however patient links are. */
-  private static final long LASTING_MILLIS = 750;
+  static final long LASTING_MILLIS = 750;
 
   /** What a node says of its load is believed for this long. Later it is simply tried. */
   private static final long LOAD_LAPSE_MILLIS = 400;

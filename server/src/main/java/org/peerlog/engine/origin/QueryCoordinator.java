@@ -12,6 +12,7 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
 import org.peerlog.engine.api.Missing;
+import org.peerlog.engine.api.Missing.Reason;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.origin.CoordinatorState.AwaitingPeer;
 import org.peerlog.engine.origin.CoordinatorState.Done;
@@ -22,7 +23,6 @@ import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
-import org.peerlog.value.Value;
 
 /**
  * One query at its origin, from the question to the verdict. A fault starts a new attempt, which
@@ -80,11 +80,17 @@ public final class QueryCoordinator {
   private int outdatedSites;
   private long reviewHedgeAt;
 
+  /** When the query last got further. What a new attempt only repeats does not count. */
+  private long movedAt;
+
+  /** When to look next at whom the query waits for. */
+  private long reviewWaitsAt;
+
   /** What is reserved for the attempt's reports and sealed batches. */
   private long attemptBytes;
 
-  /** What is reserved for the entries of {@code missing} that outlast their attempt. */
-  private long absentBytes;
+  /** What is reserved for all that {@link Blame} keeps from one attempt to the next. */
+  private long blameBytes;
 
   /** A site has lost its tables or read another version, so pins must now travel in the terms. */
   private boolean sawInconsistency;
@@ -118,6 +124,8 @@ public final class QueryCoordinator {
     notices = new WaitNotices(listener);
     state = new Retrying(startedAt);
     reviewHedgeAt = startedAt;
+    movedAt = startedAt;
+    reviewWaitsAt = startedAt + SLOW_MILLIS;
   }
 
   public void start() {
@@ -189,11 +197,13 @@ public final class QueryCoordinator {
       retry();
       return;
     }
-    if (notices.isWaiting() || blame.hasAbsentPeers()) {
-      List<String> peers = report.peers().stream().map(work -> blame.nameOf(work.peer())).toList();
-      peers.forEach(blame::cameBack);
-      notices.heardFrom(peers);
+    if (isNews(attempt, report)) {
+      movedAt = context.nowMillis();
     }
+    if (notices.isWaiting()) {
+      notices.heardFrom(report.peers().stream().map(work -> blame.nameOf(work.peer())).toList());
+    }
+    routePlanner.delivered(node, report.consumed());
     if (!attempt.receive(node, report, listener, blame)) {
       sawInconsistency = true;
       results.restoredPeer().ifPresentOrElse(peer -> giveUp(blame.restored(peer)), this::retry);
@@ -229,12 +239,18 @@ public final class QueryCoordinator {
     switch (fault.cause()) {
       case LINK_SILENT -> {
         probeUnlessSilent(subject);
+        if (!context.health().isSilent(subject) && attempt.hasOutstanding(node, subject)) {
+          routePlanner.cutOff(node, subject, now + NodeHealth.LASTING_MILLIS);
+        }
         hedgeAroundLink(attempt, node, subject);
       }
       case LINK_LOST, STALE_KEY -> {
         mayRelay &= fault.cause() != Message.Fault.Cause.STALE_KEY;
         probeUnlessSilent(subject);
         if (!context.health().isDown(subject, now)) {
+          if (fault.cause() == Message.Fault.Cause.LINK_LOST) {
+            routePlanner.cutOff(node, subject, now);
+          }
           routePlanner.linkLost(node, subject, now);
         }
         retry();
@@ -273,8 +289,16 @@ public final class QueryCoordinator {
     }
   }
 
-  public void receive(Message.Serving serving) {
-    if (state instanceof AwaitingPeer && serving.attempt() == attempts) {
+  public void receive(int node, Message.Serving serving) {
+    if ((int) serving.attempt() != attempts) {
+      return;
+    }
+    if (context.directory().peer((int) (serving.attempt() >> Integer.SIZE)) instanceof Peer peer
+        && peer.livesOn(node)) {
+      blame.debts.serves(peer.id());
+      routePlanner.copyServes(peer.id(), node);
+    }
+    if (state instanceof AwaitingPeer) {
       routePlanner.forgetFaults();
       startAttempt();
     }
@@ -298,25 +322,24 @@ public final class QueryCoordinator {
           case Done _ -> Long.MAX_VALUE;
         };
     // The clock rounds down, so the deadline has surely passed only a millisecond later.
-    return Math.min(next, deadline + 1);
+    return Math.min(Math.min(next, reviewWaitsAt), deadline + 1);
   }
 
   /** Does whatever is due, which may be nothing. */
   public void wake() {
     long now = context.nowMillis();
-    if (now > deadline && lastCrowdedOut != null) {
-      end(List.of(lastCrowdedOut));
+    if (now > deadline) {
+      end(missingAtDeadline());
       return;
     }
-    if (now > deadline) {
-      end(blame.atDeadline(state instanceof Running(Attempt attempt) ? attempt : null));
-      return;
+    if (now >= reviewWaitsAt) {
+      reviewWaits(now);
     }
     switch (state) {
       case Running(Attempt attempt) -> wake(attempt, now);
       case Retrying(long startAt) when now >= startAt -> startAttempt();
       case AwaitingPeer(long pollAt) when now >= pollAt -> {
-        blame.absent().forEach(this::poll);
+        blame.debts.absentPeers().forEach(this::poll);
         become(new AwaitingPeer(now + POLL_MILLIS));
       }
       case Retrying _, AwaitingPeer _, Done _ -> {}
@@ -357,6 +380,13 @@ public final class QueryCoordinator {
       }
       memory.release(attemptBytes);
       attemptBytes = 0;
+      if (!(next instanceof Done)) {
+        blame.carryOver(attempt);
+        // A query that waits has left admission, so only memory limits how many there are.
+        long needed = (next instanceof AwaitingPeer ? WAITING_BYTES : 0) + blame.memoryBytes();
+        memory.resize(blameBytes, needed);
+        blameBytes = needed;
+      }
     }
     if (next instanceof Done) {
       for (int node : keepers) {
@@ -385,9 +415,40 @@ public final class QueryCoordinator {
     }
     attempt.relayBatches(now);
     attempt.probeQuietNodes(now);
-    if (attempt.probeIfStalled(now) && attempt.stalledMillis(now) >= SLOW_MILLIS) {
-      notices.waitFor(blame.waits(attempt));
+    attempt.probeIfStalled(now);
+  }
+
+  private @Nullable Attempt attemptIfRunning() {
+    return state instanceof Running(Attempt attempt) ? attempt : null;
+  }
+
+  private boolean isNews(Attempt attempt, Message.Report report) {
+    return attempts == 1
+        || context.nowMillis() - attempt.startedAt >= SLOW_MILLIS
+        || report.peers().stream().anyMatch(work -> !blame.debts.hasAnswered(work.peer()));
+  }
+
+  /** What was absent is polled while attempts go on too, so that reasons stay true. */
+  private void reviewWaits(long now) {
+    boolean isSlow = now - movedAt >= SLOW_MILLIS;
+    reviewWaitsAt = (isSlow ? now : movedAt) + SLOW_MILLIS;
+    if (isSlow) {
+      notices.waitFor(blame.waits(attemptIfRunning()));
     }
+    if (!(state instanceof AwaitingPeer)) {
+      blame.debts.absentPeers().forEach(this::poll);
+      routePlanner.peersWithUnavailableCopies().forEach(this::poll);
+    }
+  }
+
+  /** If the query has lost its memory, then that, and not any peer, is why it is late. */
+  private List<Missing> missingAtDeadline() {
+    List<Missing> missing = blame.atDeadline(attemptIfRunning());
+    if (lastCrowdedOut == null) {
+      return missing;
+    }
+    Stream<Missing> others = missing.stream().filter(each -> each.reason() != Reason.DEADLINE);
+    return Stream.concat(Stream.of(lastCrowdedOut), others).toList();
   }
 
   /** A peer that is not in the directory may have joined just now. */
@@ -442,24 +503,20 @@ public final class QueryCoordinator {
       end(missing);
       return;
     }
-    notices.waitFor(blame.waits(runningAttempt()));
-    blame.settledWithout(missing);
+    lastCrowdedOut = null;
     long pause = Math.min(BACKOFF_MILLIS * attempts, MAX_BACKOFF_MILLIS);
     become(new AwaitingPeer(context.nowMillis() + pause));
-    // A query that waits has left admission, so only memory limits how many there are.
-    long needed = WAITING_BYTES + missing.stream().mapToLong(Missing::memoryBytes).sum();
-    memory.resize(absentBytes, needed);
-    absentBytes = needed;
+    notices.waitFor(blame.waits(null));
     listener.awaitsPeer();
   }
 
   /** A node may be up long before its copy serves, and a poll costs less than a whole attempt. */
-  private void poll(Missing missing) {
-    if (missing.isUnreachable()
-        && context.directory().peer(Value.of(missing.peer())) instanceof Peer peer) {
+  private void poll(int id) {
+    if (context.directory().peer(id) instanceof Peer peer) {
+      long number = (long) id << Integer.SIZE | attempts;
       for (int node : List.of(peer.primary(), peer.replica())) {
         if (!context.health().isDown(node, context.nowMillis())) {
-          results.addFrame(context.send(node, new Message.Poll(query, attempts, peer.id())));
+          results.addFrame(context.send(node, new Message.Poll(query, number, id)));
         }
       }
     }
@@ -539,8 +596,7 @@ public final class QueryCoordinator {
 
   /** Nobody is called unreachable before the deadline, since they may yet come back. */
   private void giveUp(Missing cause) {
-    List<Missing> known =
-        state instanceof Running(Attempt attempt) ? attempt.missing() : blame.absent();
+    List<Missing> known = blame.refusals(attemptIfRunning());
     Stream<Missing> lasting = known.stream().filter(each -> !each.isUnreachable());
     end(Stream.concat(lasting, Stream.of(cause)).toList());
   }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 
 /** What one query's attempts have run into, and so which copies its next attempt should use. */
@@ -25,6 +26,12 @@ final class RoutePlanner {
 
   /** How often each link between two other nodes has failed. */
   private final Map<Cut, Integer> cuts = new LinkedHashMap<>();
+
+  /**
+   * The links that have failed or refused the query, and have carried nothing for it since. Each
+   * has the time from which it counts as cut, since a short silence may be a false alarm.
+   */
+  private final Map<Cut, Long> unhealed = new LinkedHashMap<>(0);
 
   private record Cut(int reporter, int silent) {}
 
@@ -45,6 +52,7 @@ final class RoutePlanner {
   boolean lacksOrigin(int node, int reporter) {
     boolean isNews = !lacksOriginAt(node);
     lackOrigin.put(node, reporter);
+    cutOff(reporter, node, Long.MIN_VALUE);
     return isNews;
   }
 
@@ -58,7 +66,42 @@ final class RoutePlanner {
         cuts.entrySet().stream()
             .filter(cut -> cut.getKey().silent == node && cut.getValue() >= FAILURES_TO_GIVE_UP)
             .mapToInt(cut -> cut.getKey().reporter);
-    return lacksOriginAt(node) ? IntStream.of(lackOrigin.get(node)) : ofCuts;
+    IntStream ofLosses =
+        unhealed.keySet().stream().filter(cut -> cut.silent == node).mapToInt(Cut::reporter);
+    return lacksOriginAt(node)
+        ? IntStream.of(lackOrigin.get(node))
+        : IntStream.concat(ofCuts, ofLosses);
+  }
+
+  boolean isUnavailable(int peer, int node) {
+    return unavailable.contains(Route.copy(peer, node));
+  }
+
+  IntStream peersWithUnavailableCopies() {
+    return unavailable.longStream().mapToInt(copy -> (int) (copy >> Integer.SIZE));
+  }
+
+  void copyServes(int peer, int node) {
+    unavailable.remove(Route.copy(peer, node));
+  }
+
+  /** That the node answers the origin does not undo this, and nor does {@link #forgetFaults}. */
+  void cutOff(int reporter, int silent, long from) {
+    if (silent != originNode) {
+      unhealed.merge(new Cut(reporter, silent), from, Math::min);
+    }
+  }
+
+  boolean isCutOff(int node, long now) {
+    return unhealed.entrySet().stream()
+        .anyMatch(cut -> cut.getKey().silent == node && cut.getValue() <= now);
+  }
+
+  /** The node has taken these messages, so the links that they came by work. */
+  void delivered(int node, long[] names) {
+    for (int i = 0; i < names.length && !unhealed.isEmpty(); i++) {
+      unhealed.remove(new Cut(Message.senderOf(names[i]), node));
+    }
   }
 
   void linkLost(int reporter, int silent, long now) {

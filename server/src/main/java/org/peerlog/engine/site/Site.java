@@ -180,7 +180,7 @@ public final class Site {
   }
 
   public boolean hasWork() {
-    return !arrivals.isEmpty() || !checks.isEmpty() || hasTask();
+    return !arrivals.isEmpty() || !checks.isEmpty() || hasTask() || outbox.hasRest();
   }
 
   /**
@@ -213,18 +213,12 @@ public final class Site {
     hasWorked = true;
     hasWorkedSinceLog = true;
     agenda.refuel(limits.sliceFuel());
+    boolean hasRest = outbox.hasRest() && !router.isInBatch();
     // Messages first: a release or an answer must not wait behind a recursion that never ends.
-    do {
-      if (arrivals.peek() instanceof Arrival arrival) {
-        take(arrival);
-      } else if (checks.poll() instanceof SubgoalId link) {
-        runCheck(link);
-      } else if (hasTask()) {
-        runNextTask();
-      }
-    } while (hasWork() && agenda.hasFuel());
+    // But nothing more is made while what has been made is still being sent.
+    while (!hasRest && takeStep() && agenda.hasFuel()) {}
     // A report must not show what a batch has led to before it shows that batch as consumed.
-    if (!router.isInBatch() && (!hasWork() || agenda.spent() >= flushAtFuel)) {
+    if (!router.isInBatch() && (hasRest || !hasWork() || agenda.spent() >= flushAtFuel)) {
       if (!isFirstSlice) { // In that one, the exports have only just been read.
         peers.confirmExports(paths.checkedCalls());
       }
@@ -272,6 +266,20 @@ public final class Site {
       hasWorkedSinceLog = false;
       peers.disclose(query, paths.onlyChecked());
     }
+  }
+
+  /** Returns false if there was nothing to do. */
+  private boolean takeStep() {
+    if (arrivals.peek() instanceof Arrival arrival) {
+      take(arrival);
+    } else if (checks.poll() instanceof SubgoalId link) {
+      runCheck(link);
+    } else if (hasTask()) {
+      runNextTask();
+    } else {
+      return false;
+    }
+    return true;
   }
 
   private boolean hasTask() {

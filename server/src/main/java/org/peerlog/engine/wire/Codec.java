@@ -155,12 +155,14 @@ public final class Codec {
     for (long id : report.consumed()) {
       out.putLong(id);
     }
-    out.putVarint(report.produced().size());
+    out.putVarint(report.produced().stream().mapToInt(Message.Produced::peerCount).sum());
     for (Message.Produced sent : report.produced()) {
-      out.putVarint(sent.id() - report.site())
-          .putVarint(sent.node())
-          .putVarint(sent.level())
-          .putVarint(sent.peer());
+      for (int i = 0; i < sent.peerCount(); i++) {
+        out.putVarint(sent.id() - report.site())
+            .putVarint(sent.node())
+            .putVarint(sent.level())
+            .putVarint(sent.peerAt(i));
+      }
     }
     out.putVarint(report.waiting().length);
     for (int level : report.waiting()) {
@@ -198,6 +200,35 @@ public final class Codec {
           .putVarint(work.factsRead())
           .putVarint(work.tuplesShipped());
     }
+  }
+
+  /** A message for several peers is listed once for each of them, in a row. */
+  private static List<Message.Produced> produced(ByteReader in, long site) {
+    List<Message.Produced> entries =
+        list(
+            in,
+            () ->
+                new Message.Produced(
+                    site + in.getVarint(), in.getInt(MAX_NODE), in.getInt(MAX_LEVEL), in.getInt()));
+    List<Message.Produced> messages = new ArrayList<>(entries.size());
+    for (int from = 0, to; from < entries.size(); from = to) {
+      Message.Produced first = entries.get(from);
+      to = from + 1;
+      while (to < entries.size()
+          && entries.get(to).id() == first.id()
+          && entries.get(to).node() == first.node()
+          && entries.get(to).level() == first.level()) {
+        to++;
+      }
+      if (to == from + 1) {
+        messages.add(first);
+      } else {
+        List<Integer> peers =
+            entries.subList(from, to).stream().map(Message.Produced::peer).toList();
+        messages.add(Message.Produced.of(first.id(), first.node(), first.level(), peers));
+      }
+    }
+    return messages;
   }
 
   private static List<Message.PeerWork> peerWork(ByteReader in) {
@@ -254,12 +285,7 @@ public final class Codec {
     for (int i = 0; i < consumed.length; i++) {
       consumed[i] = in.getLong();
     }
-    List<Message.Produced> produced =
-        list(
-            in,
-            () ->
-                new Message.Produced(
-                    site + in.getVarint(), in.getInt(MAX_NODE), in.getInt(MAX_LEVEL), in.getInt()));
+    List<Message.Produced> produced = produced(in, site);
     var waiting = new int[in.getCount()];
     for (int i = 0; i < waiting.length; i++) {
       waiting[i] = in.getInt(MAX_LEVEL);

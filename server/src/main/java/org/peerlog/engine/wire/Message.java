@@ -145,6 +145,9 @@ public sealed interface Message {
     public long memoryBytes() {
       long entries = (long) consumed.length + produced.size() + waiting.length + peers.size();
       long total = ENTRY_BYTES * (1 + entries + paths.entries()) + batch.length;
+      for (Produced message : produced) {
+        total += (long) ENTRY_BYTES * message.otherPeers.size();
+      }
       for (SealedBatch sealedBatch : sealedBatches) {
         total += sealedBatch.memoryBytes();
       }
@@ -234,8 +237,28 @@ public sealed interface Message {
    *
    * @param level the deepest that the message works at
    * @param peer one that it is for, to be named if it is never consumed
+   * @param otherPeers the rest of those
    */
-  record Produced(long id, int node, int level, int peer) {}
+  record Produced(long id, int node, int level, int peer, List<Integer> otherPeers) {
+    public Produced(long id, int node, int level, int peer) {
+      this(id, node, level, peer, List.of());
+    }
+
+    /**
+     * @param peers at least one
+     */
+    public static Produced of(long id, int node, int level, List<Integer> peers) {
+      return new Produced(id, node, level, peers.getFirst(), peers.subList(1, peers.size()));
+    }
+
+    public int peerCount() {
+      return 1 + otherPeers.size();
+    }
+
+    public int peerAt(int index) {
+      return index == 0 ? peer : otherPeers.get(index - 1);
+    }
+  }
 
   /**
    * A batch that travels by way of the origin, which can't read it.

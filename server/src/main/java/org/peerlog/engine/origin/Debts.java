@@ -1,0 +1,120 @@
+package org.peerlog.engine.origin;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
+import org.peerlog.engine.api.Missing;
+
+/**
+ * The peers that a query has called, in any of its attempts, and that still owe it an answer.
+ *
+ * <p>Invariant: a debt ends only when its peer is heard from, or an attempt runs to its end without
+ * it. So what is known does not depend on which attempt was last, or on how far that one has come.
+ */
+final class Debts {
+  private static final int DEBT_BYTES = 96;
+
+  /** For so long a new attempt is taken to be only repeating what earlier ones have done. */
+  private static final long REPEAT_MILLIS = 700;
+
+  private final Map<Integer, Debt> carried = new LinkedHashMap<>();
+
+  /** The peers that have reported in an attempt that is over, and owed nothing at its end. */
+  private final Set<Integer> answered = new HashSet<>();
+
+  /** The peers with a copy that has said that it serves, since they were last found absent. */
+  private final Set<Integer> returned = new HashSet<>();
+
+  /**
+   * @param witness the node on whose word it is owed
+   * @param isOwnWork whether the peer has the call, and is at work on it
+   * @param isIncidental whether it is only being asked again, or is not known to be the one on its
+   *     node that is awaited. It is then named only if it is down, or nobody else owes anything.
+   * @param absence what was said when neither of its copies could be used
+   */
+  record Debt(
+      int peer, int witness, boolean isOwnWork, boolean isIncidental, @Nullable Missing absence) {
+    static Debt ofAbsent(Peer peer, int witness, Missing absence) {
+      return new Debt(peer.id(), witness, false, false, absence);
+    }
+
+    private Debt asIncidental() {
+      return new Debt(peer, witness, isOwnWork, true, absence);
+    }
+  }
+
+  /** Replaces any other debt of that peer. */
+  void foundAbsent(Debt debt) {
+    carried.put(debt.peer, debt);
+    returned.remove(debt.peer);
+  }
+
+  void serves(int peer) {
+    if (carried.containsKey(peer)) {
+      returned.add(peer);
+    }
+  }
+
+  boolean hasReturned(int peer) {
+    return returned.contains(peer);
+  }
+
+  /** Whatever more it owes, the running attempt's ledger has. */
+  void heardFrom(int peer) {
+    if (!carried.isEmpty()) {
+      carried.remove(peer);
+    }
+  }
+
+  boolean hasAnswered(int peer) {
+    return answered.contains(peer);
+  }
+
+  List<Integer> absentPeers() {
+    return carried.values().stream().filter(debt -> debt.absence != null).map(Debt::peer).toList();
+  }
+
+  /**
+   * @param attempt the one that is running, if any
+   */
+  List<Debt> all(@Nullable Attempt attempt, long now) {
+    Map<Integer, Debt> all = new LinkedHashMap<>(carried);
+    if (attempt != null) {
+      boolean isRepeating = now - attempt.startedAt < REPEAT_MILLIS;
+      for (Debt debt : attempt.awaited()) {
+        all.merge(
+            debt.peer,
+            isRepeating && answered.contains(debt.peer) ? debt.asIncidental() : debt,
+            (older, newer) -> older.isIncidental ? newer : older);
+      }
+    }
+    return new ArrayList<>(all.values());
+  }
+
+  /** Takes over what an attempt still lacked, before another starts. */
+  void carryOver(Attempt attempt, long now) {
+    List<Debt> owed = attempt.isSettled() ? attempt.absent() : all(attempt, now);
+    carried.clear();
+    owed.forEach(debt -> carried.put(debt.peer, debt));
+    for (int peer : attempt.peersHeardFrom()) {
+      if (carried.get(peer) instanceof Debt debt && !debt.isIncidental) {
+        answered.remove(peer);
+      } else {
+        answered.add(peer);
+      }
+    }
+  }
+
+  long memoryBytes() {
+    long bytes = (long) DEBT_BYTES * (carried.size() + answered.size());
+    for (Debt debt : carried.values()) {
+      bytes += debt.absence == null ? 0 : debt.absence.memoryBytes();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,133 @@
+package org.peerlog.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.wire.Message;
+
+/**
+ * At the deadline, a verdict names each peer that was called and still owes an answer, with its
+ * present reason, and no other. Every query here has a minute.
+ */
+class BlameTest {
+  private static final String ONE = ".export p. p(1).";
+  private static final String CALLS_C = ".export p. p(0). p(X) :- p@c(X).";
+
+  @Test
+  void aPeerThatHasComeBackIsNotBlamedForADeadOneBehindIt() {
+    var peers = new Peers("", CALLS_C + " p(X) :- p@d(X).", ONE, ONE);
+    IntStream.rangeClosed(2, 5).forEach(peers.origin()::lost);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(100);
+    peers.hold((_, to) -> to >= 6); // So no later attempt runs to its end.
+    peers.origin().restored(2);
+    peers.pass(1000);
+    assertThat(atDeadline(peers, answer)).containsExactlyInAnyOrder("c unreachable", "d deadline");
+  }
+
+  @Test
+  void aPeerThatIsBackButHasNotFinishedIsLateAndNotUnreachable() {
+    var peers = new Peers("", ONE);
+    IntStream.of(2, 3).forEach(peers.origin()::lost);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(100);
+    peers.tamper(
+        message -> {
+          if (message instanceof Message.Work) {
+            peers.hold((_, to) -> to == 2);
+          }
+          return message;
+        });
+    peers.origin().restored(2);
+    peers.pass(1000);
+    assertThat(atDeadline(peers, answer)).containsExactly("b deadline");
+  }
+
+  @Test
+  void aPeerThatComesBackDuringALongAttemptIsNoLongerUnreachable() {
+    var peers = new Peers("", ONE, ONE);
+    IntStream.of(2, 3).forEach(peers.origin()::lost);
+    peers.hold((_, to) -> to >= 4);
+    var answer = peers.start("r(X) :- p@b(X). r(X) :- p@c(X). ?- r(X).", true, false);
+    peers.pass(100);
+    peers.origin().restored(3);
+    peers.pass(1000);
+    assertThat(atDeadline(peers, answer)).containsExactly("b deadline", "c deadline");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 500, 2000, 5000, 10_000, 20_000})
+  void aPeerThatItsCallerCannotReachIsNamedWheneverTheDeadlineFalls(int millis) {
+    var peers = new Peers("", CALLS_C, ONE);
+    peers.cut((one, other) -> one / 2 == 1 && other / 2 == 2);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(millis);
+    assertThat(atDeadline(peers, answer)).containsExactly("c unreachable");
+    assertThat(answer.verdict().missing().getFirst().detail()).contains("according to node");
+  }
+
+  @Test
+  void soIsOneWhoseLinksFromItsCallerAreOnlySilent() {
+    var peers = new Peers("", CALLS_C, ONE);
+    peers.hold((from, to) -> from / 2 == 1 && to / 2 == 2);
+    IntStream.of(2, 3).forEach(node -> IntStream.of(4, 5).forEach(peers.node(node)::suspected));
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(2000);
+    assertThat(atDeadline(peers, answer)).containsExactly("c unreachable");
+  }
+
+  @Test
+  void everyPeerThatAMessageWasForIsNamed() {
+    var peers = new Peers("", ".export p. p(X) :- p@a(X).", ONE, ONE, ONE).onSharedNodes();
+    peers.hold((_, to) -> to >= 2);
+    var answer = peers.start("at(c). at(d). ?- at(S), p@S(X).", true, false);
+    peers.pass(100);
+    assertThat(atDeadline(peers, answer)).containsExactlyInAnyOrder("c deadline", "d deadline");
+  }
+
+  @Test
+  void aDeadMemberIsNamedAndAwaitedAfterAnyNumberOfOtherFailures() {
+    String strangers =
+        IntStream.range(0, 3000).mapToObj("at(s%d)."::formatted).collect(Collectors.joining());
+    var peers = new Peers("", ".export p. p(X) :- at(S), p@S(X). " + strangers + " at(c).", ONE);
+    IntStream.of(4, 5).forEach(peers.origin()::lost);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(200);
+    assertThat(answer.isOver()).isFalse();
+    assertThat(atDeadline(peers, answer)).hasSize(3001).contains("c unreachable");
+  }
+
+  @Test
+  void aLossOfMemoryDoesNotHideADeadPeer() {
+    var peers = new Peers("", ONE, CALLS_C.replace("@c", "@d"), ONE);
+    IntStream.of(2, 3).forEach(peers.origin()::lost);
+    peers.hold((_, to) -> to >= 6);
+    var answer = peers.start("r(X) :- p@b(X). r(X) :- p@c(X). ?- r(X).", true, false);
+    answer.hasBegun = true;
+    peers.pass(20);
+    peers.crowd(4);
+    peers.pass(20);
+    assertThat(atDeadline(peers, answer)).containsExactly("c busy", "b unreachable");
+  }
+
+  @Test
+  void theClientHearsOfASilentPeerWithinASecondHoweverOftenTheQueryStartsOver() {
+    var peers = new Peers("", ONE);
+    peers.hold((_, to) -> to >= 2);
+    var answer = peers.start("?- p@b(X).", false, false);
+    peers.pass(400);
+    peers.origin().suspected(2);
+    peers.pass(350);
+    assertThat(answer.notices).containsExactly("b slow");
+  }
+
+  private static List<String> atDeadline(Peers peers, Peers.Answer answer) {
+    peers.skip(60_000);
+    return peers.finish(answer).missing();
+  }
+}
