@@ -1,6 +1,6 @@
 # B86: `deadline` and `limit` blame an honest peer that shares the node
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,16 @@ One peer's rule ran away, and 4 of 4 verdicts named only its neighbour, which ha
 
 ## Cause
 
-`Site.busiestPeer` is merely the peer that was called last.
+`Site.busiestPeer` was merely the peer that was called last. And a paused loop always went first, so one that never ended kept its neighbours' calls from being answered at all.
 
 ## Fix
 
-None has been made. The next thing to try: count fuel by peer, and name the largest.
+`Agenda` puts each task and all fuel down to a peer. For `deadline` a site names each peer that has tasks left, and for `limit` the one that has spent the most fuel. A loop that has had all the fuel between two reports gives way to other peers' tasks.
 
 ## Test
 
-`acceptance/cases/run.py B86` runs `engine/verdict_blames_a_neighbour.py`, which CI expects to fail.
+`BlameTest.peersThatRunAwayAreNamedAndTheirNeighbourIsAnswered` and `thePeerThatOutgrowsTheMemoryIsNamedAndNotItsNeighbour` fail without the fix. Both of the review's cases pass.
+
+## Cost
+
+Each task has one more field. Fuel only stands in for memory: if one peer computes for long while its neighbour fills the memory, `limit` names the first.

@@ -18,6 +18,11 @@ class BlameTest {
   private static final String ONE = ".export p. p(1).";
   private static final String CALLS_C = ".export p. p(0). p(X) :- p@c(X).";
 
+  /** A billion steps that find nothing. */
+  private static final String ENDLESS =
+      IntStream.range(0, 1000).mapToObj("n(%d)."::formatted).collect(Collectors.joining())
+          + " .export p. p(A) :- n(A), n(B), n(C), A + B + C < 0.";
+
   @Test
   void aPeerThatHasComeBackIsNotBlamedForADeadOneBehindIt() {
     var peers = new Peers("", CALLS_C + " p(X) :- p@d(X).", ONE, ONE);
@@ -124,6 +129,24 @@ class BlameTest {
     peers.origin().suspected(2);
     peers.pass(350);
     assertThat(answer.notices).containsExactly("b slow");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"at(b). at(c). at(d).", "at(d). at(c). at(b).", "at(b). at(d). at(c)."})
+  void peersThatRunAwayAreNamedAndTheirNeighbourIsAnswered(String order) {
+    var peers = new Peers("", ENDLESS, ONE, ENDLESS).onSharedNodes();
+    var answer = peers.start(order + " r(X) :- at(S), p@S(X). ?- r(X).", true, false);
+    peers.pass(300);
+    assertThat(atDeadline(peers, answer)).containsExactlyInAnyOrder("b deadline", "d deadline");
+    assertThat(answer.rows()).containsExactly("1");
+  }
+
+  @Test
+  void thePeerThatOutgrowsTheMemoryIsNamedAndNotItsNeighbour() {
+    String huge = ".export p. p(X) :- n(X), X < 0. n(0). n(Y) :- n(X), Y = X + 1.";
+    var peers = new Peers(4 << 20, "", huge, ONE).onSharedNodes();
+    var answer = peers.asOwner("r(X) :- p@b(X). r(X) :- p@c(X). ?- r(X).");
+    assertThat(answer.missing()).containsExactly("b limit");
   }
 
   private static List<String> atDeadline(Peers peers, Peers.Answer answer) {

@@ -53,13 +53,13 @@ public final class Reporter {
    * @param peers the work that each has done since the last report
    * @param messages between pairs of peers, as if no two shared a node
    * @param leftoverLevel the deepest of the work that is left, or -1 if there is none
-   * @param busiestPeer the peer to name if that work is never done
+   * @param latePeers those to name if that work is never done
    */
   public record Progress(
       List<Message.PeerWork> peers,
       int messages,
       int leftoverLevel,
-      int busiestPeer,
+      List<Integer> latePeers,
       CriticalPath criticalPath,
       long millisLeft,
       Message.PathNotes paths) {}
@@ -161,7 +161,7 @@ public final class Reporter {
             Math.max(progress.leftoverLevel, outbox.restLevel()), inquiries.deepestOpenLevel());
     if (leftoverLevel >= 0) {
       long id = siteId + messagesSent++;
-      produced.add(new Message.Produced(id, node, leftoverLevel, progress.busiestPeer));
+      produced.add(Message.Produced.of(id, node, leftoverLevel, progress.latePeers));
       consume(node, id);
     }
     int sequence = reports++;

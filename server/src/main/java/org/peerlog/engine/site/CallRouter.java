@@ -20,6 +20,7 @@ import org.peerlog.engine.exchange.Inquiries;
 import org.peerlog.engine.exchange.Outbox;
 import org.peerlog.engine.path.Call;
 import org.peerlog.engine.path.SitePaths;
+import org.peerlog.engine.table.Agenda;
 import org.peerlog.engine.table.Inbox;
 import org.peerlog.engine.table.QueuedSubquery;
 import org.peerlog.engine.table.Router;
@@ -65,6 +66,7 @@ final class CallRouter implements Router {
   private final TableContext tables;
   private final Subqueries subqueries;
   private final List<Inbox> inboxes = new ArrayList<>();
+  private final List<Agenda.Share> inboxOwners = new ArrayList<>();
   private final long firstInbox;
   private final Batch local;
   private final Row peerName = new Row();
@@ -137,6 +139,7 @@ final class CallRouter implements Router {
     }
     long number = firstInbox + inboxes.size();
     inboxes.add(inbox);
+    inboxOwners.add(tables.agenda().current());
     if (query.ownReads() instanceof OwnReads own) {
       own.noteInbox(caller, number);
     }
@@ -364,30 +367,43 @@ final class CallRouter implements Router {
     private void add(CallHeader header, Peer caller, int callee, long tag, Row binding) {
       lastCallee = callee;
       tables.setCaller(caller.id());
+      Agenda.Share before = tables.agenda().current();
+      if (directory.peer(callee) != null) {
+        tables.agenda().workFor(callee);
+      }
       if (subqueries.ofCall(header, caller, callee) instanceof Subquery subquery) {
         subquery.countRequest();
         subquery.add(tag, binding);
       }
+      tables.agenda().workFor(before);
     }
 
     @Override
     public void answer(long inbox, long tag, Row answer) {
+      Agenda.Share before = workForOwnerOf(inbox);
       inboxFor(inbox, answer).answer(tag, answer);
+      tables.agenda().workFor(before);
     }
 
     @Override
     public void continued(long inbox, long tag, long digest, Row answer) {
+      Agenda.Share before = workForOwnerOf(inbox);
       inboxFor(inbox, answer).continued(sender, tag, digest, answer);
+      tables.agenda().workFor(before);
     }
 
     @Override
     public void edge(long inbox, long parent, long child) {
+      Agenda.Share before = workForOwnerOf(inbox);
       inbox(inbox).edge(parent, child);
+      tables.agenda().workFor(before);
     }
 
     @Override
     public void complete(long inbox, long tag) {
+      Agenda.Share before = workForOwnerOf(inbox);
       inbox(inbox).complete(sender, tag);
+      tables.agenda().workFor(before);
     }
 
     @Override
@@ -428,12 +444,20 @@ final class CallRouter implements Router {
       return target;
     }
 
+    private Agenda.Share workForOwnerOf(long inbox) {
+      return tables.agenda().workFor(inboxOwners.get(numberOf(inbox)));
+    }
+
     private Inbox inbox(long inbox) {
+      return inboxes.get(numberOf(inbox));
+    }
+
+    private int numberOf(long inbox) {
       long number = inbox - firstInbox;
       if (number < 0 || number >= inboxes.size()) {
         throw new MalformedException("a reply to a call that was never made");
       }
-      return inboxes.get((int) number);
+      return (int) number;
     }
   }
 }

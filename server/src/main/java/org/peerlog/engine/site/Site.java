@@ -133,6 +133,7 @@ public final class Site {
 
   /** Makes this the origin's site, which evaluates the query's own text. */
   public void ask(Question question) {
+    agenda.workFor(question.origin().id());
     agenda.add(
         0,
         () -> {
@@ -224,12 +225,14 @@ public final class Site {
       }
       flushAtFuel = agenda.spent() + limits.flushFuel();
       int messages = peers.takeMessages();
+      agenda.giveWay();
+      List<Integer> latePeers = agenda.peersWithTasks();
       var progress =
           new Reporter.Progress(
               peers.takeWork(),
               messages,
               agenda.deepestLevel(),
-              busiestPeer(),
+              latePeers.isEmpty() ? List.of(busiestPeer()) : latePeers,
               criticalPath,
               millisLeft,
               paths.takeNotes());
@@ -255,9 +258,9 @@ public final class Site {
     }
   }
 
-  /** The peer to name if this site is late, too big or broken. */
+  /** The peer to name if this site is too big or broken. */
   public int busiestPeer() {
-    return router.lastCallee();
+    return agenda.busiestPeer(router.lastCallee());
   }
 
   /** Tells each peer's owner what this attempt has taken since the last time. */
@@ -384,7 +387,7 @@ public final class Site {
 
     @Override
     public int busiestPeer() {
-      return router.lastCallee();
+      return Site.this.busiestPeer();
     }
   }
 }

@@ -1,6 +1,11 @@
 package org.peerlog.engine.table;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.peerlog.engine.collection.LevelCounts;
 import org.peerlog.engine.evaluation.Workspace;
 import org.peerlog.memory.MemoryAccount;
@@ -9,10 +14,14 @@ import org.peerlog.memory.MemoryAccount;
  * A site's work to do, first come first served, since breadth first makes large batches. Work is
  * counted in fuel. Every task stops when the fuel runs out and leaves its rest here, so no query
  * holds a worker for long.
+ *
+ * <p>Fuel and new tasks are put down to the peer that is being worked for, so that a verdict can
+ * name the peers that are late, and not their neighbours.
  */
 public final class Agenda {
   private static final long TASK_BYTES = 96;
   private static final int MOST_TASKS_RESERVED_AHEAD = 1 << 14;
+  private static final int NOBODY = -1;
 
   private final Workspace workspace;
   private final MemoryAccount memory;
@@ -26,6 +35,26 @@ public final class Agenda {
   private long spent;
   private long allowed;
 
+  /** Only for peers that have been opened here, whose tables take far more memory. */
+  private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>(4);
+
+  private Share current = new Share(NOBODY);
+  private long spentAtSwitch;
+
+  /** Whether any task has had its first turn since {@link #giveWay}. */
+  private boolean hasAdvanced;
+
+  /** One peer's part in the site's work. */
+  public static final class Share {
+    private final int peer;
+    private int tasks;
+    private long fuel;
+
+    private Share(int peer) {
+      this.peer = peer;
+    }
+  }
+
   public Agenda(Workspace workspace, MemoryAccount memory) {
     this.workspace = workspace;
     this.memory = memory;
@@ -35,7 +64,60 @@ public final class Agenda {
    * @param level the deepest whose tables the work may add to
    */
   public void add(int level, Runnable work) {
-    add(new RunnableTask(level, work));
+    add(new RunnableTask(level, current, work));
+  }
+
+  public Share current() {
+    return current;
+  }
+
+  /**
+   * What follows is done for that peer.
+   *
+   * @return the share that was current
+   */
+  public Share workFor(int peer) {
+    return workFor(current.peer == peer ? current : shares.computeIfAbsent(peer, Share::new));
+  }
+
+  public Share workFor(Share share) {
+    Share previous = current;
+    previous.fuel += spent - spentAtSwitch;
+    spentAtSwitch = spent;
+    current = share;
+    return previous;
+  }
+
+  /** The peer that has spent the most fuel, or the given one if none has spent any. */
+  public int busiestPeer(int otherwise) {
+    workFor(current);
+    int busiest = otherwise;
+    long most = 0;
+    for (Share share : shares.values()) {
+      if (share.fuel > most) {
+        busiest = share.peer;
+        most = share.fuel;
+      }
+    }
+    return busiest;
+  }
+
+  public List<Integer> peersWithTasks() {
+    return isEmpty()
+        ? List.of()
+        : shares.values().stream().filter(each -> each.tasks > 0).map(each -> each.peer).toList();
+  }
+
+  /** If one peer's loop has had all the fuel since the last call, other peers' tasks go first. */
+  public void giveWay() {
+    if (!hasAdvanced && ready.peek() instanceof Task loop && loop.share().tasks < size()) {
+      Predicate<Task> isOthers = task -> task.share() != loop.share();
+      List<Task> others = Stream.concat(ready.stream(), waiting.stream()).filter(isOthers).toList();
+      ready.removeIf(isOthers);
+      waiting.removeIf(isOthers);
+      others.reversed().forEach(ready::addFirst);
+    }
+    hasAdvanced = false;
   }
 
   public boolean isEmpty() {
@@ -72,15 +154,18 @@ public final class Agenda {
         ready.add(task);
       }
       workspace.prefetch();
+      hasAdvanced = true;
     }
     Task task = ready.remove();
     queued.add(task.level(), -1);
+    task.share().tasks--;
+    workFor(task.share());
     spent++;
     task.run();
   }
 
   void add(Task task) {
-    if (waiting.size() == reservedTasks) {
+    if (size() >= reservedTasks) {
       // Tasks are made one by one, so a long agenda has no need to reserve far ahead.
       int more = Math.min(reservedTasks / 2, MOST_TASKS_RESERVED_AHEAD);
       memory.reserve(TASK_BYTES * more);
@@ -88,15 +173,21 @@ public final class Agenda {
     }
     waiting.add(task);
     queued.add(task.level(), 1);
+    task.share().tasks++;
   }
 
   /** For the rest of an interrupted loop, which should end before more of its kind begin. */
   void addFirst(int level, Runnable work) {
-    ready.addFirst(new RunnableTask(level, work));
+    ready.addFirst(new RunnableTask(level, current, work));
     queued.add(level, 1);
+    current.tasks++;
   }
 
-  private record RunnableTask(int level, Runnable work) implements Task {
+  private int size() {
+    return ready.size() + waiting.size();
+  }
+
+  private record RunnableTask(int level, Share share, Runnable work) implements Task {
     @Override
     public void run() {
       work.run();

@@ -121,6 +121,7 @@ public abstract class QueuedSubquery implements Subquery {
   final class Request extends Subgoal implements Task {
     final int kept;
     final long hash;
+    private final Agenda.Share share = context.agenda.current();
 
     /** Null unless its answers are logged. */
     final GoalTable.@Nullable Taken taken = discloses ? taken() : null;
@@ -138,6 +139,11 @@ public abstract class QueuedSubquery implements Subquery {
     @Override
     public int level() {
       return table.level;
+    }
+
+    @Override
+    public Agenda.Share share() {
+      return share;
     }
 
     @Override

@@ -65,6 +65,8 @@ final class Supplementary {
       return;
     }
     Agenda agenda = caller.context().agenda;
+    // A release belongs to no peer, and may be what has led here.
+    Agenda.Share before = agenda.workFor(caller.evaluator().peer().id());
     agenda.add(
         caller.level(),
         () -> {
@@ -76,5 +78,6 @@ final class Supplementary {
           } while (frame != end && agenda.hasFuel());
           resumeLater(frame, end, point, answer);
         });
+    agenda.workFor(before);
   }
 }

@@ -7,6 +7,9 @@ interface Task {
   /** The deepest level whose tables it may add to. */
   int level();
 
+  /** Of the peer that it is done for. */
+  Agenda.Share share();
+
   /** Says which expansion it will want, if any. */
   default void expect(Workspace workspace) {}
 
