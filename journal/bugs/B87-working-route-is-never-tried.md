@@ -1,6 +1,6 @@
 # B87: with three of four links cut, the route that works is never tried
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,16 @@ After 60 s and 30 attempts, the peer was `unreachable`. Asked at the other copy,
 
 ## Cause
 
-`RoutePlanner` shuns all four nodes, and ties go to the primaries.
+`RoutePlanner` dealt with each failed link by itself. It so came to shun all four nodes, and ties go to the primaries.
 
 ## Fix
 
-None has been made. The next thing to try: shun a small cover of the known cuts, and try the covers in turn.
+With several failed links, `CutCover` looks for a set of nodes to avoid that has an end of each, and leaves a copy of every peer that the query has called. If it finds none in 256 steps, ends are given up as before.
 
 ## Test
 
-`acceptance/cases/run.py B87` runs `engine/working_route_is_never_tried.py`, which CI expects to fail.
+`BlameTest.theOneRouteThatWorksIsFound` leaves each of the four links in turn, and allows four attempts. It fails without the fix. The review's case passes.
+
+## Cost
+
+None that was seen. A route avoids whole nodes, so one that needs a node for one peer, and must avoid it for another that has both copies on avoided nodes, may still be missed.

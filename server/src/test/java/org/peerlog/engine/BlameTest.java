@@ -149,6 +149,17 @@ class BlameTest {
     assertThat(answer.missing()).containsExactly("b limit");
   }
 
+  /** Each number is the two nodes of the only link between b and c that works. */
+  @ParameterizedTest
+  @ValueSource(ints = {24, 25, 34, 35})
+  void theOneRouteThatWorksIsFound(int working) {
+    var peers = new Peers("", CALLS_C, ONE);
+    peers.cut((one, other) -> one / 2 == 1 && other / 2 == 2 && 10 * one + other != working);
+    var answer = peers.asAuditor("?- p@b(X).");
+    assertThat(answer.missing()).isEmpty();
+    assertThat(answer.verdict().stats().attempts()).isLessThanOrEqualTo(4);
+  }
+
   private static List<String> atDeadline(Peers peers, Peers.Answer answer) {
     peers.skip(60_000);
     return peers.finish(answer).missing();

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.NodeAddress;
@@ -57,6 +58,11 @@ final class Blame {
         refusals.add(each);
       }
     }
+  }
+
+  List<Peer> calledPeers() {
+    Directory directory = context.directory();
+    return debts.calledPeers().flatMap(id -> Stream.ofNullable(directory.peer(id))).toList();
   }
 
   long memoryBytes() {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Missing;
@@ -73,6 +74,11 @@ final class Debts {
 
   boolean hasAnswered(int peer) {
     return answered.contains(peer);
+  }
+
+  /** By the attempts that are over. */
+  Stream<Integer> calledPeers() {
+    return Stream.concat(answered.stream(), carried.keySet().stream());
   }
 
   List<Integer> absentPeers() {

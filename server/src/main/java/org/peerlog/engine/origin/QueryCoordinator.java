@@ -141,7 +141,7 @@ public final class QueryCoordinator {
     }
 
     long now = context.nowMillis();
-    Route route = routePlanner.route(now);
+    Route route = routePlanner.route(now, blame::calledPeers);
     Directory directory = context.directory();
     List<Message.Version> seen = results.versionsToPin(directory);
     var pinning = Pinning.of(question, seen, !sawInconsistency, route, directory);
@@ -538,7 +538,7 @@ public final class QueryCoordinator {
     if (suspected < 0 || !hedging.isDue(suspected, now - attempt.startedAt)) {
       return false;
     }
-    Route next = routePlanner.route(now);
+    Route next = routePlanner.route(now, blame::calledPeers);
     return !next.suspected().equals(attempt.route.suspected())
         || !next.down().equals(attempt.route.down());
   }

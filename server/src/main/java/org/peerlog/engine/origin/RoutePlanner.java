@@ -6,9 +6,14 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Route;
 
@@ -124,9 +129,12 @@ final class RoutePlanner {
 
   /**
    * Avoids a failed link by using the other copies of one end's peers, then of the other end's,
-   * then of both. If it is met even so, one end is given up.
+   * then of both. If it is met even so, one end is given up. Where several links have failed, the
+   * ends are chosen together, so that each peer keeps a copy.
+   *
+   * @param called the peers that the query is known to need
    */
-  Route route(long now) {
+  Route route(long now, Supplier<List<Peer>> called) {
     IntSet down = health.down(now);
     down.addAll(lackOrigin.keySet());
     IntSet shunned = cuts.isEmpty() ? health.shunned(now) : new IntOpenHashSet();
@@ -140,9 +148,44 @@ final class RoutePlanner {
           }
         });
     down.remove(originNode);
+    if (cuts.size() > 1 && cover(down, called.get()) instanceof IntSet cover) {
+      shunned.clear();
+      shunned.addAll(cover);
+      shunned.removeAll(down);
+    }
     shunned.remove(originNode);
     return new Route(
         originNode, originPeer, down, health.suspects(), shunned, new LongOpenHashSet(unavailable));
+  }
+
+  private @Nullable IntSet cover(IntSet down, List<Peer> called) {
+    IntSet avoided = new IntOpenHashSet(down);
+    List<CutCover.Link> links = new ArrayList<>();
+    cuts.forEach(
+        (cut, failures) -> {
+          if (failures == 1) {
+            links.add(new CutCover.Link(cut.silent, cut.reporter));
+          } else if (failures == 2) {
+            links.add(new CutCover.Link(cut.reporter, cut.silent));
+          } else if (failures == 3) {
+            avoided.add(cut.silent);
+            avoided.add(cut.reporter);
+          }
+        });
+    avoided.remove(originNode);
+    return CutCover.find(
+        links,
+        avoided,
+        (node, others) ->
+            node != originNode && called.stream().noneMatch(peer -> needs(peer, node, others)));
+  }
+
+  /** Whether that node has the only copy of the peer that is left. */
+  private boolean needs(Peer peer, int node, IntSet avoided) {
+    return peer.id() != originPeer
+        && peer.livesOn(node)
+        && (avoided.contains(peer.partnerOf(node))
+            || isUnavailable(peer.id(), peer.partnerOf(node)));
   }
 
   private Cut cutBetween(int reporter, int silent) {
