@@ -1,6 +1,6 @@
 # B98: a peer that is removed or restored in mid-query is misreported
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,18 @@ A removed peer was `"#4"` in a complete answer's `versions`. One that came back 
 
 ## Cause
 
-`Blame` takes names from the current directory, and `Pins` does not say that a version is gone when a paired copy lacks it.
+`Blame` took names from the current directory, and `Pins` did not say that a version is gone when a paired copy lacks it.
 
 ## Fix
 
-None has been made. The next thing to try: use the directory of the query's start, and give `version_gone`.
+A name that the directory has lost is taken from the directory of the query's start. A removed peer that still owes an answer is `unknown_peer`. A copy that is in step with its partner, and lacks a version that was served, says `version_gone`.
 
 ## Test
 
-`acceptance/cases/run.py B98` runs `engine/verdict_after_removal_or_restore.py`, which CI expects to fail.
+`BlameTest.aPeerThatIsRemovedAfterItHasAnsweredKeepsItsName` and `WriteTest.aServedVersionThatBothCopiesLackIsGone` fail without the fix.
+
+The first half of the review's case passes. Its second half empties both disks, and such copies no longer serve, so `unreachable` is now true of them and the case still fails. With both folders put back to an older version instead, the verdict is `version_gone`.
+
+## Cost
+
+None.

@@ -41,6 +41,10 @@ public final class Pins {
           yield UNAVAILABLE;
         }
       }
+      // It was on both disks when it was served, so both have gone back since.
+      case Pin.Served(long version) when version > stored && status.paired() ->
+          new Reading.VersionGone(
+              "it went back to an older history while the query ran; ask again");
       // The partner served it, which proves what its lost confirmation would have said.
       case Pin.Served(long version) ->
           version <= stored ? store.snapshot(version, Math.max(version, readable)) : UNAVAILABLE;

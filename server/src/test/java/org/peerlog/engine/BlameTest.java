@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.directory.Directory;
 import org.peerlog.engine.wire.Message;
 
 /**
@@ -158,6 +159,18 @@ class BlameTest {
     var answer = peers.asAuditor("?- p@b(X).");
     assertThat(answer.missing()).isEmpty();
     assertThat(answer.verdict().stats().attempts()).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void aPeerThatIsRemovedAfterItHasAnsweredKeepsItsName() {
+    var peers = new Peers("", ONE, ONE);
+    peers.hold((_, to) -> to == 2);
+    var answer = peers.start("?- p@c(X), p@b(X).", false, false);
+    peers.pass(20);
+    peers.useDirectoryAt(
+        node -> node == 0, old -> new Directory(2, old.nodes(), old.peers().subList(0, 2)));
+    peers.release();
+    assertThat(peers.finish(answer).verdict().versions()).containsOnlyKeys("a", "b", "c");
   }
 
   private static List<String> atDeadline(Peers peers, Peers.Answer answer) {

@@ -47,6 +47,13 @@ class WriteTest {
     assertThat(latest(pair.replica)).containsExactly("adopted", "a");
   }
 
+  @Test
+  void aServedVersionThatBothCopiesLackIsGone() {
+    pair.save("a");
+    assertThat(pair.primary.open(new Pin.Served(2))).isInstanceOf(Reading.VersionGone.class);
+    assertThat(pair.replica.open(new Pin.Served(2))).isInstanceOf(Reading.VersionGone.class);
+  }
+
   private boolean checkRepeatable() {
     var newest = new Pin.AsOf(Math.max(latest(pair.primary).size(), latest(pair.replica).size()));
     assertThat(pair.primary.open(newest)).isInstanceOf(Reading.Ready.class);

@@ -34,6 +34,9 @@ final class Blame {
   private final int originPeer;
   private final RoutePlanner routePlanner;
 
+  /** It has the names of peers that are removed while the query runs. */
+  private final Directory firstDirectory;
+
   final Debts debts = new Debts();
 
   /** What earlier attempts were told that waiting will not change, such as a denial. */
@@ -43,6 +46,7 @@ final class Blame {
     this.routePlanner = routePlanner;
     this.context = context;
     this.query = query;
+    firstDirectory = context.directory();
     this.originPeer = originPeer;
   }
 
@@ -172,9 +176,9 @@ final class Blame {
   }
 
   String nameOf(int peer) {
-    return context.directory().peer(peer) instanceof Peer known
-        ? known.name().toString()
-        : "#" + peer;
+    Peer known =
+        context.directory().peer(peer) instanceof Peer listed ? listed : firstDirectory.peer(peer);
+    return known != null ? known.name().toString() : "#" + peer;
   }
 
   private boolean isAbsence(Missing missing) {
@@ -207,6 +211,9 @@ final class Blame {
       if (isOutOfReach) {
         return unreachable(peer);
       }
+    } else if (firstDirectory.peer(debt.peer()) != null) {
+      String detail = "it was removed from the directory while the query ran";
+      return new Missing(nameOf(debt.peer()), Missing.Reason.UNKNOWN_PEER, detail);
     }
     return attribute(late(debt.peer()), debt.witness());
   }
