@@ -1,6 +1,6 @@
 # B90: small queries end with `limit` on idle nodes
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,18 @@ A continuation whose first row had 250 bytes and 20,000 matches always gave `lim
 
 ## Cause
 
-One expansion's joined answers pass 4 MiB in one batch (`Reporter`), and all the plans for one batch are made in one slice (`SliceFuel`).
+One expansion's joined answers passed 4 MiB in one batch (`Reporter`), and all the plans for one batch of calls counted against one limit (`SliceFuel`).
 
 ## Fix
 
-None has been made. The next thing to try: start a new batch when one is full, and apply the limit on steps to each plan.
+`Outbox` closes a batch at 2 MiB and begins another. A report takes one batch for each node. The rest counts as left-over work, and the site makes nothing more until it has gone. A `complete` entry speaks only of its own batch, so it is left out after a split, and the caller waits for its level's release.
+
+The limit on steps is for each peer, and a site stops reading a batch for a slice once its calls have cost much.
 
 ## Test
 
-`acceptance/cases/run.py B90` runs `engine/small_answer_ends_with_limit.py`, which CI expects to fail.
+`SmallQueryTest.oneStepMayMakeMoreThanAFrameHolds` and `thePlansOfOneNodesPeersAreNotAddedUp` fail without the fix. The review's case passes.
+
+## Cost
+
+What one step makes must still fit in the query's memory. One step that calls many peers on its own node may plan for each of them before it gives way.

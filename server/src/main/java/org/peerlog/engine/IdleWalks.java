@@ -52,7 +52,7 @@ final class IdleWalks implements WalkContext {
   void work() {
     try (MemoryAccount account = context.memory().open(ASKER)) {
       memory = account;
-      Fuel.runPaidBy(new SliceFuel(account, workspace::spendInExpansion), walker::work);
+      Fuel.runPaidBy(new SliceFuel(account, workspace::spendInExpansion, () -> 0), walker::work);
     } catch (MemoryLimitException | FaultException _) {
       // A walk may end anywhere, and queries will meet the same trouble and report it.
     } finally {

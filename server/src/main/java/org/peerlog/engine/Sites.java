@@ -302,7 +302,7 @@ final class Sites {
     long now = host.nowMillis();
     try {
       Fuel.runPaidBy(
-          new SliceFuel(requireNonNull(slot.memory), site::spendFuel),
+          new SliceFuel(requireNonNull(slot.memory), site::spendFuel, site::currentPeer),
           () -> site.work(sink, slot.criticalPath, Math.max(0, slot.deadline - now)));
       if (site.awaitsOrigin() && !slot.hasAsked) {
         askForLease(slot);

@@ -1,6 +1,8 @@
 package org.peerlog.engine;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
@@ -8,8 +10,8 @@ import org.peerlog.memory.MemoryLimitException;
 /**
  * Pays for the work in one of a site's slices that the engine does not count by itself: making
  * plans, and built-in functions. Such work can't be paused half-way, so much of it ends the slice
- * as soon as may be, and far too much ends the query as too big. A large query's own text is
- * planned before it reaches the engine.
+ * as soon as may be, and a peer that needs far too much of it is given up. A large query's own text
+ * is planned before it reaches the engine.
  */
 final class SliceFuel implements Fuel.Payer {
   /** Ordinary plans are made once and shared, so a small amount is not held against the query. */
@@ -19,12 +21,16 @@ final class SliceFuel implements Fuel.Payer {
 
   private final MemoryAccount memory;
   private final IntConsumer slice;
+  private final IntSupplier peer;
+  private final Int2LongOpenHashMap spentByPeer = new Int2LongOpenHashMap(0);
   private long spent;
 
   /**
    * @param slice takes fuel from the site's slice
+   * @param peer says whom the work is for, so that no peer answers for its neighbours' plans
    */
-  SliceFuel(MemoryAccount memory, IntConsumer slice) {
+  SliceFuel(MemoryAccount memory, IntConsumer slice, IntSupplier peer) {
+    this.peer = peer;
     this.memory = memory;
     this.slice = slice;
   }
@@ -32,8 +38,9 @@ final class SliceFuel implements Fuel.Payer {
   @Override
   public void pay(long steps, long bytes) {
     spent += steps;
-    if (spent > MOST_STEPS) {
-      spent = 0; // The next peer to be called in this slice is not to blame.
+    int payer = peer.getAsInt();
+    if (spentByPeer.addTo(payer, steps) + steps > MOST_STEPS) {
+      spentByPeer.remove(payer); // The walks all count as one, and the next is not to blame.
       throw MemoryLimitException.outOfFuel();
     }
     memory.reserve(bytes);

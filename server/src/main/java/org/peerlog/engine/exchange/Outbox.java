@@ -3,6 +3,8 @@ package org.peerlog.engine.exchange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +17,7 @@ import org.peerlog.engine.wire.BatchWriter;
 import org.peerlog.engine.wire.Inquiry;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.transport.Lane;
 import org.peerlog.value.Row;
 
 /**
@@ -28,6 +31,9 @@ public final class Outbox {
   /** Even the longest then take less than half of a frame. The rest wait for the next report. */
   private static final int FAILURES_PER_REPORT = 500;
 
+  /** One step can make far more than a frame holds, and it can't be paused. */
+  private static final int SPLIT_BYTES = Lane.QUERY.mostFrameBytes() / 4;
+
   private static final int PEER_BYTES = 32;
 
   /** What an entry of a batch takes besides its row. */
@@ -39,6 +45,10 @@ public final class Outbox {
   private final int fullBytes;
   private final Runnable whenFull;
   private final Int2ObjectMap<Draft> drafts = new Int2ObjectLinkedOpenHashMap<>(4);
+
+  /** Those that have no room for more, oldest first. A report takes one for each node. */
+  private final List<Draft> fullDrafts = new ArrayList<>(0);
+
   private final Set<Message.Failure> everFailed = new HashSet<>();
   private final Set<Missing.Cause> causes = new HashSet<>();
   private final ArrayDeque<Message.Failure> failures = new ArrayDeque<>(0);
@@ -63,6 +73,9 @@ public final class Outbox {
 
     /** The same, but for its inquiries. */
     int workLevel;
+
+    /** Whether it goes on from a full one, which may arrive after it. */
+    boolean isSequel;
 
     private Draft(int node, BatchWriter batch) {
       this.node = node;
@@ -93,6 +106,11 @@ public final class Outbox {
     return draft.batch;
   }
 
+  /** Whether what has been written for that node since the last report is in several batches. */
+  public boolean isSplit(int node) {
+    return drafts.get(node) instanceof Draft draft && draft.isSequel;
+  }
+
   void send(int node, int peer, int level, Inquiry inquiry) {
     draftFor(node, peer, level).batch.inquiry(inquiry);
   }
@@ -104,8 +122,14 @@ public final class Outbox {
 
   private Draft draftFor(int node, int peer, int level) {
     Draft draft = drafts.get(node);
-    if (draft == null) {
-      draft = new Draft(node, new BatchWriter(memory));
+    if (draft == null || draft.batch.size() > SPLIT_BYTES) {
+      Draft next = new Draft(node, new BatchWriter(memory));
+      if (draft != null) {
+        fullDrafts.add(draft);
+        next.isSequel = true;
+        whenFull.run();
+      }
+      draft = next;
       drafts.put(node, draft);
     }
     if (draft.peers.add(peer) && draft.peers.size() > 1) {
@@ -164,17 +188,36 @@ public final class Outbox {
       reported.add(failures.remove());
     }
     restLevel = failures.isEmpty() ? -1 : deepestFailure;
-    var contents = new Contents(new ArrayList<>(drafts.values()), rows, reported, localBytes);
-    for (Draft draft : contents.drafts) {
-      memory.release(PEER_BYTES * (draft.peers.size() - 1L));
-    }
-    drafts.clear();
-    deepestUnsent = 0;
+    var contents = new Contents(takeDrafts(), rows, reported, localBytes);
     rows = new ArrayList<>();
     memory.resize(reservedRowBytes, 0);
     reservedRowBytes = 0;
     rowBytes = 0;
     localBytes = 0;
     return contents;
+  }
+
+  private Collection<Draft> takeDrafts() {
+    Int2ObjectMap<Draft> taken = new Int2ObjectLinkedOpenHashMap<>(drafts);
+    drafts.clear();
+    if (!fullDrafts.isEmpty()) {
+      IntSet nodes = new IntOpenHashSet();
+      for (Draft full : List.copyOf(fullDrafts)) {
+        if (nodes.add(full.node)) {
+          fullDrafts.remove(full);
+          drafts.put(full.node, taken.put(full.node, full));
+        }
+      }
+    }
+    taken.values().forEach(draft -> memory.release(PEER_BYTES * (draft.peers.size() - 1L)));
+    deepestUnsent = 0;
+    fullDrafts.forEach(this::noteUnsent);
+    drafts.values().forEach(this::noteUnsent);
+    return taken.values();
+  }
+
+  private void noteUnsent(Draft draft) {
+    deepestUnsent = Math.max(deepestUnsent, draft.workLevel);
+    restLevel = Math.max(restLevel, draft.level);
   }
 }

@@ -52,6 +52,9 @@ final class CallRouter implements Router {
   /** A frame may hold a million entries, so a site gives way after so many. */
   private static final int ENTRIES_PER_SLICE = 4096;
 
+  /** And sooner if they cost this much, as when each call needs a large plan. */
+  private static final int BATCH_FUEL_PER_SLICE = 1 << 20;
+
   /** Answers may be for a few nodes that have joined since this node's directory was made. */
   private static final int MOST_UNLISTED_NODES = 8;
 
@@ -113,7 +116,13 @@ final class CallRouter implements Router {
   /** Takes in a batch from another node. If {@link #isInBatch} then, it must be given again. */
   void receive(int sender, byte[] batch) {
     BatchReader reader = unfinished != null ? unfinished : new BatchReader(batch, tables.headers());
-    unfinished = reader.readSome(new Receiver(sender), ENTRIES_PER_SLICE) ? null : reader;
+    var receiver = new Receiver(sender);
+    long until = tables.agenda().spent() + BATCH_FUEL_PER_SLICE;
+    boolean isRead = false;
+    for (int i = 0; i < ENTRIES_PER_SLICE && !isRead && tables.agenda().spent() < until; i++) {
+      isRead = reader.readSome(receiver, 1);
+    }
+    unfinished = isRead ? null : reader;
   }
 
   /** Whether a long batch has been only partly read. */
@@ -212,7 +221,10 @@ final class CallRouter implements Router {
         isOwn(from, address)
             ? local
             : batchFor(from, address.node(), address.peer(), address.level());
-    batch.complete(address.inbox(), tag);
+    // It speaks only of its own batch. Without it, the caller waits for its level's release.
+    if (!outbox.isSplit(address.node())) {
+      batch.complete(address.inbox(), tag);
+    }
   }
 
   @Override

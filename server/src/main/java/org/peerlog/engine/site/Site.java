@@ -258,6 +258,11 @@ public final class Site {
     }
   }
 
+  /** The peer that is being worked for. */
+  public int currentPeer() {
+    return agenda.current().peer();
+  }
+
   /** The peer to name if this site is too big or broken. */
   public int busiestPeer() {
     return agenda.busiestPeer(router.lastCallee());

@@ -53,6 +53,10 @@ public final class Agenda {
     private Share(int peer) {
       this.peer = peer;
     }
+
+    public int peer() {
+      return peer;
+    }
   }
 
   public Agenda(Workspace workspace, MemoryAccount memory) {
