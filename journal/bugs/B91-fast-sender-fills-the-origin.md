@@ -1,6 +1,6 @@
 # B91: a million ordered rows end with `limit` if another node sends them
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,16 @@ In a heap of 768 MiB, they were complete from the origin's own peer, and ended w
 
 ## Cause
 
-`SiteScheduler` takes reports off the link at once, and charges them at four times their size, so the sender is never slowed.
+The origin took reports off the link at once, and charged those that waited to the query, so the sender was never slowed.
 
 ## Fix
 
-None has been made. The next thing to try: above a few MiB waiting, apply the oldest report at once, or give each query a window of bytes.
+Once 4 MiB wait for an origin's site, `SiteScheduler.catchUp` works them off before the worker takes another frame. The link then fills, and the sender is held back.
 
 ## Test
 
-`acceptance/cases/run.py B91` runs `transport/fast_sender_fills_origin.py`, which CI expects to fail.
+`SmallQueryTest.rowsThatComeFasterThanTheOriginWorksDoNotFillItsMemory` fails without the fix. The review's case passes, with a million rows each time.
+
+## Cost
+
+That work is done out of turn, about one frame's worth at a time, and the sender's other frames wait behind it. A site that is not the origin's does not slow its senders in this way.

@@ -114,6 +114,10 @@ public final class Engine {
       sites.countWork(message.attempt(), host.workMillis() - began);
     }
     drainLoopback();
+    if (message instanceof Message.Report report) {
+      sites.catchUp(report, this::drainLoopback);
+      drainLoopback();
+    }
   }
 
   /** See {@link Links.Listener#lost}. */

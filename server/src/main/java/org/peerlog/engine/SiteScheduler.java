@@ -28,6 +28,9 @@ final class SiteScheduler {
   /** What a waiting report is charged for each byte of its frame, since it is kept decoded. */
   private static final long DECODED_EXPANSION = 4;
 
+  /** See {@link #catchUp}. */
+  private static final long MOST_UNREAD_BYTES = 4 << 20;
+
   /** How long a turn may spend on the reports that have waited for it. */
   private static final long REPORTS_MILLIS = 2;
 
@@ -74,13 +77,35 @@ final class SiteScheduler {
     MemoryAccount memory = requireNonNull(slot.memory);
     long held = DECODED_EXPANSION * bytes;
     memory.reserve(held);
+    slot.deferredBytes += bytes;
     Runnable release =
         () -> {
           memory.release(held);
+          slot.deferredBytes -= bytes;
           apply.run();
         };
     slot.reports.add(new SiteSlot.Deferred(sender, release));
     runQueue.add(slot, host.nowMillis());
+  }
+
+  /**
+   * Works off what has come for an origin's site, out of turn, until little is left. The worker
+   * takes no other frame meanwhile, so the link fills, and the sender is slowed. Otherwise a fast
+   * sender's rows would wait here until they had used up the query's memory.
+   */
+  void catchUp(SiteSlot slot, BiConsumer<SiteSlot, Site> slice) {
+    while (slot.site instanceof Site site
+        && slot.deferredBytes + site.unreadBytes() > MOST_UNREAD_BYTES) {
+      if (site.unreadBytes() == 0 && slot.reports.poll() instanceof SiteSlot.Deferred report) {
+        report.apply().run();
+      } else if (site.unreadBytes() > 0 && !slot.isHeldBack) {
+        long began = host.workMillis();
+        slice.accept(slot, site);
+        countWork(slot, host.workMillis() - began);
+      } else {
+        return;
+      }
+    }
   }
 
   boolean hasWork() {

@@ -103,6 +103,9 @@ final class SiteSlot {
   /** At the origin: each applies a report, and waits for the site's turn. */
   final Queue<Deferred> reports = new ArrayDeque<>(0);
 
+  /** The size of those reports on the wire. */
+  long deferredBytes;
+
   record Deferred(int sender, Runnable apply) {}
 
   SiteSlot(long query, long attempt, int originNode, Asker asker, long deadline) {

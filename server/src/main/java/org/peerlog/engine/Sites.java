@@ -333,6 +333,22 @@ final class Sites {
     return true;
   }
 
+  /**
+   * See {@link SiteScheduler#catchUp}.
+   *
+   * @param afterSlice passes on what the site has found
+   */
+  void catchUp(Message.Report report, Runnable afterSlice) {
+    if (find(context.node(), report) instanceof SiteSlot slot) {
+      scheduler.catchUp(
+          slot,
+          (_, site) -> {
+            work(slot, site);
+            afterSlice.run();
+          });
+    }
+  }
+
   boolean hasDeferredReports(long attempt) {
     return slots.get(keyOf(attempt)) instanceof SiteSlot slot && !slot.reports.isEmpty();
   }

@@ -285,11 +285,15 @@ final class Peers {
 
   /** Delivers what is on its way, gives each engine a slice, and lets a millisecond pass. */
   void step() {
+    deliver();
+    nowMillis++;
+    engines.forEach(Engine::work);
+  }
+
+  void deliver() {
     while (network.poll() instanceof Runnable delivery) {
       delivery.run();
     }
-    nowMillis++;
-    engines.forEach(Engine::work);
   }
 
   void pass(int millis) {

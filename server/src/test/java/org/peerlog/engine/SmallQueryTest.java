@@ -43,6 +43,21 @@ class SmallQueryTest {
     assertThat(answer.cells).hasSize(rules.length - 1);
   }
 
+  @Test
+  void rowsThatComeFasterThanTheOriginWorksDoNotFillItsMemory() {
+    String rules =
+        ".export wide. wide(A, B, D) :- n(A), n(B), note(D). note(%s). %s"
+            .formatted(WIDE, repeated("n(%d).", 70));
+    var peers = new Peers("", rules);
+    peers.hold((_, to) -> to == 0);
+    var answer = peers.start("?- wide@b(A, B, D).", false, false);
+    peers.pass(100);
+    peers.release();
+    peers.deliver(); // About 40 MB, with no turn in between.
+    assertThat(answer.cells.size()).isGreaterThan(4000);
+    assertThat(peers.finish(answer).cells).hasSize(4900);
+  }
+
   private static String repeated(String fact, int times) {
     return IntStream.range(0, times).mapToObj(fact::formatted).collect(Collectors.joining(" "));
   }

@@ -82,6 +82,7 @@ public final class Site {
 
   private boolean hasWorked;
   private boolean hasWorkedSinceLog;
+  private long unreadBytes;
   private int lastSender;
   private long flushAtFuel;
 
@@ -161,8 +162,14 @@ public final class Site {
     if (seen.add(keyOf(sender, message.id()))) {
       memory.reserve(MESSAGE_BYTES + batchBytes(message));
       unread.add(keyOf(sender, message.id()));
+      unreadBytes += batchBytes(message);
       arrivals.add(new Arrival(sender, message));
     }
+  }
+
+  /** Of the batches that have come, and have yet to be read to their end. */
+  public long unreadBytes() {
+    return unreadBytes;
   }
 
   public boolean hasReceived(int sender, long messageId) {
@@ -331,6 +338,7 @@ public final class Site {
     }
     if (!router.isInBatch()) {
       arrivals.remove();
+      unreadBytes -= batchBytes(arrival.message);
       unread.remove(keyOf(arrival.sender, arrival.message.id()));
       reporter.consume(arrival.sender, arrival.message.id());
       memory.release(batchBytes(arrival.message));
