@@ -1,6 +1,6 @@
 # B92: a peer on a stale path fails queries that never reach it
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,16 @@ A peer that was no longer reached installed 15 long rules. Then 5 of 5 queries e
 
 ## Cause
 
-In `Site`, a check's `MemoryLimitException` ends the whole site.
+A check planned the peer's rules at the expense of the whole site, and the limit that this passed ended the site.
 
 ## Fix
 
-None has been made. The next thing to try: catch it there, and give a check fuel of its own.
+A check has a small allowance of its own (`CheckFuel`). If it passes that, it gets no reply, and that peer is not checked again in the attempt. A call to the peer is not affected.
 
 ## Test
 
-`acceptance/cases/run.py B92` runs `engine/stale_path_fails_a_query.py`, which CI expects to fail.
+`PathPrivacyTest.aPeerWhoseRulesAreCostlyToCheckDoesNotEndItsNodesSite` fails without the fix. The review's case passes.
+
+## Cost
+
+A peer with very large rules is not checked until a call has had them planned. Each check may still take 1 MiB of the site's memory.

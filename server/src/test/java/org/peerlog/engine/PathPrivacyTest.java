@@ -108,6 +108,38 @@ class PathPrivacyTest {
     assertThat(peers.heardBy('a')).doesNotContain("classified");
   }
 
+  @Test
+  void aPeerWhoseRulesAreCostlyToCheckDoesNotEndItsNodesSite() {
+    Peers peers = mapped("", USUAL);
+    String body =
+        IntStream.range(0, 200)
+            .mapToObj(i -> "next(X%d, X%d)".formatted(i, i + 1))
+            .collect(Collectors.joining(", "));
+    String costly =
+        IntStream.range(0, 300)
+            .mapToObj(i -> "risk(X0, X200) :- %s, X1 != %d.".formatted(body, i))
+            .collect(Collectors.joining(" "));
+    var stale = new Message.Hint(0, 0, 0, peers.hints(4).links().stream().map(Link::name).toList());
+    peers.restore('c', rules(1, "") + costly);
+    peers.tamper(
+        message -> {
+          if (message instanceof Message.Report report
+              && report.peers().stream().anyMatch(each -> each.peer() == 1)) {
+            var edited = Forgeries.Report.copyOf(report);
+            edited.paths = new Message.PathNotes(List.of(stale), List.of());
+            return edited.build(report, report.site(), report.sequence());
+          }
+          return message;
+        });
+    peers.hold((_, to) -> to == 6); // So the query outlasts the checks.
+    var answer = peers.start("r(R) :- risk@b(99, R). r(R) :- risk@d(0, R). ?- r(R).", true, false);
+    peers.pass(200);
+    int checkedSites = peers.node(4).footprint().openSites();
+    peers.release();
+    assertThat(peers.finish(answer).missing()).containsExactly("d unknown_relation");
+    assertThat(checkedSites).as("the site that was checked goes on").isOne();
+  }
+
   private void assertLinksAreUseless(Peers peers) {
     List<SubgoalId> ids = peers.hints(2).links().stream().map(Link::name).toList();
     assertThat(ids).isNotEmpty();

@@ -32,7 +32,9 @@ import org.peerlog.engine.wire.MessageSink;
 import org.peerlog.engine.wire.Route;
 import org.peerlog.engine.wire.SubgoalId;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.memory.Fuel;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.memory.MemoryLimitException;
 import org.peerlog.plan.Plan;
 import org.peerlog.store.Pin;
 import org.peerlog.value.MalformedException;
@@ -357,9 +359,13 @@ public final class Site {
   private void runCheck(SubgoalId name) {
     agenda.spend(1);
     if (paths.toCheck(name) instanceof Link link
-        && peers.openForCheck(name.peer()) instanceof PeerContext peer) {
+        && peers.openForCheck(name.peer()) instanceof PeerContext peer
+        && !peer.isOutOfFuel()) {
+      agenda.workForNobody();
       try {
-        agenda.spend(paths.check(link, peer));
+        agenda.spend(Fuel.observedBy(new CheckFuel(), () -> paths.check(link, peer)));
+      } catch (MemoryLimitException e) {
+        peer.giveUp(e); // Only on its checks. A call has a context of its own, and more fuel.
       } catch (FaultException _) {
         // The copy can't be read, which matters only if a call reaches it.
       }

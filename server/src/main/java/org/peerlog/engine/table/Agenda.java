@@ -38,7 +38,8 @@ public final class Agenda {
   /** Only for peers that have been opened here, whose tables take far more memory. */
   private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>(4);
 
-  private Share current = new Share(NOBODY);
+  private final Share nobody = new Share(NOBODY);
+  private Share current = nobody;
   private long spentAtSwitch;
 
   /** Whether any task has had its first turn since {@link #giveWay}. */
@@ -82,6 +83,11 @@ public final class Agenda {
    */
   public Share workFor(int peer) {
     return workFor(current.peer == peer ? current : shares.computeIfAbsent(peer, Share::new));
+  }
+
+  /** For work that adds no task, and for which no verdict may name a peer. */
+  public void workForNobody() {
+    workFor(nobody);
   }
 
   public Share workFor(Share share) {
