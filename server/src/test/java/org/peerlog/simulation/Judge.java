@@ -35,6 +35,9 @@ record Judge(
   /** Far more than any query needs, even if it has to wait out every fault that heals. */
   static final long TIME_ENOUGH = 60 * SECOND;
 
+  /** Enough for a link to be lost or restored, and then for the longest pause and a poll. */
+  private static final long TIME_TO_NOTICE = 4 * SECOND;
+
   /** A client is given only the first. */
   private static final int PROOFS_JUDGED = 2;
 
@@ -74,6 +77,63 @@ record Judge(
     for (Missing missing : verdict.missing()) {
       boolean isExcused = liar != null && isTheLiars(audit, missing, liar);
       audit.require(isExcused || isJust(audit, missing, patterns), "the blame is unjust", missing);
+    }
+    if (network.liar == null
+        && scheduler.now() >= audit.deadline()
+        && verdict.missing().stream().anyMatch(Judge::isDebt)
+        && !audit.node.copies.hasEverStopped(audit.question.origin())
+        && !tuning.isShortOfMemory()) {
+      checkDebts(audit, verdict);
+    }
+  }
+
+  private static boolean isDebt(Missing missing) {
+    return missing.isUnreachable() || missing.reason() == Missing.Reason.DEADLINE;
+  }
+
+  /** Each peer that was called and still owes an answer, with its present reason, and no other. */
+  private void checkDebts(Audit audit, Verdict verdict) {
+    Set<Integer> called =
+        wiretap.calls.knownToOrigin(
+            audit,
+            wiretap.idOf(audit.id, audit.node.id, verdict.stats().attempts() - 1),
+            id ->
+                consortium.directory.peer(id) instanceof Peer peer
+                    && verdict.versions().containsKey(Consortium.name(peer)));
+    // A node that was paused has yet to find out what has happened meanwhile.
+    boolean hasHadTime =
+        scheduler.now() - Math.max(audit.askedAt, audit.node.resumedAt()) > TIME_TO_NOTICE;
+    for (Peer peer : consortium.directory.peers()) {
+      String name = Consortium.name(peer);
+      List<Missing.Reason> reasons =
+          verdict.missing().stream()
+              .filter(each -> each.peer().equals(name))
+              .map(Missing::reason)
+              .toList();
+      boolean hasAnswered = verdict.versions().containsKey(name);
+      audit.require(
+          hasAnswered || !reasons.isEmpty() || !called.contains(peer.id()),
+          "a peer that was called and never answered is not named",
+          name);
+      if (peer.equals(audit.question.origin())) {
+        continue;
+      }
+      if (reasons.contains(Missing.Reason.DEADLINE)) {
+        audit.require(
+            hasAnswered || wiretap.calls.mayHaveCalled(audit, peer.id()) || looksDown(peer, 0),
+            "a peer that was never called is named",
+            name);
+        audit.require(
+            !hasHadTime || nemesis.downFor(peer) < scheduler.now() - audit.askedAt,
+            "a peer that has been down all along is called late",
+            name);
+      }
+      audit.require(
+          !(reasons.contains(Missing.Reason.UNREACHABLE)
+              && hasHadTime
+              && nemesis.wellFor(peer) > TIME_TO_NOTICE),
+          "a peer that is back is called unreachable",
+          name);
     }
   }
 

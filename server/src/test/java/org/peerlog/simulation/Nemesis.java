@@ -4,9 +4,12 @@ import static org.peerlog.simulation.Scheduler.MILLISECOND;
 import static org.peerlog.simulation.Scheduler.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.simulation.workload.Dice;
@@ -40,6 +43,11 @@ final class Nemesis {
   private final List<Fault> lasting = new ArrayList<>();
   private List<Peer> targets = List.of();
   private long calmAt;
+
+  /** Since when each peer has had a copy that no fault touches, or has had no copy that serves. */
+  private final Map<Peer, Long> wellSince = new HashMap<>();
+
+  private final Map<Peer, Long> downSince = new HashMap<>();
 
   /**
    * @param isHarsh whether to let peers die for good more often
@@ -88,6 +96,83 @@ final class Nemesis {
     }
   }
 
+  /** Whole peers go away, and most come back; and members that others can reach lose each other. */
+  void planOutages(long window) {
+    calmAt = Math.max(calmAt, scheduler.now() + window + LONGEST_FAULT);
+    for (int left = dice.between(1, 4); left > 0; left--) {
+      Peer peer = somePeer();
+      boolean isWall = dice.chance(0.4);
+      Fault fault = isWall ? wall(peer, somePeer()) : outage(peer);
+      if (dice.chance(0.6)) {
+        beginAndHeal(fault, window);
+        continue;
+      }
+      beginForGood(fault, window);
+      if (!isWall) {
+        doomedNodes.addAll(List.of(peer.primary(), peer.replica()));
+      }
+    }
+  }
+
+  long wellFor(Peer peer) {
+    return wellSince.get(peer) instanceof Long since ? scheduler.now() - since : 0;
+  }
+
+  long downFor(Peer peer) {
+    return downSince.get(peer) instanceof Long since ? scheduler.now() - since : 0;
+  }
+
+  private void lookAtPeers() {
+    Set<Integer> cutNodes = network.nodesWithCuts();
+    for (Peer peer : directory.peers()) {
+      List<SimulatedNode> running =
+          Stream.of(peer.primary(), peer.replica())
+              .map(network.nodes::get)
+              .filter(SimulatedNode::isRunning)
+              .toList();
+      boolean isWell =
+          network.lossRate == 0
+              && running.stream()
+                  .anyMatch(node -> node.copies.isServing(peer) && !cutNodes.contains(node.id));
+      note(wellSince, peer, isWell);
+      note(downSince, peer, running.isEmpty());
+    }
+  }
+
+  private void note(Map<Peer, Long> since, Peer peer, boolean holds) {
+    if (holds) {
+      since.putIfAbsent(peer, scheduler.now());
+    } else {
+      since.remove(peer);
+    }
+  }
+
+  private Fault outage(Peer peer) {
+    List<Fault> both =
+        Stream.of(peer.primary(), peer.replica())
+            .map(network.nodes::get)
+            .map(node -> dice.pick(List.of(crash(node), pause(node), stopCopy(peer, node))))
+            .toList();
+    return new Fault(
+        both.stream().map(Fault::name).toList().toString(),
+        () -> both.forEach(each -> each.begin().run()),
+        () -> both.forEach(each -> each.end().run()));
+  }
+
+  /** Cuts all four links between two peers' copies, or all but one. */
+  private Fault wall(Peer one, Peer other) {
+    List<Network.Link> links = new ArrayList<>();
+    int spared = dice.below(8);
+    for (int i = 0; i < 4; i++) {
+      int from = i < 2 ? one.primary() : one.replica();
+      int to = i % 2 == 0 ? other.primary() : other.replica();
+      if (i != spared && from != to) {
+        links.addAll(between(from, to, 3));
+      }
+    }
+    return sever("wall (" + spared + ") between " + one.name() + " and " + other.name(), links);
+  }
+
   private void beginAndHeal(Fault fault, long window) {
     long start = begin(fault, window);
     // The shortest are the most treacherous: a node is back before anyone has missed it.
@@ -100,6 +185,7 @@ final class Nemesis {
         () -> {
           scheduler.trace(() -> "HEALED " + fault.name());
           fault.end().run();
+          lookAtPeers();
         });
   }
 
@@ -146,6 +232,7 @@ final class Nemesis {
   void healAll() {
     scheduler.runUntil(calmAt, () -> false);
     lasting.forEach(fault -> fault.end().run());
+    lookAtPeers();
   }
 
   private void beginForGood(Fault fault, long window) {
@@ -160,6 +247,7 @@ final class Nemesis {
         () -> {
           scheduler.trace(() -> "FAULT " + fault.name());
           fault.begin().run();
+          lookAtPeers();
         });
     return start;
   }

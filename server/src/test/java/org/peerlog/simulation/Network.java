@@ -9,6 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.simulation.workload.Dice;
 import org.peerlog.transport.Links;
@@ -62,6 +65,7 @@ final class Network {
     }
 
     byte @Nullable [] seal(long context, byte[] contents) {
+      wiretap.calls.sealed(from.id, contents, scheduler.now());
       return key == NO_KEY
           ? null
           : new ByteWriter(64).putLong(stamp(key, context)).putBytes(contents).toArray();
@@ -264,6 +268,13 @@ final class Network {
   /** What all the nodes have learned about paths. */
   List<org.peerlog.engine.path.Link> links() {
     return nodes.stream().flatMap(node -> node.hints().links().stream()).toList();
+  }
+
+  Set<Integer> nodesWithCuts() {
+    return links.values().stream()
+        .filter(link -> link.cuts > 0)
+        .flatMap(link -> Stream.of(link.from.id, link.to.id))
+        .collect(Collectors.toSet());
   }
 
   boolean isQuiet() {

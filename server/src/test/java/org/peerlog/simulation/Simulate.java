@@ -53,6 +53,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--busy", description = "Have nodes be busy at random; goes with --paths.")
   boolean busy;
 
+  @Option(names = "--outages", description = "Take whole peers away, and make deadlines short.")
+  boolean outages;
+
   @Option(names = "--help", usageHelp = true, description = "Show this.")
   boolean help;
 
@@ -99,6 +102,9 @@ final class Simulate implements Callable<Integer> {
   }
 
   private Coverage run(long seed) {
+    if (outages) {
+      return Simulation.runWithOutages(seed, trace);
+    }
     if (busy) {
       return Simulation.runWithBusyNodes(seed, paths, trace);
     }
@@ -127,6 +133,7 @@ final class Simulate implements Callable<Integer> {
         seed,
         failure,
         (paths ? " --paths" : "")
+            + (outages ? " --outages" : "")
             + (busy ? " --busy" : "")
             + (modes ? " --modes" : "")
             + (liar ? " --liar" : "")

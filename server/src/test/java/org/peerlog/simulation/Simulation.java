@@ -54,6 +54,7 @@ final class Simulation {
   private final List<String> familiarQueries = new ArrayList<>();
 
   private int proofsToAsk;
+  private boolean hasOutages;
 
   private Simulation(
       long seed, Function<Dice, Workload> workloads, boolean proving, boolean tracing) {
@@ -127,6 +128,13 @@ final class Simulation {
     return run.run();
   }
 
+  /** Peers go away and come back, and every deadline is near, so that many verdicts name them. */
+  static Coverage runWithOutages(long seed, boolean tracing) {
+    var run = new Simulation(seed, Workload::draw, /* proving= */ false, tracing);
+    run.hasOutages = true;
+    return run.run();
+  }
+
   /** One node breaks the protocol. */
   static Coverage runWithLiar(long seed, boolean tracing) {
     var run = new Simulation(seed, Workload::draw, /* proving= */ false, tracing);
@@ -184,6 +192,9 @@ final class Simulation {
     // A query takes some tens of hops. Most windows are about as long, so that faults meet it.
     long window = network.latency * dice.magnitude(3, dice.chance(0.85) ? 60 : 3000);
     nemesis.plan(window);
+    if (hasOutages) {
+      nemesis.planOutages(window);
+    }
     for (int left = dice.between(2, 8); left > 0; left--) {
       scheduler.after(dice.below(window), this::ask);
     }
@@ -309,13 +320,18 @@ final class Simulation {
             asOf,
             // Queries that share plans and caches have different dates.
             Dates.of("2027-01-0" + (3 + audits.size() % 3)),
-            Duration.ofMillis(
-                (dice.chance(0.1) ? dice.magnitude(MILLISECOND, 3 * SECOND) : Judge.TIME_ENOUGH)
-                    / MILLISECOND));
+            Duration.ofMillis(drawTimeLeft() / MILLISECOND));
     Audit audit = send(text, question, node);
     if (dice.chance(0.03)) {
       scheduler.after(network.latency * dice.magnitude(1, 30), () -> node.cancel(audit));
     }
+  }
+
+  private long drawTimeLeft() {
+    if (hasOutages) {
+      return dice.chance(0.5) ? dice.magnitude(MILLISECOND, 3 * SECOND) : dice.below(15 * SECOND);
+    }
+    return dice.chance(0.1) ? dice.magnitude(MILLISECOND, 3 * SECOND) : Judge.TIME_ENOUGH;
   }
 
   private Audit send(String text, Question question, SimulatedNode node) {
@@ -381,7 +397,7 @@ final class Simulation {
     scheduler.runUntil(scheduler.now() + Network.LATEST_ECHO, network::isQuiet);
     long limit =
         scheduler.now()
-            + (nemesis.weather == Nemesis.Weather.FAIR && network.liar == null
+            + (nemesis.weather == Nemesis.Weather.FAIR && network.liar == null && !hasOutages
                 ? 0
                 : 2 * Judge.TIME_ENOUGH);
     do {

@@ -67,6 +67,18 @@ class SimulationTest {
     assertThat(coverage.counts().get("queries")).isGreaterThan(200);
   }
 
+  @Test
+  void aVerdictAtTheDeadlineNamesThoseWhoOweAnAnswerAndNoOthers() {
+    Coverage coverage =
+        LongStream.range(0, 100)
+            .parallel()
+            .mapToObj(seed -> Simulation.runWithOutages(seed, false))
+            .reduce(Coverage.NONE, Coverage::plus);
+
+    assertThat(coverage.counts().get("incomplete: unreachable")).isGreaterThan(20);
+    assertThat(coverage.counts().get("incomplete: deadline")).isGreaterThan(20);
+  }
+
   /** A third of the seeds have a liar, and a sixth have more modes. */
   @Test
   void noHintChangesAnAnswerOrBlamesAPeerThatIsNotNeeded() {

@@ -51,6 +51,7 @@ final class Wiretap {
     }
 
     void arrived() {
+      calls.arrived(to, message);
       boolean first = underway(message.query(), message.attempt()).remove(this);
       if (message instanceof Message.Bundle bundle) {
         for (Message.SealedBatch sealedBatch : bundle.sealedBatches()) {
@@ -93,6 +94,8 @@ final class Wiretap {
     }
   }
 
+  final Calls calls = new Calls();
+
   @Nullable PathListener pathListener;
 
   private final Scheduler scheduler;
@@ -124,6 +127,7 @@ final class Wiretap {
             + Arrays.hashCode(new long[] {scheduler.now(), from, to, Arrays.hashCode(frame)});
     Message message = Codec.decode(frame);
     var passage = new Passage(from, to, message);
+    calls.sent(from, message);
     scheduler.trace(() -> "sent " + passage);
     if (message instanceof Message.Bundle bundle && !bundle.checks().isEmpty()) {
       checkedNodes.add(List.of(bundle.attempt(), (long) to));
@@ -200,6 +204,11 @@ final class Wiretap {
     return ids.get(new Numbered(query, askedAt, attempt & 0xFF)) instanceof Long id
         ? List.copyOf(underway(query, id))
         : List.of();
+  }
+
+  /** 0 if nothing of that attempt has left its origin. */
+  long idOf(long query, int askedAt, int attempt) {
+    return ids.getOrDefault(new Numbered(query, askedAt, attempt & 0xFF), 0L);
   }
 
   long queriesWithOffers() {

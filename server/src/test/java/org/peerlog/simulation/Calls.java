@@ -1,0 +1,136 @@
+package org.peerlog.simulation;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.peerlog.engine.wire.Batch;
+import org.peerlog.engine.wire.BatchReader;
+import org.peerlog.engine.wire.CallHeader;
+import org.peerlog.engine.wire.CallHeaders;
+import org.peerlog.engine.wire.Inquiry;
+import org.peerlog.engine.wire.Message;
+import org.peerlog.engine.wire.SubgoalId;
+import org.peerlog.fairness.Asker;
+import org.peerlog.memory.MemoryBudget;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Row;
+
+/** Whom each query has called, read from the batches themselves and not from what sites report. */
+final class Calls {
+  private record Sent(long attempt, long id, int from, Set<Integer> callees) {}
+
+  private record Sealed(int from, long at, Set<Integer> callees) {}
+
+  private final Map<Long, List<Sent>> sent = new HashMap<>();
+  private final List<Sealed> sealed = new ArrayList<>();
+  private final Set<Long> finishedAttempts = new HashSet<>();
+
+  /** By id, the messages whose reports the origin could apply, each with the peers that made it. */
+  private final Map<Long, List<Message.PeerWork>> reported = new HashMap<>();
+
+  void sent(int from, Message message) {
+    switch (message) {
+      case Message.Work work -> note(work, work.id(), from, work.batch());
+      case Message.Report report -> note(report, 0, from, report.batch());
+      case Message.Finish finish when finish.mayRetry() -> finishedAttempts.add(finish.attempt());
+      default -> {}
+    }
+  }
+
+  /** Such a batch may lie at the origin until the deadline, and so never be seen in a frame. */
+  void sealed(int from, byte[] batch, long now) {
+    sealed.add(new Sealed(from, now, calleesIn(batch)));
+  }
+
+  /** A site's first report needs no other if it answers only the node that it is sent to. */
+  void arrived(int to, Message message) {
+    if (message instanceof Message.Report report
+        && report.sequence() == 0
+        && !finishedAttempts.contains(report.attempt())
+        && Arrays.stream(report.consumed()).allMatch(name -> Message.senderOf(name) == to)) {
+      report.produced().forEach(each -> reported.put(each.id(), report.peers()));
+    }
+  }
+
+  boolean mayHaveCalled(Audit audit, int peer) {
+    return of(audit).stream().anyMatch(each -> each.callees.contains(peer))
+        || sealed.stream()
+            .anyMatch(each -> each.at >= audit.askedAt && each.callees.contains(peer));
+  }
+
+  /**
+   * The peers that the origin has called in that attempt, or must know another to have called.
+   *
+   * @param isInVerdict whether a peer has a version there. A report may wait for its turn.
+   */
+  Set<Integer> knownToOrigin(Audit audit, long attempt, IntPredicate isInVerdict) {
+    Set<Integer> peers = new HashSet<>();
+    for (Sent each : of(audit)) {
+      boolean isKnown =
+          each.from == audit.node.id
+              || (reported.get(each.id) instanceof List<Message.PeerWork> makers
+                  && makers.stream().allMatch(work -> isInVerdict.test(work.peer())));
+      if (each.attempt == attempt && isKnown) {
+        peers.addAll(each.callees);
+      }
+    }
+    return peers;
+  }
+
+  private List<Sent> of(Audit audit) {
+    return sent.getOrDefault(audit.id, List.of());
+  }
+
+  private void note(Message message, long id, int from, byte[] batch) {
+    sent.computeIfAbsent(message.query(), _ -> new ArrayList<>())
+        .add(new Sent(message.attempt(), id, from, calleesIn(batch)));
+  }
+
+  private static Set<Integer> calleesIn(byte[] batch) {
+    var reader = new Callees();
+    try {
+      var memory = new MemoryBudget(1L << 60).open(new Asker(0, "wiretap"));
+      BatchReader.read(batch, new CallHeaders(memory), reader);
+    } catch (MalformedException _) {
+      // A liar's, and then this rule is not judged.
+    }
+    return reader.peers;
+  }
+
+  private static final class Callees implements Batch {
+    final Set<Integer> peers = new HashSet<>();
+
+    @Override
+    public void call(CallHeader header, int caller, int callee, long tag, Row binding) {
+      peers.add(callee);
+    }
+
+    @Override
+    public void start(CallHeader header, long tag, SubgoalId link) {
+      peers.add(link.peer());
+    }
+
+    @Override
+    public void answer(long inbox, long tag, Row answer) {}
+
+    @Override
+    public void continued(long inbox, long tag, long digest, Row answer) {}
+
+    @Override
+    public void edge(long inbox, long parent, long child) {}
+
+    @Override
+    public void complete(long inbox, long tag) {}
+
+    @Override
+    public void inquiry(Inquiry inquiry) {}
+
+    @Override
+    public void hint(CallHeader header, long tag, Row path) {}
+  }
+}
