@@ -12,7 +12,7 @@ A program that was replaced while a `Snapshot` held it was charged to nobody.
 
 ## Fix
 
-Each query says which rules it holds. Once those are replaced, they are charged to their own peer until the last holder ends, with the most that their plans can take (`SharedMemory`). They are charged once, so an ordinary change of rules under thousands of queries costs a few MiB.
+Each query says which rules it holds. Once those are replaced, they are charged to their own peer until the last holder ends, with their plans (`SharedMemory`; see [B148](B148-replaced-rules-are-overcharged.md)). They are charged once, so an ordinary change of rules under thousands of queries costs a few MiB.
 If a full node takes that memory back, the holders lose theirs too, and get 429 or start again.
 
 Two others kept such programs. The cache of old rules counted 256 KiB for plans that may take far more, and now counts the most. A sweep for paths that was waiting held its rules, and is now dropped when another is asked for under new ones; that was read, and has no test.

@@ -2,6 +2,7 @@ package org.peerlog.language;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.memory.Fuel;
@@ -52,7 +53,15 @@ public record FormRelations(Program program) {
   }
 
   public static FormRelations of(Program written) {
-    return written.attachment(FormRelations.class, FormRelations::derive);
+    return written.attachment(
+        FormRelations.class,
+        _ -> {
+          var kept = new AtomicLong();
+          FormRelations made =
+              Fuel.observedBy((_, bytes) -> kept.addAndGet(bytes), () -> derive(written));
+          written.countAttached(kept.get());
+          return made;
+        });
   }
 
   /** A class whose initializer has once run out of its caller's fuel could never be used. */
@@ -65,7 +74,6 @@ public record FormRelations(Program program) {
     Stream.concat(EvidenceRules.of(written).stream(), new DatedRules(written).relations().stream())
         .filter(derived -> written.relation(derived.name()) == null)
         .forEach(all::add);
-    return new FormRelations(
-        new Program(written.source(), all, written.indexes(), written.kinds()));
+    return new FormRelations(new Program(written, all));
   }
 }

@@ -39,7 +39,25 @@ public final class Program {
   /** Set once, before the program is shared. */
   private long bytes;
 
+  /** Shared with the program of its {@link FormRelations}, which lives as long as it does. */
+  private final AtomicLong attachedBytes;
+
   Program(String source, List<Relation> relations, List<Index> indexes, Kinds kinds) {
+    this(source, relations, indexes, kinds, new AtomicLong());
+  }
+
+  /** The same rules with more relations, whose plans count as the written program's. */
+  Program(Program written, List<Relation> relations) {
+    this(written.source, relations, written.indexes, written.kinds, written.attachedBytes);
+  }
+
+  private Program(
+      String source,
+      List<Relation> relations,
+      List<Index> indexes,
+      Kinds kinds,
+      AtomicLong attachedBytes) {
+    this.attachedBytes = attachedBytes;
     this.kinds = kinds;
     this.source = source;
     relations.forEach(relation -> this.relations.put(relation.name(), relation));
@@ -82,6 +100,16 @@ public final class Program {
   /** With all that its two planners may keep. */
   public long bytesWithPlans() {
     return bytes + 2 * planBytes();
+  }
+
+  /** With the plans and derived relations that it has just now. */
+  public long bytesNow() {
+    return bytes + attachedBytes.get();
+  }
+
+  /** Something that is attached to it has grown by so much, or shrunk. */
+  public void countAttached(long change) {
+    attachedBytes.addAndGet(change);
   }
 
   Kinds kinds() {

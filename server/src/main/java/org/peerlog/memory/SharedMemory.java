@@ -2,6 +2,7 @@ package org.peerlog.memory;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.fairness.Asker;
 
@@ -17,7 +18,7 @@ public final class SharedMemory {
   /** No token has such a name. */
   private static final String PAYER = "(replaced)";
 
-  private final long bytes;
+  private final LongSupplier bytes;
   private final Set<MemoryAccount> holders = ConcurrentHashMap.newKeySet();
   private volatile @Nullable MemoryBudget budget;
   private volatile int owner;
@@ -26,7 +27,10 @@ public final class SharedMemory {
   /** Guarded by the budget's lock. */
   private @Nullable MemoryAccount charge;
 
-  public SharedMemory(long bytes) {
+  /**
+   * @param bytes its size now. A holder pays for what it adds until it lets go.
+   */
+  public SharedMemory(LongSupplier bytes) {
     this.bytes = bytes;
   }
 
@@ -76,13 +80,15 @@ public final class SharedMemory {
       if (charge == null) {
         charge = node.open(new Asker(owner, PAYER));
         charge.onRevoked(() -> holders.forEach(node::revoke));
-        try {
-          charge.reserve(bytes);
-        } catch (MemoryLimitException _) {
-          node.revoke(charge);
-        }
-      } else if (charge.isRevoked()) {
+      }
+      if (charge.isRevoked()) {
         holders.forEach(node::revoke);
+        return;
+      }
+      try {
+        charge.resize(charge.reservedBytes(), bytes.getAsLong());
+      } catch (MemoryLimitException _) {
+        node.revoke(charge);
       }
     }
   }

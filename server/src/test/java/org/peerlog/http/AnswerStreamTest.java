@@ -184,6 +184,24 @@ class AnswerStreamTest {
   }
 
   @Test
+  void thatVerdictKeepsTheVersionsOfItsRowsAndThePeersThatAreDown() throws Exception {
+    var down = new Missing("forge", Missing.Reason.UNREACHABLE, "");
+    List<Missing> missing = List.of(CROWDED_OUT.cause(), down);
+    try (var api = new TestApi(folder, ROOMY)) {
+      var begun = api.query(QUERY);
+      TestApi.Asked asked = api.asked();
+      Iterator<JsonNode> lines = begun.get();
+      assertThat(lines.next().has("columns")).isTrue();
+      asked
+          .listener()
+          .verdict(new Verdict(missing, Map.of("acme", 7L), COMPLETE.stats(), Map.of()));
+      JsonNode verdict = lines.next();
+      assertThat(verdict.at("/versions/acme").asLong()).isEqualTo(7);
+      assertThat(verdict.at("/missing/1/peer").asText()).isEqualTo("forge");
+    }
+  }
+
+  @Test
   void aCopyThatStopsServingInMidQueryGivesNoVerdictSoThatTheOtherIsAsked() throws Exception {
     var gone = new Missing("acme", Missing.Reason.UNREACHABLE, "it has stopped serving");
     var verdict = new Verdict(List.of(gone), Map.of(), COMPLETE.stats(), Map.of());

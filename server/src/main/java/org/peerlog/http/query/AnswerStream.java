@@ -9,6 +9,7 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -393,8 +394,23 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
+  /** If the engine has given a verdict, its versions and the peers that it names still hold. */
   private void abandon(Missing.Reason reason, String detail) {
-    cutShort(unfinished(call, reason, detail, rowsSent));
+    Verdict own = unfinished(call, reason, detail, rowsSent);
+    Verdict reached;
+    synchronized (this) {
+      reached = verdict;
+    }
+    if (reached == null || reason == Missing.Reason.DENIED) {
+      cutShort(own);
+      return;
+    }
+    List<Missing> missing = new ArrayList<>(own.missing());
+    reached.missing().stream()
+        .filter(each -> each.reason() != Missing.Reason.BUSY)
+        .forEach(missing::add);
+    cutShort(
+        new Verdict(missing, reached.versions(), reached.stats().withRows(rowsSent), Map.of()));
   }
 
   /** Ends with an incomplete verdict, in place of the rows that are left. */

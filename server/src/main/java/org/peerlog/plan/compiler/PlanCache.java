@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.memory.Fuel;
@@ -20,13 +21,18 @@ import org.peerlog.plan.Plan;
  */
 final class PlanCache {
   private final long mostBytes;
+  private final LongConsumer onChange;
   private final Map<Goal, Plan> kept = new ConcurrentHashMap<>();
   private long keptBytes;
 
   /** Plans that were dropped, and that a query may still hold. Null until there are any. */
   private @Nullable Cache<Goal, Plan> dropped;
 
-  PlanCache(long mostBytes) {
+  /**
+   * @param onChange hears by how many bytes the kept plans have grown, or shrunk
+   */
+  PlanCache(long mostBytes, LongConsumer onChange) {
+    this.onChange = onChange;
     this.mostBytes = mostBytes;
   }
 
@@ -59,10 +65,12 @@ final class PlanCache {
       }
       dropped.putAll(kept);
       kept.clear();
+      onChange.accept(-keptBytes);
       keptBytes = 0;
     }
     kept.put(goal, plan);
     keptBytes += bytes;
+    onChange.accept(bytes);
     return plan;
   }
 }

@@ -66,7 +66,7 @@ public final class Planner {
 
   private Planner(Program program, boolean asWritten) {
     this.program = program;
-    this.plans = new PlanCache(program.planBytes());
+    this.plans = new PlanCache(program.planBytes(), program::countAttached);
     this.scope =
         new Scope(
             program.relations(),
@@ -79,7 +79,7 @@ public final class Planner {
 
   private Planner(Planner outer, Query query, Program current, Predicate<String> mayRead) {
     program = outer.program;
-    plans = new PlanCache(Long.MAX_VALUE); // The query pays for them.
+    plans = new PlanCache(Long.MAX_VALUE, _ -> {}); // The query pays for them.
     Function<Literal.Atom, Modes> modes =
         atom ->
             mayRead.test(atom.relation()) && program.relation(atom.relation()) != null

@@ -24,6 +24,9 @@ import org.peerlog.value.SizeLimits;
  * readable for the versions that had it; if it comes back, it is built anew under another id.
  */
 final class Schema {
+  /** Its own lists, and its program's planners before they have any plan. */
+  private static final int OVERHEAD_BYTES = 32 << 10;
+
   private static final AtomicInteger SERIALS = new AtomicInteger();
 
   private final int serial = SERIALS.incrementAndGet();
@@ -42,7 +45,7 @@ final class Schema {
     this.distinct = indexes.stream().distinct().toList();
     this.byRelation = distinct.stream().collect(Collectors.groupingBy(StoredIndex::relation));
     this.nextId = nextId;
-    this.memory = new SharedMemory(program.bytesWithPlans());
+    this.memory = new SharedMemory(() -> OVERHEAD_BYTES + program.bytesNow());
   }
 
   static Schema empty() {

@@ -10,9 +10,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.fairness.Asker;
+import org.peerlog.language.Program;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.plan.Adornment;
+import org.peerlog.plan.Evidence;
+import org.peerlog.plan.Goal;
+import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Store;
 
 /** Rules that are replaced while queries hold them. */
@@ -84,6 +89,33 @@ class ReplacedRulesTest {
     assertThat(budget.heldBytes()).isZero();
   }
 
+  @Test
+  void smallRulesThatAreOftenReplacedEndNoQuery() {
+    List<MemoryAccount> running = new ArrayList<>();
+    for (int round = 0; round < 50; round++) {
+      Fixtures.install(store, "small(%d).".formatted(round));
+      running.add(query("token"));
+    }
+
+    assertThat(running).noneMatch(MemoryAccount::isRevoked);
+  }
+
+  @Test
+  void plansThatOneHolderLeavesBehindAreCharged() {
+    Fixtures.install(store, "planned(X) :- X = 1.");
+    Program rules = Fixtures.latest(store).program();
+    MemoryAccount planning = query("a");
+    var _ = query("b");
+    replaceRules();
+    long before = rules.bytesNow();
+    var _ = Planner.of(rules).plan(new Goal("planned", new Adornment(new byte[1]), Evidence.NONE));
+    assertThat(rules.bytesNow()).isGreaterThan(before);
+
+    rules.countAttached(1 << 20);
+    planning.close();
+    assertThat(budget.heldBytes()).isGreaterThan(1 << 20);
+  }
+
   private static boolean isOpen(MemoryAccount account) {
     try {
       account.reserve(0);
@@ -99,7 +131,10 @@ class ReplacedRulesTest {
     return account;
   }
 
+  /** The new rules have as many plans as they may. */
   private void replaceRules() {
     Fixtures.install(store, "p(%d).".formatted(store.lastVersion()));
+    Program rules = Fixtures.latest(store).program();
+    rules.countAttached(rules.bytesWithPlans() - rules.bytesNow());
   }
 }

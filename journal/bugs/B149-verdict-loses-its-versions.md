@@ -1,0 +1,24 @@
+# B149: a verdict that the origin cuts short loses its versions, and the peers that are down
+
+Status: mended
+
+## How it showed
+
+In the run of `FaultsIT` that showed [B148](B148-replaced-rules-are-overcharged.md), a query had sent two rows and then ended for want of memory. Its verdict had no versions, so the checker could not find those rows true.
+
+## Cause
+
+Once an answer had begun, `AnswerStream` put a verdict of its own in place of the engine's, and dropped all that the engine's had said.
+
+## Fix
+
+It adds its own entry to the engine's verdict. A client whose token has been revoked is told no more than before.
+If the answer is cut short before the engine has given any verdict, there are still no versions.
+
+## Test
+
+`AnswerStreamTest.thatVerdictKeepsTheVersionsOfItsRowsAndThePeersThatAreDown` failed without the fix.
+
+## Cost
+
+None.
