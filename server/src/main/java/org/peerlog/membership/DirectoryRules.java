@@ -1,9 +1,11 @@
 package org.peerlog.membership;
 
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
 import org.peerlog.config.ConfigException;
 import org.peerlog.directory.NodeAddress;
+import org.peerlog.directory.Peer;
 import org.peerlog.trust.Claims;
 import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.JoinRequest;
@@ -45,13 +47,24 @@ record DirectoryRules(IssuedCertificates issued, RemovedPeers removed) {
     for (JoinRequest request : requests) {
       checkFit(register, request);
     }
-    register = MoveRules.check(before, register, removed);
+    register = checkMoves(before, register);
     checkConsent(register);
     return register;
   }
 
   Register place(Register before, Placement placement, boolean newOwner) {
-    return MoveRules.check(before, withPlacement(before, placement, newOwner, List.of()), removed);
+    return checkMoves(before, withPlacement(before, placement, newOwner, List.of()));
+  }
+
+  private Register checkMoves(Register before, Register after) {
+    List<X509Certificate> ofEarlierRelease = issued.byEarlierRelease();
+    for (Peer peer : after.peers()) {
+      String name = peer.name().toString();
+      if (before.peer(name).isEmpty() && removed.lastPlacement(name).isEmpty()) {
+        MoveRules.checkUnrecordedHolders(after.placement(name), ofEarlierRelease);
+      }
+    }
+    return MoveRules.check(before, after, removed);
   }
 
   /** A certificate for a host lets its holder pose as any node there, and collect its tokens. */

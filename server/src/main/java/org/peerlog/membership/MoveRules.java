@@ -1,5 +1,6 @@
 package org.peerlog.membership;
 
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -7,7 +8,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.peerlog.config.ConfigException;
 import org.peerlog.directory.Peer;
+import org.peerlog.trust.Claims;
 import org.peerlog.trust.History;
+import org.peerlog.trust.Keys;
 import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 
@@ -47,6 +50,19 @@ final class MoveRules {
     return checked;
   }
 
+  /**
+   * For a peer that seems new. An earlier release kept no record of the peers that it removed, but
+   * its certificates show which nodes may be serving them.
+   */
+  static void checkUnrecordedHolders(Placement next, List<X509Certificate> ofEarlierRelease) {
+    for (X509Certificate issued : ofEarlierRelease) {
+      Claims claims = Claims.of(issued);
+      if (next.history().signedOffAtMillis() == 0 && claims.peers().contains(next.peer())) {
+        checkIsKnown(next, Keys.fingerprint(issued.getPublicKey()), "node " + claims.node());
+      }
+    }
+  }
+
   /** A removed peer may begin afresh elsewhere, but its former nodes still have its tokens. */
   private static Register.Move checkReturn(Placement was, Placement next) {
     checkOffMarksAreCurrent(was, next);
@@ -71,16 +87,18 @@ final class MoveRules {
     was.history().formerCopies().stream()
         .filter(copy -> !copy.isOff())
         .forEach(copy -> holders.add(copy.host()));
-    for (Placement.Host host : holders) {
-      if (!next.names(host.key())
-          && next.history().formerCopies().stream()
-              .noneMatch(copy -> copy.host().key().equals(host.key()))) {
-        throw new ConfigException(
-            ("%s was held at %s before it was removed, and that node may still answer for it. This"
-                    + " placement, from a new or restored folder, does not know of it. Make sure"
-                    + " that the peer's former nodes are off, and sign with --former-is-off.")
-                .formatted(was.peer(), host.url()));
-      }
+    holders.forEach(host -> checkIsKnown(next, host.key(), host.url()));
+  }
+
+  private static void checkIsKnown(Placement next, String key, String where) {
+    if (!next.names(key)
+        && next.history().formerCopies().stream()
+            .noneMatch(copy -> copy.host().key().equals(key))) {
+      throw new ConfigException(
+          ("%s may have been held at %s before, and that node may still answer for it. This"
+                  + " placement, from a new or restored folder, does not know of it. Make sure"
+                  + " that the peer's former nodes are off, and sign with --former-is-off.")
+              .formatted(next.peer(), where));
     }
   }
 

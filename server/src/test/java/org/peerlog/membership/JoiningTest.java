@@ -8,12 +8,18 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +30,7 @@ import org.peerlog.trust.Endpoint;
 import org.peerlog.trust.History;
 import org.peerlog.trust.JoinRequest;
 import org.peerlog.trust.Keys;
+import org.peerlog.trust.Pem;
 import org.peerlog.trust.Placement;
 import org.peerlog.trust.Register;
 
@@ -320,6 +327,35 @@ class JoiningTest {
     Placement forgetful = owner.place("acme", b1, b2, true);
     assertRefused(() -> admin.place(forgetful, true), "may still answer for it");
     admin.place(owner.place("acme", b1, b2, new OwnerChoices(false, true, List.of())), true);
+  }
+
+  @Test
+  void aPeerThatAnEarlierReleaseRemovedDoesNotComeBackForgettingItsNodes() throws Exception {
+    X509Certificate issued = admin.issued("a1");
+    var asThatReleaseIssuedIt =
+        new JcaX509v3CertificateBuilder(
+                admin.certificate(),
+                issued.getSerialNumber(),
+                issued.getNotBefore(),
+                issued.getNotAfter(),
+                new X500Name("CN=a1"),
+                issued.getPublicKey())
+            .copyAndAddExtension(Extension.subjectAlternativeName, false, issued)
+            .build(
+                new JcaContentSignerBuilder("SHA256withECDSA")
+                    .build(admin.current().keys().getPrivate()));
+    Files.writeString(
+        admin.issuedFile("a1"),
+        Pem.of(new JcaX509CertificateConverter().getCertificate(asThatReleaseIssuedIt)));
+    admin.removePeer("acme");
+    Files.delete(folder.resolve("admin/removed/acme.txt")); // That release kept no such record.
+    JoinRequest b1 = request("b1", "b1", "acme");
+    JoinRequest b2 = request("b2", "b2", "acme");
+    admit(false, b1, b2, request("spare", "spare", "acme"));
+    var owner = new OwnerFolder(folder.resolve("other"));
+    Placement forgetful = owner.place("acme", b1, b2, true);
+    assertRefused(() -> admin.place(forgetful, false), "held at node a1");
+    admin.place(owner.place("acme", b1, b2, new OwnerChoices(false, true, List.of())), false);
   }
 
   @Test
