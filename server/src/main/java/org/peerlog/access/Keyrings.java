@@ -394,7 +394,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     boolean isFirst = !exchange.heardFromPartner;
     if (list != null
         && (before.isEmpty() || !exchange.isCurrent)
-        && takeover.isInDoubt(list, exchange.subject())) {
+        && takeover.isInDoubt(list, exchange.keyring.primarysList(), exchange.subject())) {
       awaitOwnersWord(exchange);
       return;
     }

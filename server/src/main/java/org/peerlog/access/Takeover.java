@@ -2,6 +2,7 @@ package org.peerlog.access;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.trust.History;
 import org.peerlog.trust.Placement;
 
@@ -25,6 +26,7 @@ final class Takeover {
   private List<String> formerPrimaries;
   private final List<String> earlierPrimaries;
   private boolean isMarked;
+  private boolean isMarkedInNodeFolder;
   private volatile boolean isFinished;
 
   /**
@@ -42,9 +44,8 @@ final class Takeover {
     this.inNodeFolder = inNodeFolder;
     History history = placement.history();
     placementMillis = placement.signedAtMillis();
-    isFinished =
-        (sinceMillis == 0 && history.formerPrimaries().isEmpty())
-            || inNodeFolder.readTakeover() >= sinceMillis;
+    isMarkedInNodeFolder = inNodeFolder.readTakeover() >= sinceMillis;
+    isFinished = isMarkedInNodeFolder || (sinceMillis == 0 && history.formerPrimaries().isEmpty());
     isMarked =
         isFinished || inData.readTakeover() >= sinceMillis || (sinceMillis == 0 && inData.exists());
     List<String> named = isMarked ? List.of() : history.formerPrimaries();
@@ -55,9 +56,16 @@ final class Takeover {
     earlierPrimaries = named.stream().filter(key -> !formerPrimaries.contains(key)).toList();
   }
 
-  /** Whether only the owner can say if this list is the peer's last one, or a forgery. */
-  boolean isInDoubt(SignedTokens list, String subject) {
-    return !isMarked && list.isSignedByOneOf(earlierPrimaries, subject);
+  /**
+   * Whether only the owner can say if this list is the peer's last one, or a forgery.
+   *
+   * @param held from this node's time as the replica. If the last primary signed it, that one did
+   *     take over, and an earlier one's list is merely old.
+   */
+  boolean isInDoubt(SignedTokens list, @Nullable SignedTokens held, String subject) {
+    return !isMarked
+        && list.isSignedByOneOf(earlierPrimaries, subject)
+        && (held == null || !held.isSignedByOneOf(formerPrimaries, subject));
   }
 
   /** The keys that are believed just now, besides this node's own. */
@@ -74,9 +82,11 @@ final class Takeover {
     }
   }
 
+  /** A peer's first primary marks it too, since a later placement may name one that never was. */
   void replicaHasOurList() throws IOException {
-    if (isMarked && !isFinished) {
+    if (isMarked && !isMarkedInNodeFolder) {
       inNodeFolder.writeTakeover(placementMillis);
+      isMarkedInNodeFolder = true;
       isFinished = true;
     }
   }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.directory.Peer;
 import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
@@ -333,6 +334,45 @@ class KeyringsTest {
     copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), vouching), 2, 1);
     awaitComplete(2);
     assertThat(keyring(2).tokens()).contains(dana.token());
+  }
+
+  /** The primary is lost, its replica takes its place, and the machine before it is put to use. */
+  @Test
+  void aReplicaThatHasTheLastPrimarysListDoesNotWaitOverAnEarlierOne() throws IOException {
+    var owner = new OwnerFolder(folder.resolve("owner"));
+    var _ = owner.place("acme", copies.requestOf(0), copies.requestOf(1), true);
+    copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), true), 2, 1);
+    copies.restart(2, "data");
+    awaitComplete(2);
+    assertThat(copies.at(2).revoke(ACME, dana.token()).join()).isTrue();
+
+    copies.cut(true);
+    copies.follow(owner.place("acme", copies.requestOf(1), copies.requestOf(0), true), 1, 0);
+    copies.restart(1, "data");
+    copies.cut(false);
+    awaitComplete(1);
+    assertThat(isRevokedAt(0)).isTrue();
+  }
+
+  @Test
+  void aFirstPrimaryThatLosesItsDiskBelievesNoneThatWasOnlySignedFor() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copies.placeAgainAfterSigningFor(1);
+    assertPlantsNoToken(0, "empty", 1);
+  }
+
+  /** The former primary is still running, and has the revocation. */
+  @Test
+  @KnownBug(id = "B146", cause = "A new primary takes any list that the last one ever signed.")
+  void aReplicaCannotHideARevocationFromANewPrimary() throws IOException {
+    SignedTokens older = SignedTokens.sign("acme", keyring(0).tokens(), copies.keysOf(0));
+    assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
+    copies.cut(true);
+    copies.movePrimary(2, 1, false);
+    copies.restart(2, "data");
+    copies.at(2).received(1, offer(older));
+    copies.restart(2, "data"); // It finishes with that list first.
+    assertThat(keyring(2).tokens()).doesNotContain(dana.token());
   }
 
   @Test
