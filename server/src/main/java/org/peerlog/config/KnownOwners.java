@@ -49,11 +49,18 @@ public final class KnownOwners {
     var known = new KnownOwners(nodeFolder.resolve(FILE));
     known.read();
     for (Peer peer : register.peers()) {
-      if (peer.livesOn(node)) {
-        known.learn(register.placement(peer.name().toString()));
+      String name = peer.name().toString();
+      if (peer.livesOn(node) || known.hasSameOwner(name, register)) {
+        known.learn(register.placement(name));
       }
     }
     return known;
+  }
+
+  /** A node follows a peer that has left it, or an old placement could send that peer back. */
+  private boolean hasSameOwner(String peer, Register register) {
+    return byPeer.get(peer) instanceof Known before
+        && before.owner.equals(Keys.fingerprint(register.placement(peer).owner()));
   }
 
   void save() {

@@ -112,6 +112,26 @@ class HostileAdministratorTest {
   }
 
   @Test
+  void aPeerCannotBeSentBackToNodesThatItHasLeft() {
+    var owner = new OwnerFolder(folder.resolve("owners/acme"));
+    String moved =
+        signed(honest.replace(acme, line(0, owner.place("acme", request(0), request(2), true))));
+    NodeFolder former = NodeFolder.open(home(1));
+    NodeFolder present = NodeFolder.open(home(2));
+    for (NodeFolder node : List.of(former, present)) {
+      victim = node;
+      assertThat(victim.offer(moved)).isTrue();
+      assertRefused(signed(honest), "that its owner has replaced");
+    }
+  }
+
+  @Test
+  void aNodeThatAPeerHasLeftHasNoSayOverItsNextOwner() {
+    victim = NodeFolder.open(home(1));
+    assertThat(victim.offer(signed(honest.replace(acme, impostor(0, "acme"))))).isTrue();
+  }
+
+  @Test
   void aNodesOperatorCanAcceptANewOwner() throws IOException {
     Files.writeString(home(0).resolve(KnownOwners.FILE), "");
     assertThat(victim.offer(signed(honest.replace(acme, impostor(0, "acme"))))).isTrue();
