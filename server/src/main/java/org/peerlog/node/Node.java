@@ -67,8 +67,12 @@ public final class Node implements AutoCloseable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
+  /** What the tokens and the copies follow; see {@link NodeFolder#agreedDirectory}. */
+  private volatile Directory agreed;
+
   private Node(NodeFolder folder, Path data) {
     this.folder = folder;
+    this.agreed = folder.agreedDirectory();
     this.budget = new Budget(folder, data);
   }
 
@@ -149,7 +153,7 @@ public final class Node implements AutoCloseable {
             peer -> folder.signedDirectory().register().placement(peer.name().toString()),
             peer -> folder.signedDirectory().register().move(peer.name().toString()));
     Keyrings keyrings =
-        own(new Keyrings(id, folder, signers, mesh.links(Lane.ACCESS), folder.root(), data));
+        own(new Keyrings(id, () -> agreed, signers, mesh.links(Lane.ACCESS), folder.root(), data));
     var secret = new ByteWriter(64).putBytes(folder.credentials().secret().getEncoded());
     var hints = new Hints(budget.paths(), Digests.of(secret));
     own(new HintsFile(data.resolve("paths"), hints));
@@ -183,7 +187,7 @@ public final class Node implements AutoCloseable {
     mesh.listen(Lane.REPLICATION, copies);
     mesh.listen(Lane.ACCESS, keyrings);
     mesh.listen(Lane.QUERY, workers);
-    folder.onDirectoryChange(directory -> follow(directory, keyrings, copies));
+    folder.onDirectoryChange(_ -> follow(keyrings, copies));
     folder.onCredentialsChange(() -> hostAddedPeers(keyrings, copies));
     folder.onDeparture(copies::departed);
     disclosures.begin(
@@ -191,7 +195,7 @@ public final class Node implements AutoCloseable {
     mesh.start();
     keyrings.start();
     synchronized (folder) {
-      copies.follow(folder.agreedDirectory());
+      copies.follow(agreed);
     }
     watch(workers, copies, mesh);
     claim.announce();
@@ -226,18 +230,19 @@ public final class Node implements AutoCloseable {
   private void hostAddedPeers(Keyrings keyrings, Copies copies) {
     // With a new key, the directory that lists it is still to come, and will be followed then.
     if (folder.isListed()) {
-      follow(folder.get(), keyrings, copies);
+      follow(keyrings, copies);
     }
   }
 
-  private void follow(Directory directory, Keyrings keyrings, Copies copies) {
+  private void follow(Keyrings keyrings, Copies copies) {
+    agreed = folder.agreedDirectory();
     try {
-      keyrings.follow(directory);
+      keyrings.follow(agreed);
     } catch (IOException e) {
       LOG.error(
           "a new peer's clients are refused until its tokens can be read: {}", e.getMessage());
     }
-    copies.follow(folder.agreedDirectory());
+    copies.follow(agreed);
   }
 
   private void listen(ApiServer api) {

@@ -189,6 +189,13 @@ class NodeTest {
     acme.write(new Changes());
     var bolt = cluster.client("bolt", owner.proof(), List.of(cluster.node("n1")));
     assertThatThrownBy(bolt::status).hasMessageContaining(PeerClient.NO_COPY);
+    started.removeLast().close();
+    start(1, "data"); // It offers its tokens at once, and each of these takes a round of replies.
+    awaitServing();
+    for (String name : List.of("dana", "eli", "fay")) {
+      var _ = acme.createToken(name, "auditor", Duration.ofDays(1));
+    }
+    assertThat(home(1).resolve("data/tokens/bolt.json")).doesNotExist();
     new MemberFolder(home(1)).install(List.of(admin.issuedFile("n1")));
     eventually(() -> isReady(cluster.client("bolt", owner.proof(), List.of(cluster.node("n0")))));
   }
