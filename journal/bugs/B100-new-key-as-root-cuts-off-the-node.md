@@ -21,3 +21,7 @@ Every command exited with 0. The node took the new directory but could not read 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix read it, and reran the original case as root. It passed. They tried no other attack.

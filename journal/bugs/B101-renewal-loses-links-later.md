@@ -21,3 +21,7 @@ A node sends its renewed certificate over each link. At the next review the othe
 ## Cost
 
 A new kind of frame, sent once on each link after a renewal.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case, with a certificate that really expires, and it passed. They also put 100,000 damaged certificates through the checks that `Renewals` makes. None with changed contents was believed, and none threw anything that it does not catch.

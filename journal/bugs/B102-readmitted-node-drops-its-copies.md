@@ -21,3 +21,8 @@ A node that finds its key under another number closes all its parts and starts t
 ## Cost
 
 The node does not answer for the moment that this takes. It was serving no member before.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case, which passed. Two real nodes were then removed and admitted again four times, under three writers and a reader at each copy: plainly, with 4 s between the installations, with the roles swapped, and with a new key for one node.
+None of 13,320 acknowledged writes was lost, no complete answer lacked one, and threads and open files did not grow. Writes resumed by themselves, except with the new key, when they waited for `--former-is-off` and the status said so.

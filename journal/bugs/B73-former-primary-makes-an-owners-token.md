@@ -33,3 +33,12 @@ Two small files for each peer whose primary has moved, one more key in its line 
 ## Attempts to break it
 A reviewer who did not write the first fix found that the one exchange was wider than it needed to be. A former primary stays named until `owner place` has seen its successor complete.
 If the owner signed nothing until that successor was lost, both were believed. So a replica that was the primary years ago could make an owner's token with its own key alone. Believing only the last one mends that.
+
+A second reviewer who did not write the fixes found two faults, and mended both. Each test is in `KeyringsTest`, and failed first. The original case passed before these changes.
+
+- A peer's first primary marked nothing outside its data folder. If the owner had once signed for the replica as the primary, though that was never in force, the replica could plant an owner's token when the primary lost its disk.
+  A first primary now makes the mark too, which is one more small file for each peer (`aFirstPrimaryThatLosesItsDiskBelievesNoneThatWasOnlySignedFor`).
+- The wait for the owner's word stopped an honest recovery. The primary is lost, its replica is promoted and restarts, and the primary before the lost one becomes the replica. The new primary refused every request, and its log advised dropping all tokens.
+  It holds the lost primary's own list, so it now knows that the other is merely old (`aReplicaThatHasTheLastPrimarysListDoesNotWaitOverAnEarlierOne`).
+
+That a replica can hide a revocation at a takeover is [B146](B146-replica-hides-a-revocation-from-a-new-primary.md).

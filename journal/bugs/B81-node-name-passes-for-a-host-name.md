@@ -21,3 +21,8 @@ A node's certificate has no common name now. Those from 534a749 last for up to t
 ## Cost
 
 None. A Java program that uses its own `HttpClient` is safe only once the earlier certificates have expired.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case, which passed, and asked for certificates under other spellings of a node's host: capitals, a final dot, a wildcard, a leading zero, three numbers, and IPv4 within IPv6. Each was refused.
+An address written as one number was issued, since it counts as a host name. No client was tried against that certificate.

@@ -21,3 +21,7 @@ The check that ends a request whose token was revoked now ends one whose JWT has
 ## Cost
 
 A query must end within the life of its JWT.
+
+## Attempts to break it
+
+A reviewer who did not write the fix read it, and reran the original case. It passed. They tried no other attack.
