@@ -25,4 +25,4 @@ Such a join takes the administrator two steps, and a line `added-peers` in the d
 A reviewer who did not write the fix read it, and reran the first case together with the fixes to replication. It passed. With the links between two copies cut for 20 s, `cluster status` showed a copy as not paired and exited with 1. After 10 s it still exited with 0.
 
 A second reviewer, on folders from 534a749, moved a primary to a node that had not installed its certificate, and restarted that node. Its other peer took writes throughout, and queries of the moved peer were complete. That peer took writes again after the installation.
-But the node had stored the peer's tokens before its operator agreed. Tokens now follow the same directory as copies do, and the test in `NodeTest` failed for that first. The original case passed before this change.
+But the node had stored the peer's tokens before its operator agreed. Tokens now follow the same directory as copies do, and the test in `NodeTest` failed for that first. The original case passes. Until the installation, the node logs a warning each second about the tokens that it is offered.
