@@ -98,10 +98,11 @@ class RunQueueTest {
     for (int query = 1; query <= 20; query++) {
       open(query, new Asker(query, "large"));
     }
+    work(2000 / 5, 5);
     var modest = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
     queue.open(modest, now);
     queue.add(modest, now);
-    work(4000 / 5, 5);
+    work(3000 / 5, 5);
     assertThat(modest.workedMillis).isGreaterThan(150);
   }
 

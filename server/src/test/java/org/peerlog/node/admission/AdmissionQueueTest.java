@@ -189,17 +189,24 @@ class AdmissionQueueTest {
     assertThat(admissionQueue.waiting()).as("the queue is bounded").isLessThan(19_000);
   }
 
-  /** The flood's queries are each too cheap to shrink its window, and some have little time. */
+  /** The flood's window has opened while its queries were quick, and they then fill the origin. */
   @Test
   void anOverloadByOneTokenGetsNoneOfAnothersRefused() {
     isBacklogReported = false;
-    var modest = new ArrayList<Client>();
+    serviceMillis = 0;
     for (int i = 0; i < 3000; i++) {
-      ask("greedy", i % 3 == 0 ? 1000 : 3 * DEADLINE, 300);
-      if (i % 30 == 29) {
+      ask("greedy", DEADLINE, 300);
+      pass(1);
+    }
+    serviceMillis = SERVICE_MILLIS;
+    var modest = new ArrayList<Client>();
+    for (int i = 0; i < 1000; i++) {
+      ask("greedy", DEADLINE, 300);
+      if (i % 100 == 99) {
         modest.add(ask("modest", DEADLINE, 0));
       }
-      pass(i < 500 ? 15 : 3);
+      running.forEach(client -> client.ticket.progress(new Load(client.queued, 0)));
+      pass(3);
     }
     assertThat(clients).anyMatch(client -> client.refusals > 0);
     assertThat(modest).allMatch(client -> client.refusals == 0);
