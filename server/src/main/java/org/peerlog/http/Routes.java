@@ -158,10 +158,13 @@ final class Routes {
 
   private Handler<RoutingContext> guarded(ApiRoute route, Predicate<Exchange> isCrowdedOut) {
     return open(
-        exchange ->
-            isCrowdedOut.test(exchange)
-                ? Future.failedFuture(Refusal.busy(Queries.Busy.FOR_A_SECOND.retryAfter()))
-                : gate.admit(exchange, route).compose(call -> route.action().serve(call)));
+        exchange -> {
+          if (isCrowdedOut.test(exchange)) {
+            exchange.client().refusedUnread();
+            return Future.failedFuture(Refusal.busy(Queries.Busy.FOR_A_SECOND.retryAfter()));
+          }
+          return gate.admit(exchange, route).compose(call -> route.action().serve(call));
+        });
   }
 
   private Handler<RoutingContext> folder(String root) {

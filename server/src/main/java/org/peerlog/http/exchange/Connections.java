@@ -140,6 +140,7 @@ public final class Connections {
     private volatile @Nullable Exchange current;
     private volatile boolean isAwaited;
     private volatile long dueNanos;
+    private volatile boolean wasRefusedUnread;
 
     private Client(Channel channel) {
       this.channel = channel;
@@ -225,7 +226,12 @@ public final class Connections {
     }
 
     void awaitNextRequest() {
-      await(owner.isStranger() ? limits.patience() : KEEP_ALIVE);
+      await(owner.isStranger() && !wasRefusedUnread ? limits.patience() : KEEP_ALIVE);
+    }
+
+    /** Its token may well have been good, so it may keep the connection to ask again. */
+    public void refusedUnread() {
+      wasRefusedUnread = true;
     }
 
     /** It is the node's turn, for as long as that takes. */

@@ -69,6 +69,10 @@ final class AdmissionQueue {
   private final Pace pace = new Pace();
 
   private long loadedUntil = Long.MIN_VALUE;
+
+  /** A crowd is soon refused, but those that came with it have lost that time. */
+  private long crowdedUntil = Long.MIN_VALUE;
+
   private long tickedAt;
   private long attendedAt;
 
@@ -186,6 +190,7 @@ final class AdmissionQueue {
     attendedAt = now;
     usedMillis += sites > 0 ? Math.min(millis, TICK_MILLIS) : 0; // An idle node does not tick.
     loadedUntil = forecast.hasSignOfLoad(now) ? now + LOADED_MILLIS : loadedUntil;
+    crowdedUntil = sites + waiting.size() >= FEW_SITES ? now + Load.TRIAL_MILLIS : crowdedUntil;
     windows.values().forEach(window -> window.pass(millis, now));
     // Queries that are far away, or wait for a peer that has failed, are slow without any load.
     boolean isMuchQueued = isMuchQueued(now);
@@ -224,7 +229,7 @@ final class AdmissionQueue {
     }
     boolean isCold = usedMillis < COLD_MILLIS;
     // A query that is slow in itself must get a verdict that says so: asking again would not help.
-    boolean isHeldUp = isHeldUp(ticket, now) || (isCold && sites + waiting.size() >= FEW_SITES);
+    boolean isHeldUp = isHeldUp(ticket, now) || (isCold && now < crowdedUntil);
     boolean isDue = ticket.deadline - now <= TICK_MILLIS;
     ticket.isAlone &= sites <= running.size() && running.size() <= 2;
     if (isHeldUp && (isDue || ticket.earliestDeadline - now <= TICK_MILLIS)) {

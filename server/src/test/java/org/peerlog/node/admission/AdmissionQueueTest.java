@@ -355,6 +355,16 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void norIfTheCrowdAtSuchANodeHasJustBeenRefused() {
+    admissionQueue = startedAMinuteAgo(/* sites= */ 0);
+    Client client = ask("auditor", 1000, DEADLINE);
+    for (; now < 1000; now += 25) {
+      admissionQueue.tick(now < 800 ? 100 : 2, now);
+    }
+    assertThat(client.refusals).isOne();
+  }
+
+  @Test
   void aQueryThatMayHaveLainUnreadIsRefusedBeforeItsClientsDeadline() {
     ask("other", DEADLINE, 2 * DEADLINE);
     now += 400; // The node has stood still, and the request came at the start of that.
