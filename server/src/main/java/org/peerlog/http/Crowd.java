@@ -7,11 +7,11 @@ import java.util.Arrays;
  * as fast as they come would otherwise fall ever further behind, and refuse them after their
  * deadlines. Confined to that loop, and has no clock of its own.
  *
- * <p>Invariant: a query is refused only if the loop has been reading nothing but late queries, many
- * of them and for some time. So a pause alone refuses none, and nor does a node's slow first query.
+ * <p>Invariant: a query is refused only if the loop has kept meeting late queries, many of them and
+ * for some time. So a pause alone refuses none, and nor does a node's slow first query.
  */
 final class Crowd {
-  /** What is left of its first second is for the refusal to reach the client. */
+  /** A query needs several rounds of the loop, and its reply may wait as long in each. */
   private static final long LATE_MILLIS = 300;
 
   private static final int FEW_QUERIES = 32;
@@ -23,23 +23,23 @@ final class Crowd {
   private int late;
   private int senders;
   private long behindSince;
-  private long lastReadAt;
+  private long lastLateAt;
 
   /**
    * @param sender a hash of the credentials that the request shows
    * @param waitedMillis how long the request has lain unread
    */
   boolean refuses(int sender, long waitedMillis, long now) {
-    // A request that came after the last was read shows that the loop had caught up.
-    if (late > 0 && (waitedMillis <= LATE_MILLIS || now - waitedMillis > lastReadAt)) {
+    if (waitedMillis <= LATE_MILLIS) {
+      return false;
+    }
+    // Sockets are not read in order, so only a time without late queries shows that it caught up.
+    if (late > 0 && now - lastLateAt > LATE_MILLIS) {
       Arrays.fill(lateBySender, 0);
       late = 0;
       senders = 0;
     }
-    lastReadAt = now;
-    if (waitedMillis <= LATE_MILLIS) {
-      return false;
-    }
+    lastLateAt = now;
     behindSince = late++ == 0 ? now : behindSince;
     int own = ++lateBySender[Math.floorMod(sender, lateBySender.length)];
     senders += own == 1 ? 1 : 0;

@@ -28,6 +28,16 @@ class CrowdTest {
   }
 
   @Test
+  void aQueryInTimeAmongTheLateOnesDoesNotEndACrowd() {
+    boolean isRefused = false;
+    for (long at = 0; at < 1000; at += 10) {
+      assertThat(crowd.refuses(1, 0, at)).isFalse();
+      isRefused = crowd.refuses(1, 800, at + 5);
+    }
+    assertThat(isRefused).isTrue();
+  }
+
+  @Test
   void aModestTokenIsNotRefusedWithAFlood() {
     serve(2000, 1, 5, query -> query % 100 == 0 ? MODEST : 1);
     assertThat(refused).isGreaterThan(1000);
