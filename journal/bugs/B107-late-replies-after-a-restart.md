@@ -1,6 +1,6 @@
 # B107: a crowd at restarted nodes gets replies seconds after their deadlines
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -12,12 +12,16 @@ A cold node reads, parses and checks each query before admission may refuse it, 
 
 ## Fix
 
-An event loop that has read nothing but late queries, over 32 of them and for 100 ms, refuses the next without reading its token or its body (`Crowd`). A token with few of those queries is still read.
+An event loop that keeps meeting late queries, over 32 of them and for 100 ms, refuses the next without reading its token or its body (`Crowd`). A token with few of those queries is still read.
 A pause alone refuses nothing, since a loop then catches up sooner. `WarmUp` rehearses that refusal 400 times before the node listens. Admission also has [its own thread](B117-late-refusals-in-a-burst.md) now.
+
+What remains shows in the promise check's `restart` scenario, whose 600 clients each await their answer. Of about 45,000 replies, 3 came late, by up to 0.13 s, on a machine that was very busy.
+It was 702 while one query in time ended a crowd. Counting a query as late after 200 ms, and not 300, gave 15, so that was undone. The cause has not been traced.
+The next thing to try is to shorten the HTTP timer's grace of 700 ms by the event loop's own delay.
 
 ## Test
 
-`CrowdTest`. Its crowd waits 8 s if nothing is refused unread. These are two runs each of the case's crowd, on two one-core nodes:
+`acceptance/cases/run.py B107` runs that scenario, which CI expects to fail. The first case, a crowd of 2,000, passes. `CrowdTest` holds what is mended. Its crowd waits 8 s if nothing is refused unread. These are two runs each of the case's crowd, on two one-core nodes:
 
 | rehearsals | the nodes serve after | replies over a second past the deadline | slowest reply |
 |---|---|---|---|

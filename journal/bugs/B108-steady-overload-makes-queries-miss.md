@@ -21,8 +21,8 @@ With only the first mended, 3,900 queries waited at the origin, and more missed 
 
 ## Test
 
-`AdmissionQueueTest.anOverloadByOneTokenHoldsLittleWorkAndIsRefusedInTheFirstSecond`. In the case, 2,655 of 4,622 admitted audits missed just before the fix, and none of 3,598 after it. The slowest reply fell from 10.1 s to 1.2 s.
+`AdmissionQueueTest.anOverloadByOneTokenHoldsLittleWorkAndIsRefusedInTheFirstSecond`. In the case, 2,655 of 4,622 admitted audits missed just before the fix, and none of 3,079 after it. The slowest reply fell from 10.1 s to 1.3 s.
 
 ## Cost
 
-None was seen: goodput in the case rose from 122 to 226 a second, of a capacity of 260.
+None was seen: goodput in the case rose from 122 to 196 a second, of a capacity of about 250.

@@ -12,7 +12,7 @@ Admission fails open. A query stays unless a heuristic objects during one tick, 
 
 ## Fix
 
-It is partly mended, by [B108's fix](B108-steady-overload-makes-queries-miss.md) and by three more rules. [The note on admission](../admission.md#bounding-what-is-admitted) has the figures and what was tried.
+It is partly mended, by [B108's fix](B108-steady-overload-makes-queries-miss.md) and by three more rules. [The note on admission](../admission.md#bounding-what-is-admitted) has what was tried.
 
 - A worker admits one long query for each 2.5 s of a newcomer's deadline (`LongSites`).
 - A query with under 3.4 s is refused in its first second if load has held it up.
@@ -20,6 +20,18 @@ It is partly mended, by [B108's fix](B108-steady-overload-makes-queries-miss.md)
 
 What remains is a burst of ordinary audits that needs one to four times its deadline, and a query that waits for new JVMs or behind long queries at a hub.
 An origin still admits a burst unless it has evidence against it, since that of a burst that just fits looks the same.
+
+These are single runs of the review's cases, most of them on a working copy from before the last changes to the lanes.
+
+| case | admitted queries that missed, at 534a749 | now |
+|---|---|---|
+| a burst of audits | 285 of 592 | 253 of 625 |
+| 24 large queries | 18 of 24 | none of 8 |
+| new JVMs | 569 of 3,050 | 9 of 3,741 |
+| a fault in an overload | 180 of 2,765 | none of 2,839 |
+| a full hub | 14 of 894 | 17 of 797 |
+
+The next thing to try for a burst: an origin that is itself the bottleneck knows from the past how much of its time an audit takes, and so needs no allowance for a slow start.
 
 ## Test
 

@@ -20,6 +20,7 @@ It is mended for a query that has sent nothing, and made rarer for the others.
 - Time that a worker loses to the node's other work counts as load (`Displacement`), after a query's first second. Load must take a third of a query's time before it gets 429.
 
 What remains is a query that has sent rows, and then loses its memory or more time than that share makes up for. It still ends with `limit` or `deadline`.
+A few small queries in a crowd at restarted nodes have ended with `deadline` too, which has not been traced.
 A 200 can't be taken back, and a first row can't foresee later load, so only holding every answer until its verdict mends that. That gives up P56, and is the next thing to try.
 
 ## Test

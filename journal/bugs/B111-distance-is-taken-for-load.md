@@ -1,6 +1,6 @@
 # B111: a longer route, or lost packets, get a light load refused
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -15,9 +15,14 @@ At 10 small queries a second, 104 of 200 were refused after a route became slowe
 A delay that comes in one step and then stays level for three samples is a longer route, and becomes the link's usual delay. A queue builds up instead.
 The delay of a sender that is under 20% busy counts only after 30 late samples in a row, which is 3 s. A slow link that an idle node fills is so still seen.
 
+That mends the longer route. What remains is that a query which lost packets have made late can get 429 at its deadline, in place of a verdict: 11 of about 5,000 in the promise check's `lossy` scenario.
+Ignoring a crowd at a new node whose workers are idle left 3, but three audits of a simulated burst then ended with `deadline`, so that was undone.
+Which sign of load they met has not been traced. The next thing to try is to ignore the delay of a link whose socket is retransmitting, and to route around it.
+
 ## Test
 
-In `LinkDelayTest`, `aLongerRouteIsNeverABacklogAndAQueueOnItStillIs` and `oneLostPacketAfterAnotherFromAnIdleSenderIsNoBacklog`. In the case, none of 200 was refused.
+`acceptance/cases/run.py B111` runs that scenario, which CI expects to fail.
+In `LinkDelayTest`, `aLongerRouteIsNeverABacklogAndAQueueOnItStillIs` and `oneLostPacketAfterAnotherFromAnIdleSenderIsNoBacklog`. In the first case, none of 200 was refused.
 `aQueueThatLastsIsABacklogUntilItDrains` took a step of 200 ms for a queue, which is this bug. Its delay now builds up to 200 ms, and its bounds are the same.
 
 ## Cost

@@ -229,8 +229,7 @@ final class AdmissionQueue {
     }
     boolean isCold = usedMillis < COLD_MILLIS;
     // A query that is slow in itself must get a verdict that says so: asking again would not help.
-    boolean isHeldUp =
-        isHeldUp(ticket, now) || (isCold && now < crowdedUntil && !forecast.isIdle());
+    boolean isHeldUp = isHeldUp(ticket, now) || (isCold && now < crowdedUntil);
     boolean isDue = ticket.deadline - now <= TICK_MILLIS;
     ticket.isAlone &= sites <= running.size() && running.size() <= 2;
     if (isHeldUp && (isDue || ticket.earliestDeadline - now <= TICK_MILLIS)) {

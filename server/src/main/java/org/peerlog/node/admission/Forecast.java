@@ -69,8 +69,6 @@ final class Forecast {
   private final Int2LongOpenHashMap vouchedUntil = new Int2LongOpenHashMap();
 
   private volatile boolean isOwnLinkSaidToBeFull;
-  private volatile long busyUntil = Long.MIN_VALUE;
-  private volatile boolean isIdle;
   private volatile boolean isSilent = true;
   private volatile Word toTell = NOTHING;
   private volatile long expectedMillis;
@@ -92,19 +90,6 @@ final class Forecast {
   /** One of this node's own workers has this backlog. */
   void measured(int backlogMillis, long now) {
     hear(here, new LoadNote(backlogMillis, 0, 0), now);
-  }
-
-  /** Whether a worker that has had a turn just now has had much to do. */
-  void measuredBusy(boolean isBusy, long now) {
-    if (isBusy) {
-      busyUntil = now + LAPSE_MILLIS;
-    }
-    isIdle = now >= busyUntil;
-  }
-
-  /** Whether none of this node's workers has had much to do of late. */
-  boolean isIdle() {
-    return isIdle;
   }
 
   /** Takes no lock while no node has a backlog. */

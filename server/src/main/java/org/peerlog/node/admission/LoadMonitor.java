@@ -70,6 +70,5 @@ public final class LoadMonitor {
   /** Call it at each tick, with the worker's own backlog. */
   public void measured(int backlogMillis, long now) {
     forecast.measured(backlogMillis, now);
-    forecast.measuredBusy(busyPercent(now) >= 2 * IDLE_PERCENT, now);
   }
 }

@@ -365,13 +365,6 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void queriesThatOnlyWaitForLostPacketsAreNoCrowdAtANewNode() {
-    admissionQueue = startedAMinuteAgo(/* sites= */ 0);
-    forecast.measuredBusy(false, now);
-    assertThat(run(100, 0.1).refusals).isZero();
-  }
-
-  @Test
   void aQueryThatMayHaveLainUnreadIsRefusedBeforeItsClientsDeadline() {
     ask("other", DEADLINE, 2 * DEADLINE);
     now += 400; // The node has stood still, and the request came at the start of that.
