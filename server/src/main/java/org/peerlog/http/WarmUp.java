@@ -29,6 +29,9 @@ final class WarmUp {
   /** Enough to have the code compiled that accepts, reads and refuses. See {@link Crowd}. */
   private static final int REFUSALS = 400;
 
+  /** On busy cores they would take many seconds, and the node's copies are needed sooner. */
+  private static final long MOST_NANOS = 1_500_000_000;
+
   private static final int PATIENCE_MILLIS = 10_000;
 
   private WarmUp() {}
@@ -37,7 +40,8 @@ final class WarmUp {
    * @param port on the loopback address
    */
   static void run(int port) throws IOException {
-    for (int i = 0; i < REFUSALS; i++) {
+    long began = System.nanoTime();
+    for (int i = 0; i < REFUSALS && System.nanoTime() - began < MOST_NANOS; i++) {
       try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
         socket.setSoTimeout(PATIENCE_MILLIS);
         socket.getOutputStream().write(REQUEST.getBytes(UTF_8));
