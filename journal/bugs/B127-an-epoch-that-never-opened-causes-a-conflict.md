@@ -27,3 +27,8 @@ A disk that has lost its metadata still conflicts with a replica that has adopte
 ## Cost
 
 One more round trip and sync, in a meeting whose logs end in an unconfirmed write. **Wire:** two new messages.
+
+## Attempts to break it
+
+A reviewer who did not write the fix counted how far the simulation's episodes get in 2,000 seeds, with and without the new round trip. A meeting that ends in an unconfirmed write went on to `Shown` 477 times where it had 2,247, and in the longer episodes 3,372 times for 8,122.
+So the episodes did reach less. `SimulationTest.norIfItStrikesJustAfterAnUnconfirmedWriteWasAdopted` gives them two more turns, and gets there 12,012 times in as many seeds, with no failure. The other searches are unchanged.

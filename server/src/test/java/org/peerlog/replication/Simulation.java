@@ -130,6 +130,12 @@ final class Simulation {
     return runEpisodes();
   }
 
+  /** A meeting whose logs end in an unconfirmed write takes two more turns to get as far. */
+  int runEpisodesPastAnAdoption() {
+    extraTurns = 4;
+    return runEpisodes();
+  }
+
   /** As long as the replica lives, the primary's disk may do anything, and needs no operator. */
   int runEpisodesAtThePrimary() {
     hasOperator = false;

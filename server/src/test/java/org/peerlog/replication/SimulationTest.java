@@ -50,6 +50,12 @@ class SimulationTest {
   }
 
   @Test
+  void norIfItStrikesJustAfterAnUnconfirmedWriteWasAdopted() {
+    assertThat(runEach(1000, seed -> new Simulation(seed).runEpisodesPastAnAdoption()))
+        .isGreaterThan(1000);
+  }
+
+  @Test
   void noCopyServesWithoutAVersionThatItKnew() {
     assertThat(runEach(2000, seed -> new ForgettingSimulation(seed).run()))
         .as("losses that only an operator could settle")
