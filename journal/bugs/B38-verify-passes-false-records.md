@@ -19,7 +19,7 @@ A forger can leave that out, or give an old record a later date. So each copy no
 A peer that had replaced its version by then uses the later one, unless the record admits to having asked for the earlier. If the rows then differ, the exit code is 5.
 Only rows count, so a clock that is off discredits an honest record only if its rows changed within that error. `verify` still warns if the latest versions give other rows.
 
-A peer knows no times for the versions that 534a749 served, and a power cut or a backup can lose the last one. A record of those is checked against the next time that is known.
+A peer knows no times for the versions that 534a749 served, and a power cut can lose the last one. A record of those is checked against the next time that is known.
 `asked_at` is when a query began, and a query may wait for a day before it reads a peer, so a date that is too *early* is not refuted.
 
 ## Test
@@ -38,3 +38,11 @@ A peer knows no times for the versions that 534a749 served, and a power cut or a
 
 A reviewer who did not write the fix gave a later date to an honest record, after its part had been revoked, and computed the digest again. `verify` said "Verified" with a warning, and exited with 0.
 That reopened the bug, and led to the check of the date.
+
+Another reviewer who did not write the fix attacked that check on real nodes, and got exit code 0 in four ways. Three are mended.
+
+- **A copy that had been rebuilt knew no times,** so the forged date passed again after a new disk. Entries carried no times, and a checkpoint lacked the last one. Now a catch-up's entries carry
+  theirs, and a checkpoint, and so a backup, has the last. `CopiesTest.aRebuiltCopyKnowsWhenTheLastVersionWasServed` failed in all four forms without that. **Wire:** a second form of `Entries`, with a time for each entry.
+- **A date with an offset,** such as `+17:00`, read as the next day. Only UTC is checked now, and anything else is refused (`AuditRecordTest`).
+- **A date in 2098** was verified. One that is over a day ahead of the verifier's clock now gives 5 (`FindingTest`).
+- **A date before the certificate was written** is still verified, with no warning. A time that is known only shows that a version had been served by then, and not that it had not been earlier. Nothing was tried for this.

@@ -2,12 +2,13 @@
 """A record that claims a later time than its versions held at should not get exit code 0 from `verify`.
 
 A part passes an audit, and its certificate is then revoked. A forger dates the earlier record after the revocation, and computes its digest again.
-The earlier record itself is honest, and must still be verified. The part is the asked peer's own, and then a supplier's. The forgery is tried again once all nodes have been killed.
+The earlier record itself is honest, and must still be verified. The part is the asked peer's own, and then a supplier's. The forgery is tried again once all nodes have been killed, and once one has been rebuilt.
 """
 
 import hashlib
 import json
 import os
+import shutil
 import signal
 import sys
 import time
@@ -57,6 +58,14 @@ def main(maker):
         codes = [peerlog("verify", each, must=False, env=auditor).returncode for each in (honest, forged)]
         if codes != [0, 5]:
             return f"after a restart, the honest and the forged record get the exit codes {codes}"
+        stop(cluster, "n0", signal.SIGKILL)
+        shutil.rmtree(cluster.node_folder("n0") / "data")
+        cluster.up()
+        if not await_serving(cluster, 60):
+            raise RuntimeError("the emptied node did not come back")
+        codes = [peerlog("verify", each, must=False, env=auditor).returncode for each in (honest, forged)]
+        if codes != [0, 5]:
+            return f"after a node was rebuilt, the honest and the forged record get the exit codes {codes}"
         return None
 
 

@@ -1,7 +1,9 @@
 package org.peerlog.replication;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Piece;
@@ -22,6 +24,10 @@ final class CatchUpReceiver implements AutoCloseable {
 
   private final Store store;
   private final List<Entry> unsynced = new ArrayList<>();
+
+  /** They are saved after their entries, lest they come to date another history's. */
+  private final Map<Long, Long> unsyncedTimes = new LinkedHashMap<>();
+
   private @Nullable Installation installation;
   private long pieces;
   private long pieceBytes;
@@ -32,7 +38,7 @@ final class CatchUpReceiver implements AutoCloseable {
     this.store = store;
   }
 
-  void take(List<Entry> entries) {
+  void take(List<Entry> entries, Map<Long, Long> servedTimes) {
     for (Entry entry : entries) {
       long expected = store.lastVersion() + unsynced.size() + 1;
       if (entry.version() != expected || installation != null) {
@@ -41,6 +47,7 @@ final class CatchUpReceiver implements AutoCloseable {
       }
       unsynced.add(entry);
     }
+    unsyncedTimes.putAll(servedTimes);
     taken++;
   }
 
@@ -78,6 +85,10 @@ final class CatchUpReceiver implements AutoCloseable {
     if (!unsynced.isEmpty()) {
       store.append(List.copyOf(unsynced));
       unsynced.clear();
+    }
+    if (!unsyncedTimes.isEmpty()) {
+      store.addServedTimes(unsyncedTimes);
+      unsyncedTimes.clear();
     }
     if (taken == confirmed) {
       return null;

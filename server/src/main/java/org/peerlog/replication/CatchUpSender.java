@@ -2,6 +2,7 @@ package org.peerlog.replication;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -102,9 +103,10 @@ final class CatchUpSender implements AutoCloseable {
       return null;
     }
     nextBytes = usualBytes();
+    Map<Long, Long> times = store.servedTimes(nextVersion, entries.getLast().version());
     nextVersion += entries.size();
     finished = nextVersion > store.lastVersion();
-    return new ReplicationMessage.Entries(entries);
+    return new ReplicationMessage.Entries(entries, times);
   }
 
   private ReplicationMessage nextPiece(Transfer from) {

@@ -1,6 +1,7 @@
 package org.peerlog.replication;
 
 import java.util.List;
+import java.util.Map;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.store.Entry;
@@ -42,13 +43,13 @@ final class Replica extends Replicator {
     }
     quietTicks = 0;
     switch (message) {
-      case ReplicationMessage.Entries(List<Entry> entries) when current.phase == Phase.OPEN -> {
+      case ReplicationMessage.Entries(List<Entry> entries, _) when current.phase == Phase.OPEN -> {
         for (Entry entry : entries) {
           if (entry.epoch() != current.id) {
             throw new MalformedException("a write came from another epoch");
           }
         }
-        current.catchUpReceiver.take(entries);
+        current.catchUpReceiver.take(entries, Map.of());
       }
       case ReplicationMessage.Fetch(Position end) when current.isReceiving() -> {
         current.partnersEnd = end;

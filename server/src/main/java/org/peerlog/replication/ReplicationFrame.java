@@ -57,6 +57,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
   private static final int KEPT_VERSIONS = 18;
   private static final int ADOPT = 19;
   private static final int ADOPTED = 20;
+  private static final int DATED_ENTRIES = 21;
 
   private static final int LONGEST_KEY = 128;
 
@@ -90,7 +91,10 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
               put(out.putByte(VACATED), machine, others);
           case Conflict _ -> out.putByte(CONFLICT);
           case Fetch(Position end) -> put(out.putByte(FETCH), end);
-          case Entries(List<Entry> entries) -> put(out.putByte(ENTRIES), entries);
+          case Entries(List<Entry> entries, Map<Long, Long> times) ->
+              times.isEmpty()
+                  ? put(out.putByte(ENTRIES), entries)
+                  : putTimes(put(out.putByte(DATED_ENTRIES), entries), entries, times);
           case Piece(long index, Transfer.Part part) ->
               out.putByte(PIECE).putVarint(index).putString(part.file()).putBytes(part.bytes());
           case Install(long pieces) -> out.putByte(INSTALL).putVarint(pieces);
@@ -143,6 +147,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case CONFLICT -> new Conflict();
       case FETCH -> new Fetch(position(in));
       case ENTRIES -> new Entries(entries(in));
+      case DATED_ENTRIES -> withTimes(entries(in), in);
       case PIECE -> new Piece(number(in), new Transfer.Part(in.getString(), in.getBytes()));
       case INSTALL -> new Install(number(in));
       case CONFIRM -> new Confirm(number(in), position(in));
@@ -157,7 +162,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
 
   private int capacity() {
     int bytes = HEADER_BYTES;
-    if (message instanceof Entries(List<Entry> entries)) {
+    if (message instanceof Entries(List<Entry> entries, _)) {
       for (Entry entry : entries) {
         bytes += HEADER_BYTES + entry.payload().length;
       }
@@ -202,6 +207,23 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           .putLong(entry.mac());
     }
     return out;
+  }
+
+  /** One for each entry, or 0, so a partner can't date any version but those that it sends. */
+  private static ByteWriter putTimes(ByteWriter out, List<Entry> entries, Map<Long, Long> times) {
+    entries.forEach(entry -> out.putVarint(times.getOrDefault(entry.version(), 0L)));
+    return out;
+  }
+
+  private static Entries withTimes(List<Entry> entries, ByteReader in) {
+    var times = new LinkedHashMap<Long, Long>();
+    for (Entry entry : entries) {
+      long millis = number(in);
+      if (millis > 0) {
+        times.put(entry.version(), millis);
+      }
+    }
+    return new Entries(entries, times);
   }
 
   private static ByteWriter putQueries(ByteWriter out, List<Long> queries) {

@@ -56,8 +56,16 @@ sealed interface ReplicationMessage {
 
   record Conflict() implements ReplicationMessage {}
 
-  /** Synced at the sender. */
-  record Entries(List<Entry> entries) implements ReplicationMessage {}
+  /**
+   * Synced at the sender.
+   *
+   * @param servedTimes in a catch-up, the {@link org.peerlog.store.Store#servedTimes} of these
+   */
+  record Entries(List<Entry> entries, Map<Long, Long> servedTimes) implements ReplicationMessage {
+    Entries(List<Entry> entries) {
+      this(entries, Map.of());
+    }
+  }
 
   /** The next bytes of a checkpoint; {@code index} counts from 0, so that a gap shows. */
   record Piece(long index, Transfer.Part part) implements ReplicationMessage {}

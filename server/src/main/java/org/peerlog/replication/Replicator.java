@@ -445,7 +445,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     }
     switch (message) {
       case ReplicationMessage.Entries entries when current.isReceiving() ->
-          current.catchUpReceiver.take(entries.entries());
+          current.catchUpReceiver.take(entries.entries(), entries.servedTimes());
       case ReplicationMessage.Piece piece when current.isReceiving() ->
           current.catchUpReceiver.take(piece);
       case ReplicationMessage.Install(long pieces) when current.isReceiving() ->

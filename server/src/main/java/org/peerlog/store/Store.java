@@ -81,6 +81,12 @@ public interface Store extends AutoCloseable {
    */
   long versionServedBy(long millis);
 
+  /** By version, the time by which each was served, for those in this range that have one. */
+  Map<Long, Long> servedTimes(long fromVersion, long throughVersion);
+
+  /** Takes another copy's {@link #servedTimes}, for entries that have just come from it. */
+  void addServedTimes(Map<Long, Long> times);
+
   /** What {@link #saveMetadata} last saved; empty at first, and if that was damaged. */
   byte[] metadata();
 

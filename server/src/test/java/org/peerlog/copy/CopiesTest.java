@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
@@ -112,6 +113,22 @@ class CopiesTest {
 
     assertThat(facts(rack.copy(node, ACME), new Pin.NotBefore(2, before))).containsExactly(0L);
     assertThat(facts(rack.copy(node, ACME), new Pin.NotBefore(2, after))).containsExactly(0L, 1L);
+  }
+
+  /** With no write after the rules, the log fills the new disk, and otherwise a checkpoint. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 0", "0, 3", "1, 3"})
+  void aRebuiltCopyKnowsWhenTheLastVersionWasServed(int wiped, int writes) {
+    IntStream.range(0, writes).forEach(n -> save(add(n, n + 1)));
+    long date = System.currentTimeMillis() + 100; // A store rounds its times up by so much.
+    Rack.await(() -> System.currentTimeMillis() > date);
+    rack.stop(wiped);
+    rack.start(wiped, folder.resolve("new"));
+    rack.awaitPaired();
+
+    assertThat(count(1 - wiped, "checkpoints") > 0).isEqualTo(writes > 0);
+    var reading = (Reading.Ready) rack.copy(wiped, ACME).open(new Pin.NotBefore(0, date));
+    assertThat(reading.snapshot().version()).isEqualTo(1 + writes);
   }
 
   @Test

@@ -51,6 +51,16 @@ class ReplicationFrameTest {
           new ReplicationMessage.Leave(true, "the disk is full"));
 
   @Test
+  void entriesKeepTheTimesOfTheirOwnVersionsAndOfNoOthers() {
+    var entries = List.of(new Entry(1, 7, new byte[] {1}), new Entry(2, 7, new byte[] {2}));
+    var message = new ReplicationMessage.Entries(entries, Map.of(2L, 5000L, 3L, 6000L));
+    byte[] bytes = new ReplicationFrame(SimulatedNode.PEER, 7, message).encode();
+    assertThat(ReplicationFrame.decode(bytes).message())
+        .usingRecursiveComparison()
+        .isEqualTo(new ReplicationMessage.Entries(entries, Map.of(2L, 5000L)));
+  }
+
+  @Test
   void everyMessageSurvivesTheWireAndNoPartOfOnePassesForAWhole() {
     assertThat(EVERY_KIND).hasSameSizeAs(ReplicationMessage.class.getPermittedSubclasses());
     for (ReplicationMessage message : EVERY_KIND) {

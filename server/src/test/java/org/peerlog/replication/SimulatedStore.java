@@ -232,6 +232,14 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+  public Map<Long, Long> servedTimes(long fromVersion, long throughVersion) {
+    return Map.of();
+  }
+
+  @Override
+  public void addServedTimes(Map<Long, Long> times) {}
+
+  @Override
   public byte[] noteAtOpening() {
     return new byte[0];
   }

@@ -98,12 +98,7 @@ public record AuditRecord(
    * unless the record admits to having asked for a past version of that peer.
    */
   Query repetitionAtItsDate() {
-    Instant date;
-    try {
-      date = Instant.parse(askedAt);
-    } catch (DateTimeParseException _) {
-      throw Failure.badInput("the record's asked_at is not a time: " + Screen.harmless(askedAt));
-    }
+    Instant date = date();
     var dates = new TreeMap<String, Instant>();
     versions.forEach(
         (name, version) -> {
@@ -112,6 +107,19 @@ public record AuditRecord(
           }
         });
     return repetition().notBefore(dates);
+  }
+
+  /** Only UTC will do, or a forger's offset could make an old record read as a later one. */
+  Instant date() {
+    try {
+      if (askedAt.matches("2\\d{3}-.*Z")) {
+        return Instant.parse(askedAt);
+      }
+    } catch (DateTimeParseException _) {
+      // It is refused below.
+    }
+    throw Failure.badInput(
+        "the record's asked_at is not a time in UTC: " + Screen.harmless(askedAt));
   }
 
   /** What was asked, for a person to read. */

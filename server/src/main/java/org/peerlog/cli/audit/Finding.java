@@ -1,5 +1,7 @@
 package org.peerlog.cli.audit;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.TreeSet;
 import org.peerlog.cli.output.Exit;
@@ -13,6 +15,9 @@ import org.peerlog.client.Verdict;
  * answer are complete and have the same rows.
  */
 record Finding(int exitCode, String message, Difference difference) {
+  /** As much as a wrong time zone can put between the asker's clock and this one. */
+  private static final Duration MOST_CLOCK_ERROR = Duration.ofDays(1);
+
   private Finding(int exitCode, String message) {
     this(exitCode, message, new Difference(List.of(), List.of()));
   }
@@ -43,7 +48,13 @@ record Finding(int exitCode, String message, Difference difference) {
    * This success, unless the record's versions had been replaced by its date, and with them its
    * rows. Only rows count, so that a clock which is a little off discredits no honest record.
    */
-  Finding checkDate(AuditRecord record, Answer atItsDate) {
+  Finding checkDate(AuditRecord record, Answer atItsDate, Instant now) {
+    if (record.date().isAfter(now.plus(MOST_CLOCK_ERROR))) {
+      return new Finding(
+          Exit.DIFFERENT,
+          "DIFFERENT: the record is dated %s, which by this machine's clock is yet to come."
+              .formatted(Screen.harmless(record.askedAt())));
+    }
     Verdict verdict = Verdicts.require(atItsDate.outcome());
     if (!verdict.isComplete()) {
       return new Finding(

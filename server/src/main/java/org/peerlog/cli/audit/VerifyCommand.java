@@ -3,6 +3,7 @@ package org.peerlog.cli.audit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.peerlog.cli.input.Source;
@@ -62,7 +63,7 @@ public final class VerifyCommand implements Callable<Integer> {
     Finding finding = Finding.of(record, answer);
     if (finding.exitCode() == Exit.OK) {
       Query dated = record.repetitionAtItsDate().within(deadline);
-      finding = finding.checkDate(record, peer.ask(dated, Verdicts::reportWaiting));
+      finding = finding.checkDate(record, peer.ask(dated, Verdicts::reportWaiting), Instant.now());
     }
     Screen.say(finding.message() + record.warningOfDate() + record.warningOfVersions());
     if (finding.exitCode() == Exit.OK) {

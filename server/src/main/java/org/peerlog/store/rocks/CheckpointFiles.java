@@ -22,6 +22,7 @@ record CheckpointFiles(Path scratch, long version, List<Path> files, Path epochs
   /** No write may run meanwhile. */
   static CheckpointFiles of(StoreState state, Path scratch) throws IOException {
     Path folder = scratch.resolve(FOLDER);
+    state.database().writeUnsynced(state.servedTimes()::writeTo); // No entry has saved the last.
     state.database().renewManifest();
     long version =
         state

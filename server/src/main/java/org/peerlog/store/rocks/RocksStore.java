@@ -206,6 +206,16 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public Map<Long, Long> servedTimes(long fromVersion, long throughVersion) {
+    return state.servedTimes().between(fromVersion, throughVersion);
+  }
+
+  @Override
+  public void addServedTimes(Map<Long, Long> times) {
+    inTurn(() -> state.servedTimes().addAll(times));
+  }
+
+  @Override
   public byte[] metadata() {
     return metadata.clone();
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.peerlog.process.Failures;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
@@ -50,13 +51,13 @@ public final class RocksStores implements Stores {
     this.reads = new ReadResources(settings, open::size);
     this.tuning = new Tuning(settings.factCache() ? memory / 8 : memory * 3 / 4, memory / 4);
     repeat(1000, tuning.writeBuffers()::flushIdle);
-    repeat(1000, () -> open.forEach(store -> store.mergeTail(System.nanoTime())));
+    repeat(1000, () -> atEachStore(store -> store.mergeTail(System.nanoTime())));
     var _ =
         checker.scheduleWithFixedDelay(
             Failures.guarded(
                 () -> {
-                  open.forEach(RocksStore::mendManifest);
-                  open.forEach(RocksStore::checkTables);
+                  atEachStore(RocksStore::mendManifest);
+                  atEachStore(RocksStore::checkTables);
                 }),
             1,
             1,
@@ -64,7 +65,12 @@ public final class RocksStores implements Stores {
     long sweepMillis = settings.retention().toMillis() / Retention.SWEEPS_PER_RETENTION;
     repeat(
         Math.clamp(sweepMillis, 100, Duration.ofHours(1).toMillis()),
-        () -> open.forEach(store -> store.forgetOldVersions(System.nanoTime() / 1_000_000)));
+        () -> atEachStore(store -> store.forgetOldVersions(System.nanoTime() / 1_000_000)));
+  }
+
+  /** A partner's checkpoint can hold anything, and must not end the chore for other peers. */
+  void atEachStore(Consumer<RocksStore> chore) {
+    open.forEach(store -> Failures.guarded(() -> chore.accept(store)).run());
   }
 
   private void repeat(long periodMillis, Runnable chore) {

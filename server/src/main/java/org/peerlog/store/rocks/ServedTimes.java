@@ -1,6 +1,8 @@
 package org.peerlog.store.rocks;
 
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
 import org.peerlog.store.rocks.database.AtomicWrite;
 import org.peerlog.store.rocks.database.Database;
 import org.peerlog.store.rocks.database.MetadataKeys;
@@ -74,6 +76,49 @@ final class ServedTimes {
               ? ByteBuffer.wrap(iterator.value()).getLong()
               : 0;
         });
+  }
+
+  /** By version. Some may be missed if the clock has gone back. */
+  Map<Long, Long> between(long fromVersion, long throughVersion) {
+    var times = new TreeMap<Long, Long>();
+    long start = firstMillisOf(fromVersion);
+    database.iterate(
+        iterator -> {
+          iterator.seek(MetadataKeys.SERVED.at(start));
+          for (; Database.isAt(iterator, MetadataKeys.SERVED.prefix()); iterator.next()) {
+            long version = ByteBuffer.wrap(iterator.value()).getLong();
+            if (version > throughVersion) {
+              break;
+            }
+            times.putIfAbsent(version, MetadataKeys.version(iterator.key()));
+          }
+          return times;
+        });
+    Served last = newest;
+    times.putIfAbsent(last.version, last.millis);
+    return times.subMap(fromVersion, true, throughVersion, true);
+  }
+
+  /** The records are in the order of time, so a version is found by halving. */
+  private long firstMillisOf(long version) {
+    long low = 0;
+    for (long high = Long.MAX_VALUE; low < high; ) {
+      long middle = low + (high - low) / 2;
+      if (versionServedBy(middle) >= version) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  void addAll(Map<Long, Long> times) {
+    database.writeUnsynced(
+        batch ->
+            times.forEach(
+                (version, millis) ->
+                    batch.put(MetadataKeys.SERVED.at(millis), Database.number(version))));
   }
 
   void forgetBefore(long version) {

@@ -70,6 +70,26 @@ class AuditRecordTest {
     assertThat(RECORD.warningOfDate()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2027-01-05T13:00:00+17:00", "+999999999-01-01T00:00:00Z", "1960-01-01T00:00:00Z"})
+  void aDateThatNoClientWritesIsNotChecked(String date) {
+    var record =
+        new AuditRecord(
+            "a",
+            "?- p.",
+            null,
+            Map.of(),
+            date,
+            RECORD.today(),
+            "complete",
+            List.of(),
+            RECORD.versions(),
+            Map.of(),
+            List.of(),
+            List.of());
+    assertThatThrownBy(record::repetitionAtItsDate).hasMessageContaining("not a time in UTC");
+  }
+
   @Test
   void theDigestIsOverTheDocumentedLines() throws Exception {
     String lines =

@@ -22,6 +22,15 @@ class FindingTest {
     assertThat(Finding.of(record, answer(now)).exitCode()).isEqualTo(exitCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2027-01-04T12:00:00Z,0", "2027-01-06T00:00:00Z,5"})
+  void aRecordFromTheFutureDoesNotVerify(Instant date, int exitCode) {
+    var record = AuditRecord.of("acme", Query.of("?- p(X)."), date, answer("a"));
+    Instant now = Instant.parse("2027-01-04T00:00:00Z");
+    assertThat(Finding.of(record, answer("a")).checkDate(record, answer("a"), now).exitCode())
+        .isEqualTo(exitCode);
+  }
+
   private static Answer answer(String letters) {
     boolean isComplete = !letters.endsWith("?");
     var verdict =

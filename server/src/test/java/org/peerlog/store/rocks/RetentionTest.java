@@ -14,11 +14,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.peerlog.store.Store;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.value.Value;
 
 /** What a sweep may forget, and when. */
@@ -59,6 +62,40 @@ class RetentionTest {
     sweep(store, 0);
     sweep(store, 100 * DAY);
     assertThat(LongStream.of(3500, 4500).map(store::versionServedBy)).containsExactly(0L, 4L);
+  }
+
+  @Test
+  void whenEachVersionWasServedCanBeHandedToAnotherCopy() {
+    for (int version = 2; version <= 6; version++) {
+      write(store, add("e", List.<Value[]>of(row("x", "y" + version))));
+      if (version != 4) {
+        store.noteServed(version, version * 1000L);
+      }
+    }
+    assertThat(store.servedTimes(1, 2)).isEqualTo(Map.of(2L, 2100L));
+    assertThat(store.servedTimes(3, 5)).isEqualTo(Map.of(3L, 3100L, 5L, 5100L));
+    assertThat(store.servedTimes(4, 4)).isEmpty();
+    assertThat(store.servedTimes(6, 6)).isEqualTo(Map.of(6L, 6100L));
+
+    Store other = stores.open(root.resolve("b"));
+    other.append(store.readLog(1, 1 << 20));
+    other.addServedTimes(store.servedTimes(1, 6));
+    other.noteServed(6);
+    assertThat(LongStream.of(2000, 2500, 4500, 5500, 6500).map(other::versionServedBy))
+        .containsExactly(0L, 2L, 3L, 5L, 6L);
+  }
+
+  @Test
+  void aForgedCheckpointInOneStoreKeepsNoOtherFromBeingSwept() throws IOException {
+    var forger = (RocksStore) stores.open(root.resolve("forger"));
+    forger.database().write(batch -> batch.put(MetadataKeys.MARK.at(1), new byte[1]));
+    Fixtures.replace(stores.open(root.resolve("hosted")), forger);
+    forger.close();
+    write(store, add("e", List.<Value[]>of(row("x", "y"))));
+
+    stores.atEachStore(each -> sweep(each, 0));
+    stores.atEachStore(each -> sweep(each, 100 * DAY));
+    assertThat(store.oldestVersion()).isEqualTo(2);
   }
 
   /** The additions stay in their buckets, and the removals, being twice as many at once, spill. */
