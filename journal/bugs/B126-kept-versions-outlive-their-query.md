@@ -26,3 +26,7 @@ A third test holds that a query which goes on keeps its version.
 ## Cost
 
 One small frame each way for each such query, when a link comes back.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran 1,000 seeds of eight engines, with cut links, lost frames, writes and clients that hang up. Once the links were back and the queries were over, no node held memory or a reader, and all 5,522 complete answers were right.

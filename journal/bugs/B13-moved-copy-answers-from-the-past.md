@@ -63,3 +63,6 @@ These held, on two simulated copies. While either copy lacked a placement that h
 That reviewer read the changes to `MovesSimulation`. The steps, the thousand seeds and the checks remain. The real `MoveRules` now refuse some steps, and the new owners' faults excuse only a wait for the operator, never a stale answer.
 
 It then took two mends out. Without the check on missed moves, only one of the six pinned seeds fails, and two tests of `HoldersTest`. Without the rule that copies meet under the same placement, seed 6001628 passes, and only `HoldersTest` fails. So those seeds guard less than they did.
+
+A further reviewer ran 100 random histories of moves, removals, returns and restored owners' folders against the real authority, with 171 returns in all. No accepted placement called a node off that might be serving, and no owner with a current folder was refused as restored.
+In two, a placement from a restored folder left a former node out, the peer was removed, and its return was accepted without that node. In both a copy stayed that had met it. A return on two new nodes after those steps was not tried on real nodes, and by the code nothing would wait for that one.

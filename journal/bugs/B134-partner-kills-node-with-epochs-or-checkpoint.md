@@ -21,3 +21,7 @@ The latest 1,024 epochs are in memory, and older ones are read from the disk. A 
 ## Cost
 
 A query `as_of` a version that is over 1,024 epochs old makes one more read. A copy of over some 500 GiB can't be sent as a checkpoint.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran the store's tests with one or two epochs in memory, and reopened a store that had an epoch for each entry. Nothing broke. Most of those tests use a single epoch, so this is light evidence.

@@ -23,3 +23,8 @@ Before a write, each copy tells the other which open queries have read it, and b
 ## Cost
 
 See B22.
+
+## Attempts to break it
+
+A reviewer who did not write the fix found no reader left over in the 1,000 seeds that [B126](B126-kept-versions-outlive-their-query.md) describes. The change to `PinningTest` keeps every assertion, and only restores its premise.
+Read, and not tried: a replica's host can put the primary in conflict, and then name an old version for a query whose id it has seen. SECURITY.md already grants it that. Ids are random, so no version can be planted beforehand.

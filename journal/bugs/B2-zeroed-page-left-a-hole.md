@@ -50,3 +50,5 @@ A second reviewer attacked those repairs. About 100 stores were made by random w
 All 714 flips were refused with the files kept, or opened whole, so the rule of three records held. But 35 of 714 cuts opened one version short: the allowance for an empty write of 534a749 also excused a forgotten flush of a single write.
 The allowance is now withheld if the manifest still needs the log that was deleted. `LogDamageTest.aManifestThatEndsJustBeforeTheFlushOfOneWriteIsDamage` failed before that. Afterwards none of 1,400 openings was short,
 and 40 seeds of `PowerCutTest` and the original cases of B2, B3 and B9 passed.
+
+A third reviewer attacked the repair for the flush of a single write. 217 stores were made by random writes, flushes, checkpoints and restarts, and each manifest was cut at and within its last nine records. All 3,906 cut ones were refused, and all 217 whole ones opened with every write.

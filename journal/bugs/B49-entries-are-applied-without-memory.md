@@ -28,3 +28,9 @@ The three original cases exit with 0. In `write_kills_replicas_host` that is bec
 ## Cost
 
 A node with over 2.5 GiB of heap refuses some writes that it used to take. The heaviest write takes memory outside the heap while it is applied. Each entry is decoded twice, and small heaps apply fewer chunks at once; neither was timed.
+
+## Attempts to break it
+
+A reviewer who did not write the fix could not break the slices. The store was built with slices of 700 or 3,000 bytes, and with writes that leave the heap after 300 or 2,000 bytes.
+120 new seeds of `ModelTest` passed, as did the tests of sweeps, hash indexes, defaults, crashes, power cuts, damaged logs and concurrent use. Two tests failed there that count the feed's precision and a bucket's keys, which such slices change; neither read a wrong fact.
+With the real limits, a process wrote up to 120,000 rows at once, with removals, duplicates, long keys and three indexes, amid sweeps. It was killed 67 times, 44 of them during an append. Each start matched a plain model, and lacked no acknowledged write.
