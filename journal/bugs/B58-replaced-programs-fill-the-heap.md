@@ -25,3 +25,8 @@ In the original case, 122 rounds left 58 MB live, of which 39 MB were paid for, 
 ## Cost
 
 A query adds itself to a set at each peer that it reaches. The cache holds fewer old programs, so `as_of` across many changes of rules parses more often. Neither was timed.
+
+## Attempts to break it
+
+A reviewer who did not write the fix found that it refused honest queries. On two idle nodes with heaps of 512 MiB, 150 peers got new rules, and a query at their earlier versions then got 429 every time. It had been complete before the fix.
+That is the cause of [B148](B148-replaced-rules-are-overcharged.md), which was found and mended meanwhile. Peers that had the same text are still each charged for their one program, which errs on the safe side.
