@@ -22,3 +22,7 @@ The three tests of `GossipTest` fail with the charge and the order of checks tak
 ## Cost
 
 If more than 32 MiB of true directories reach a node in handshakes at once, some of those connections are refused and dialled again.
+
+## Attempts to break it
+
+A reviewer who did not write the fix read it, and reran the case on the merged code, where it passed. No other attack was run.

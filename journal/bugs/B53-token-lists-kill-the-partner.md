@@ -23,3 +23,7 @@ The case signs its lists, since a replica has refused unsigned ones since B15 wa
 ## Cost
 
 None for an honest member.
+
+## Attempts to break it
+
+A reviewer who did not write the fix sent twelve lists of 39,999 revoked tokens with long names, which is just within the new limit. The node kept a file of about 40,000, and went on answering.
