@@ -41,3 +41,7 @@ They cost one lookup for each level above a changed bill.
 
 A second reviewer broke it once more. A document gave contents to a part that was raw in another product, and the import changed that product without `--force`. Such a part now counts as changed.
 `ExactCommandsIT.anImportGivesContentsToAnotherProductsRawPartOnlyWhenToldTo` failed first.
+
+A third reviewer tried nine such imports on real nodes. That repair held, also two levels down and for a non-member's part. But a part that had neither a bill nor a row in `raw` could still get either from another product's document,
+and so turn from a finding into a pass. Stating that a non-member's part is empty also took it out of `raw`. A first bill, and any change to `raw`, now count as changes
+(`ExactCommandsIT.anImportSaysWhatIsInAnotherProductsUnexplainedPartOnlyWhenToldTo`). This costs one more lookup for each hundred new assemblies.

@@ -79,6 +79,17 @@ class ExactCommandsIT {
   }
 
   @Test
+  void anImportSaysWhatIsInAnotherProductsUnexplainedPartOnlyWhenToldTo() throws Exception {
+    importProduct("LAMP", "{'name': 'STEM'}").expect(0);
+    String withContents = "{'name': 'STEM', 'components': [{'name': 'TUBE'}]}";
+    assertThat(importProduct("STOOL", withContents).expect(2).err()).contains("STEM", "LAMP");
+    String statedEmpty = "{'name': 'STEM', 'bom-ref': 's'}], 'dependencies': [{'ref': 's'}";
+    assertThat(importProduct("STOOL", statedEmpty).expect(2).err()).contains("STEM", "LAMP");
+    importProduct("LAMP", statedEmpty).expect(0);
+    importProduct("STOOL", statedEmpty).expect(0);
+  }
+
+  @Test
   void buyingANumberThatWeMakeDoesNotQuietlyFailOurOtherProducts() throws Exception {
     importProduct("FAN", "{'name': 'BLADE'}").expect(0);
     String bought = "{'name': 'BLADE', 'supplier': {'name': 'Knives'}}";

@@ -168,9 +168,15 @@ public final class ImportCommand implements Callable<Integer> {
       Set<String> madeAndBought = new HashSet<>(made.keySet());
       madeAndBought.retainAll(bill.boughtOutside());
       Set<String> changed = new TreeSet<>(OtherProducts.replaced(earlier, bills));
-      wasRaw.keySet().stream()
-          .filter(id -> !bills.getOrDefault(id, List.of()).isEmpty())
-          .forEach(changed::add);
+      Set<String> explained = new HashSet<>();
+      bills.forEach(
+          (id, lines) -> {
+            boolean isFirstBill = !lines.isEmpty() && earlier.getOrDefault(id, List.of()).isEmpty();
+            if (isFirstBill || (hasRaw && wasRaw.containsKey(id) != bill.raw().contains(id))) {
+              explained.add(id);
+            }
+          });
+      changed.addAll(others.inUse(explained));
       changed.addAll(others.notYetBought(madeAndBought));
       changed.removeAll(bill.products());
       Set<String> described = new HashSet<>(parts);

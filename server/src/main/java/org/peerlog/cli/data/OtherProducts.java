@@ -48,6 +48,11 @@ final class OtherProducts {
     return replaced;
   }
 
+  /** Those of the numbers that some stored line has. */
+  Set<String> inUse(Set<String> numbers) throws IOException {
+    return stored.withValueIn(linkRelation, PART, numbers).keySet();
+  }
+
   /**
    * Those of the peer's own numbers that no line buys from a non-member yet. The first line that
    * does makes the peer's own part a finding in every audit.
