@@ -34,3 +34,17 @@ The form has a second call that travels again, so B24's case now forges that cal
 
 The disclosure log counts a part's count, and the question whether it has a bill, under `evidence`.
 A supplier that breaks the protocol can keep the question from the maker of a part that is reached only through that supplier. The part is then a finding, with `no evidence from its maker`.
+
+## Attempts to break it
+
+A reviewer who did not write the fix acted as a dishonest supplier against the new second call, in all four forms, and got no green audit of a bad product but by a lie about the supplier's own facts.
+
+- **With rules,** in the engine's harness. The supplier defined `form__evidence` to borrow an honest maker's evidence, with another arity, privately, and with only a count. It denied `form__has_bill`, exported the form's own `form_row`, asked `source` about a past day,
+  passed on odd names and a good part in place of the bad one, and made its status depend on its own count. Each time the bad part or an assembly above it was a finding. With an error in the honest maker's rules, none of that maker's parts passed.
+  Lying in `form__is_dated` hid only the supplier's own coming recall.
+- **With frames.** `ForgingSupplierTest` answers truly about the supplier's own part, and sends forged evidence and counts, echoed and altered offers, completions and calls, and leaves messages out of its reports. It held on 600 seeds for each form, of which over 500 gave a complete answer.
+  B24's case, on real nodes, gave no pass.
+- **`LyingSupplierTest` had grown weaker.** It forged evidence only for a goal of six columns, which the form no longer has. It now forges the evidence and its count, and held on 600 seeds.
+
+The reviewer read the changes to B24's case, `large_audit_ends_with_limit.py`, `stale_path_fails_a_query.py`, `FormsTest`, `JudgementTest` and `WhyTest`. They assert what they did. The large audit's case is now larger and expected to fail, so only `FormsTest` guards what was won back.
+What the derived relations cost a large program is under [B130](B130-expiring-misses-a-dated-rule.md).
