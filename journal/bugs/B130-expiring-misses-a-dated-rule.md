@@ -32,3 +32,19 @@ Under the standard rules, one more call for each maker. A dated maker gets one c
 
 Whoever may read a member's `accepted` can learn whether it is dated. A relation with 64 columns, or a name of over 241 characters, has no twin, so an audit that needs one ends with `unknown_relation`.
 A rule that makes only `source` depend on the day is not looked for: it changes what a later audit reaches, and no part's evidence or bill.
+
+## Attempts to break it
+
+A reviewer who did not write the fix asked `expiring` about 30 programs with dated rules, and made 62 calls of derived relations, in the engine's harness. No call got round an export, an `.export … to` or a mode, and each that was answered was in the disclosure log.
+Withdrawing an export ends an open call of its twin, and of `form__evidence` (`SiteLeaseTest`). By reading, a twin always has a mode, so it takes part in paths only where its peer has opted in. A walk logged it under the derived name, which is mended and has no test.
+
+Three things broke, and are mended.
+
+- **Rules that an audit never reads could fail it.** The first `form__` call derived a twin of every relation, and read all the rules again. With about 1 MiB of legal rules, `upstream` ended with `limit`, and with two of eight shapes it did so each time.
+  Twins are now derived only when one is called, and only for relations that could be called. The derived relations are planned on top of the written ones (`FormsTest.rulesThatAnAuditNeverReadsCostItNoMoreThanTheyCostAnyQuery`).
+- **Their memory was not counted.** Any member's call made such a program keep up to 200 MB more, and two more caches of plans. It is now at most 67 MB for those shapes, the caches are shared, and a program is booked at twice its size.
+  The booking is still an estimate: for two of the eight shapes, the program and its planners took about 1.2 and 1.3 times as much. An `as_of` version in which an undated relation was still private has no twin of it.
+- **Evidence that conflicts from a coming day was not foreseen.** A later day's rows are now checked against their count, as today's are (`FormsTest.aPartExpiresOnTheDayThatItsEvidenceBeginsToConflict`).
+
+A dated `bom`, `component` or `outside` gets the assembly listed. `expiring` lists nothing if only `source` is dated, or if a part goes on calling itself raw while a dated `component` gives it lines. In each, every part of today's bills is still judged,
+and the maker's account of its own part contradicts itself. Nor does it foresee a rule that makes `finding` say `certified` until some day.

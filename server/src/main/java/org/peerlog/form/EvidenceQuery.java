@@ -70,15 +70,15 @@ record EvidenceQuery(
           form_part(P, M), P = P, form__is_dated@M(Dated).
       form_day(today).
       form_day(D) :- form_day(E), form_days(N), E < 9999-12-31, E - today <= N, D = E + 1.
-      form_row(9, P, M, S, B, D, C, F, U, "") :- form_part(P, M), form__is_dated@M(1), form_day(D),
-          D > today, form__on_day__evidence@M(P, S, B, _, C, F, U, D).
-      form_row(11, "", M, S, "", D, "", "", "", "") :- M = self, form__is_dated@M(1), form_day(D),
+      form_row(9, P, M, S, B, N, C, F, U, D) :- form_part(P, M), form__is_dated@M(1), form_day(D),
+          D > today, form__on_day__evidence@M(P, S, B, N, C, F, U, D).
+      form_row(11, "", M, S, "", "", "", "", "", D) :- M = self, form__is_dated@M(1), form_day(D),
           D > today, form__on_day__accepted@M(S, D).
       """;
 
   private static final String LATER_LINE_RULES =
       """
-      form_row(10, P, M, C, S, D, "", "", "", "") :-
+      form_row(10, P, M, C, S, "", "", "", "", D) :-
           form_part(P, M), form__has_bill@M(P), form__is_dated@M(1),
           form_day(D), D > today, form__on_day__component@M(P, C, S, _, _, D).
       """;

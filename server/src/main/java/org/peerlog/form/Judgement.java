@@ -295,6 +295,7 @@ public final class Judgement implements Summary {
             ? each -> outlook.originAccepts(each.standard(), day)
             : this::isAccepted;
     return then.size() <= MOST_ROWS
+        && agree(then)
         && then.stream()
             .allMatch(each -> each.status().equals(CERTIFIED) && !each.shownBasis().equals(BLANK))
         && then.stream().anyMatch(each -> each.holdsOn(day) && counts.test(each));
@@ -349,11 +350,8 @@ public final class Judgement implements Summary {
     if (!best.hasCertificate()) {
       return "its maker shows no certificate";
     }
-    Value count = Value.of(all.size());
-    for (Evidence each : all) {
-      if (!each.count().equals(count) || !each.basis().equals(best.basis())) {
-        return PARTIAL;
-      }
+    if (!agree(all)) {
+      return PARTIAL;
     }
     if (!isAccepted(best)) {
       return "standard not accepted by %s: %.200s".formatted(origin, best.standard());
@@ -368,6 +366,14 @@ public final class Judgement implements Summary {
       return "no bill of materials, and not listed as raw";
     }
     return query.root() != null && Evidence.meansBill(best.basis()) ? findingInBill(part) : null;
+  }
+
+  /** Whether the rows are as many as each says, and have one basis. */
+  private static boolean agree(List<Evidence> all) {
+    Value count = Value.of(all.size());
+    return all.stream()
+        .allMatch(
+            each -> each.count().equals(count) && each.basis().equals(all.getFirst().basis()));
   }
 
   /**

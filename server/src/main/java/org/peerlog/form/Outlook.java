@@ -42,7 +42,7 @@ final class Outlook {
       return;
     }
     int of = kind == EvidenceQuery.LATER_ACCEPTED ? NO_PART : part.getAsInt();
-    int group = RowSet.numberOf(groups.add(tag(kind, of), row.columns(5, 1)));
+    int group = RowSet.numberOf(groups.add(tag(kind, of), row.columns(9, 1)));
     rows.add(
         group,
         switch (kind) {
@@ -63,7 +63,6 @@ final class Outlook {
     return !isDated(member) && undated.find(0, Row.of(member)) >= 0;
   }
 
-  /** Each has the day in place of its count. */
   List<Evidence> evidence(int part, Date day) {
     return rowsOf(EvidenceQuery.LATER_EVIDENCE, part, day).stream()
         .map(row -> Evidence.of(row.values(6)))

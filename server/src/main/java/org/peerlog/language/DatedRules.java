@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -83,6 +84,9 @@ final class DatedRules {
   private final Program program;
   private final Set<String> dated = new HashSet<>();
 
+  /** The peer that such a call names may turn out to be this one. */
+  private final Set<String> calledWithAPeer = new HashSet<>();
+
   DatedRules(Program program) {
     this.program = program;
     Map<String, List<String>> users = new HashMap<>();
@@ -104,23 +108,33 @@ final class DatedRules {
     }
   }
 
-  /** The twins, what they need, and {@link FormRelations#IS_DATED}. */
-  List<Relation> relations() {
+  /** The twins that anything could call, and what they need. */
+  List<Relation> twins() {
     List<Relation> made = new ArrayList<>();
     for (Relation relation : program.relations()) {
-      Fuel.spend(10L + relation.arity(), RELATION_BYTES + TERM_BYTES * relation.arity());
-      if (hasTwin(relation.name(), relation.arity())) {
+      boolean mayBeCalled =
+          !(relation.export() instanceof Export.Private)
+              || dated.contains(relation.name())
+              || calledWithAPeer.contains(relation.name());
+      if (mayBeCalled && hasTwin(relation.name(), relation.arity())) {
+        Fuel.spend(10L + relation.arity(), RELATION_BYTES + TERM_BYTES * relation.arity());
         addTwin(relation, made);
       }
     }
-    if (program.relation("accepted") instanceof Relation accepted) {
-      var answer = new Term.Constant(Value.of(isForeseeable() ? 0 : 1));
-      var fact = new Rule(atom(FormRelations.IS_DATED, List.of(answer)), List.of());
-      made.add(
-          new Relation(
-              FormRelations.IS_DATED, 1, null, List.of(fact), accepted.export(), Modes.ANY));
-    }
     return made;
+  }
+
+  /**
+   * {@link FormRelations#IS_DATED}, unless there is no {@code accepted} to take its export from.
+   */
+  Optional<Relation> isDatedRelation() {
+    if (!(program.relation("accepted") instanceof Relation accepted)) {
+      return Optional.empty();
+    }
+    var answer = new Term.Constant(Value.of(isForeseeable() ? 0 : 1));
+    var fact = new Rule(atom(FormRelations.IS_DATED, List.of(answer)), List.of());
+    return Optional.of(
+        new Relation(FormRelations.IS_DATED, 1, null, List.of(fact), accepted.export(), Modes.ANY));
   }
 
   /** Whether only the standard rules make what an audit reads here depend on the day. */
@@ -153,7 +167,8 @@ final class DatedRules {
         || Use.in(rule.body()).stream().anyMatch(use -> dated.contains(use.atom().relation()));
   }
 
-  private static boolean isDatedInItself(Rule rule) {
+  /** Also notes what the rule calls with a peer. */
+  private boolean isDatedInItself(Rule rule) {
     List<Object> causes = new ArrayList<>();
     new Rewrite(
             term -> {
@@ -165,6 +180,7 @@ final class DatedRules {
             atom -> {
               if (atom.peer() != null) {
                 causes.add(atom);
+                calledWithAPeer.add(atom.relation());
               }
               return atom;
             },

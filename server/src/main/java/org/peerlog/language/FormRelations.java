@@ -1,9 +1,13 @@
 package org.peerlog.language;
 
-import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.memory.Fuel;
 
@@ -11,9 +15,9 @@ import org.peerlog.memory.Fuel;
  * The relations that every peer offers to the forms, whatever its rules are. They are derived from
  * those rules when one is first called. A rule can't name its own peer's without an {@code @}.
  *
- * @param program the peer's relations, in their order, and then the derived ones
+ * <p>They come in two sets. The twins are about as large as the rules, and most audits need none.
  */
-public record FormRelations(Program program) {
+public final class FormRelations {
   private static final String PREFIX = "form__";
 
   /** Before a relation's name: that relation on the day that is given in an added last column. */
@@ -30,6 +34,21 @@ public record FormRelations(Program program) {
 
   /** Whether a part's {@code evidence} gives any basis but {@code raw} or {@code unknown}. */
   private static final String HAS_BILL = PREFIX + "has_bill";
+
+  /** How many the set without the twins has. */
+  private static final int MOST_OTHERS = 3;
+
+  private final Map<String, Relation> relations = new LinkedHashMap<>();
+  private final int firstNumber;
+
+  private record Twins(FormRelations set) {}
+
+  private FormRelations(Program written, Stream<Relation> derived, int skipped) {
+    derived
+        .filter(each -> written.relation(each.name()) == null)
+        .forEach(each -> relations.put(each.name(), each));
+    firstNumber = written.relations().size() + skipped;
+  }
 
   public static boolean mayHave(String name) {
     return name.startsWith(PREFIX);
@@ -52,16 +71,36 @@ public record FormRelations(Program program) {
     };
   }
 
-  public static FormRelations of(Program written) {
+  /** The set that has the relation of that name, if any does. */
+  public static FormRelations of(Program written, String name) {
+    return name.startsWith(ON_DAY)
+        ? attached(written, Twins.class, FormRelations::twins).set
+        : attached(written, FormRelations.class, FormRelations::others);
+  }
+
+  private static <T> T attached(Program written, Class<T> kind, Function<Program, T> derive) {
     return written.attachment(
-        FormRelations.class,
+        kind,
         _ -> {
           var kept = new AtomicLong();
-          FormRelations made =
-              Fuel.observedBy((_, bytes) -> kept.addAndGet(bytes), () -> derive(written));
+          T made =
+              Fuel.observedBy((_, bytes) -> kept.addAndGet(bytes), () -> derive.apply(written));
           written.countAttached(kept.get());
           return made;
         });
+  }
+
+  public @Nullable Relation relation(String name) {
+    return relations.get(name);
+  }
+
+  public Collection<Relation> relations() {
+    return relations.values();
+  }
+
+  /** How many relations come before these, in a numbering of all that the peer has. */
+  public int firstNumber() {
+    return firstNumber;
   }
 
   /** A class whose initializer has once run out of its caller's fuel could never be used. */
@@ -69,11 +108,16 @@ public record FormRelations(Program program) {
     return Fuel.paidBy((_, _) -> {}, () -> Program.parse(text));
   }
 
-  private static FormRelations derive(Program written) {
-    List<Relation> all = new ArrayList<>(written.relations());
-    Stream.concat(EvidenceRules.of(written).stream(), new DatedRules(written).relations().stream())
-        .filter(derived -> written.relation(derived.name()) == null)
-        .forEach(all::add);
-    return new FormRelations(new Program(written, all));
+  private static Twins twins(Program written) {
+    List<Relation> twins = new DatedRules(written).twins();
+    return new Twins(new FormRelations(written, twins.stream(), MOST_OTHERS));
+  }
+
+  private static FormRelations others(Program written) {
+    return new FormRelations(
+        written,
+        Stream.concat(
+            EvidenceRules.of(written).stream(), new DatedRules(written).isDatedRelation().stream()),
+        0);
   }
 }

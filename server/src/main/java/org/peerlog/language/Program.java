@@ -39,25 +39,9 @@ public final class Program {
   /** Set once, before the program is shared. */
   private long bytes;
 
-  /** Shared with the program of its {@link FormRelations}, which lives as long as it does. */
-  private final AtomicLong attachedBytes;
+  private final AtomicLong attachedBytes = new AtomicLong();
 
   Program(String source, List<Relation> relations, List<Index> indexes, Kinds kinds) {
-    this(source, relations, indexes, kinds, new AtomicLong());
-  }
-
-  /** The same rules with more relations, whose plans count as the written program's. */
-  Program(Program written, List<Relation> relations) {
-    this(written.source, relations, written.indexes, written.kinds, written.attachedBytes);
-  }
-
-  private Program(
-      String source,
-      List<Relation> relations,
-      List<Index> indexes,
-      Kinds kinds,
-      AtomicLong attachedBytes) {
-    this.attachedBytes = attachedBytes;
     this.kinds = kinds;
     this.source = source;
     relations.forEach(relation -> this.relations.put(relation.name(), relation));
@@ -97,9 +81,9 @@ public final class Program {
     return PLAN_BYTES + PLAN_BYTES_PER_CHARACTER * source.length();
   }
 
-  /** With all that its two planners may keep. */
+  /** With all that its two planners may keep, and as much again for {@link FormRelations}. */
   public long bytesWithPlans() {
-    return bytes + 2 * planBytes();
+    return 2 * (bytes + planBytes());
   }
 
   /** With the plans and derived relations that it has just now. */
@@ -141,7 +125,7 @@ public final class Program {
     Relation own = relations.get(name);
     return own != null || !FormRelations.mayHave(name)
         ? own
-        : FormRelations.of(this).program().relation(name);
+        : FormRelations.of(this, name).relation(name);
   }
 
   /**

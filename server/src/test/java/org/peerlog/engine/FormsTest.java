@@ -105,6 +105,16 @@ class FormsTest {
   }
 
   @Test
+  void rulesThatAnAuditNeverReadsCostItNoMoreThanTheyCostAnyQuery() {
+    String unread = ("far(X) :- g@c(X)" + ", g@c(X)".repeat(200) + ".").repeat(600);
+    var forms = new Forms(BUYER, RULES + raw("gearbox") + unread);
+    Forms.Result audit = upstream(forms);
+    assertThat(audit.missing()).isEmpty();
+    assertThat(audit.of("gearbox")).startsWith("certified");
+    assertThat(expiring(forms)).isEqualTo(new Forms.Result(List.of(), List.of()));
+  }
+
+  @Test
   void aCountOfOnePeersAnswersDoesNotWaitForAnother() {
     var peers = new Peers("", ".export p. p(1, 1). p(1, 2). p(2, 2).", "p(1, 1).");
     Peers.Answer answer = peers.asAuditor("m(b). m(c).\n?- m(M), N = count { X : p@M(X, _) }.");
@@ -160,6 +170,7 @@ class FormsTest {
         "status(P, recalled) :- part(P), today >= 2027-01-10.",
         "status(P, suspended) :- part(P), today = 2027-01-10.",
         "status(P, recalled) :- recall@c(P).",
+        "status(P, recalled) :- own@b(P), today >= 2027-01-10. own(gearbox).",
         "status(P, recalled) :- part(P), N = count { Q : recall@c(Q) }, N > 0.",
         "status(P, lapsed) :- part(P), regulator(R), not licensed@R(P). regulator(c).",
         "revoked(gearbox, \"AS9100\", 2025-01-01) :- today > 2027-01-09.",
@@ -178,6 +189,18 @@ class FormsTest {
     assertThat(due.rows()).containsExactly(List.of("gearbox", "b", "2027-01-09", "5", "certified"));
     assertThat(forms.ask("expiring", "part", "wing", "days", "5").rows()).hasSize(1);
     assertThat(forms.ask("expiring", "part", "wing", "days", "4").rows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "certificate_count(gearbox, 5)",
+        "evidence(gearbox, certified, raw, 1, \"OWN\", 2020-01-01, 2030-01-01)"
+      })
+  void aPartExpiresOnTheDayThatItsEvidenceBeginsToConflict(String head) {
+    String maker = RULES + raw("gearbox") + head + " :- today >= 2027-02-01.";
+    assertThat(expiring(new Forms(BUYER, maker)).of("gearbox"))
+        .containsExactly("2027-01-31", "27", "certified");
   }
 
   @Test

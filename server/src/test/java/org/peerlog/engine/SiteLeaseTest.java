@@ -105,6 +105,28 @@ class SiteLeaseTest {
   }
 
   @Test
+  void aCallAboutAnotherDayEndsWithItsRelationsExport() {
+    var answer = askAndKeepOpen("?- form__on_day__quote@b(P, 2027-02-01).");
+    peers.supersede('b', ".export price." + PRICES);
+    peers.release();
+    assertThat(peers.finish(answer).missing()).containsExactly("b denied");
+    assertThat(answer.rows()).isEmpty();
+  }
+
+  @Test
+  void aCountOfEvidenceEndsWithTheExportOfEvidence() {
+    String evidence = "evidence(P, certified, raw, 0, 0, 0, 0) :- wanted@c(P).";
+    var audited = new Peers("", ".export evidence. " + evidence, ".export wanted. wanted(nut).");
+    audited.hold((_, to) -> to == 4);
+    var answer = audited.start("?- form__evidence@b(nut, S, _, _, _, _, _, K).", false, false);
+    audited.pass(20);
+    audited.supersede('b', evidence);
+    audited.release();
+    assertThat(audited.finish(answer).missing()).containsExactly("b denied");
+    assertThat(answer.rows()).isEmpty();
+  }
+
+  @Test
   void anAuditorsOpenQueryLosesWhatItsOwnPeerWithdraws() {
     var answer = askAndKeepOpen("?- wanted@c(K), own(K, P).");
     peers.supersede('a', "own(nut, 9).");

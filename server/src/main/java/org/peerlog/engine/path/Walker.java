@@ -16,6 +16,7 @@ import org.peerlog.engine.path.WalkStep.Beyond;
 import org.peerlog.engine.path.WalkStep.Copy;
 import org.peerlog.engine.path.WalkStep.Visit;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.language.FormRelations;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.MalformedException;
 
@@ -280,7 +281,8 @@ public final class Walker {
     }
     fuel -= calls.fuel();
     hints.counter(Hints.Event.VISITS).increment();
-    unlogged.merge(new Logged(at.peer(), caller, call.goal().relation()), 1L, Long::sum);
+    String relation = FormRelations.writtenName(call.goal().relation());
+    unlogged.merge(new Logged(at.peer(), caller, relation), 1L, Long::sum);
     logAt = Math.min(logAt, now + LOG_MILLIS);
     sweeps.request(at, call.goal(), visit.today(), now);
     calls.leaving().removeIf(callee -> !isReachable(callee));

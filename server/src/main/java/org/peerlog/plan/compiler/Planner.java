@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -55,6 +56,8 @@ public final class Planner {
 
   private final AtomicReference<@Nullable Planner> asWritten = new AtomicReference<>();
 
+  private final Map<FormRelations, Planner> forForms = new ConcurrentHashMap<>(2);
+
   public Planner(Program program) {
     this(program, /* asWritten= */ false);
   }
@@ -75,6 +78,13 @@ public final class Planner {
             atom -> program.modes(atom.relation(), atom.arguments().size()),
             asWritten,
             this::plan);
+  }
+
+  /** It shares the written rules' plans, and the bound on what is kept of them. */
+  private Planner(Planner written, FormRelations derived) {
+    program = written.program;
+    plans = written.plans;
+    scope = new Scope(derived, written.scope, this::plan);
   }
 
   private Planner(Planner outer, Query query, Program current, Predicate<String> mayRead) {
@@ -263,8 +273,11 @@ public final class Planner {
     if (goal.evidence() != Evidence.NONE || program.callable(goal.relation()) == null) {
       return null;
     }
-    Planner derived = of(FormRelations.of(program).program());
-    return (scope.isAsWritten() ? derived.asWritten() : derived).plan(goal);
+    FormRelations derived = FormRelations.of(program, goal.relation());
+    if (!forForms.containsKey(derived)) { // Making one spends fuel, so no lock may be held.
+      forForms.putIfAbsent(derived, new Planner(this, derived));
+    }
+    return requireNonNull(forForms.get(derived)).plan(goal);
   }
 
   private Plan compile(Relation relation, Goal goal) {

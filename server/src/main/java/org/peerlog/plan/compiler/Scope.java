@@ -41,6 +41,7 @@ final class Scope {
   private final Predicate<String> mayReadOuter;
   private final Function<Literal.Atom, Modes> modes;
   private final boolean asWritten;
+  private final boolean isQueryText;
   private final Function<Goal, @Nullable Plan> planner;
 
   /**
@@ -56,6 +57,32 @@ final class Scope {
       Function<Literal.Atom, Modes> modes,
       boolean asWritten,
       Function<Goal, @Nullable Plan> planner) {
+    this(relations, outer, mayReadOuter, modes, asWritten, planner, 0, outer != null);
+  }
+
+  /** The forms' relations see all of the peer's, and count as the peer's own. */
+  Scope(FormRelations derived, Scope written, Function<Goal, @Nullable Plan> planner) {
+    this(
+        derived.relations(),
+        written,
+        _ -> true,
+        written.modes,
+        written.asWritten,
+        planner,
+        derived.firstNumber(),
+        /* isQueryText= */ false);
+  }
+
+  private Scope(
+      Collection<Relation> relations,
+      @Nullable Scope outer,
+      Predicate<String> mayReadOuter,
+      Function<Literal.Atom, Modes> modes,
+      boolean asWritten,
+      Function<Goal, @Nullable Plan> planner,
+      int firstNumber,
+      boolean isQueryText) {
+    this.isQueryText = isQueryText;
     this.planner = planner;
     this.outer = outer;
     this.modes = modes;
@@ -64,22 +91,22 @@ final class Scope {
     for (Relation relation : relations) {
       Fuel.spend(relation.rules().size(), RELATION_BYTES + RULE_BYTES * relation.rules().size());
       own.put(relation.name(), relation);
-      sources.put(relation.name(), new Plan.Source(own.size(), outer != null));
+      sources.put(relation.name(), new Plan.Source(firstNumber + own.size(), isQueryText));
       if (listedBy(relation) instanceof Set<Value> constants) {
         lists.put(relation.name(), constants);
       }
     }
-    for (int height = 0; height <= MAX_HEIGHT; height++) {
-      // A form's relation may stand on the highest, or its maker would table every part's evidence.
-      boolean isForForms = height == MAX_HEIGHT;
-      selfContained.addAll(
+    for (int height = 0; height < MAX_HEIGHT; height++) {
+      List<String> found =
           relations.stream()
-              .filter(relation -> !isForForms || FormRelations.mayHave(relation.name()))
               .filter(
                   relation ->
                       relation.rules().stream().allMatch(rule -> isSelfContained(rule.body())))
               .map(Relation::name)
-              .toList());
+              .toList();
+      if (!selfContained.addAll(found)) {
+        break;
+      }
     }
   }
 
@@ -138,7 +165,9 @@ final class Scope {
    * must call for the peer's, so that the disclosure log hears of it.
    */
   @Nullable Set<Value> list(Literal.Atom atom) {
-    return equals(homeOf(atom)) ? lists.get(atom.relation()) : null;
+    return homeOf(atom) instanceof Scope home && (equals(home) || !isQueryText)
+        ? home.lists.get(atom.relation())
+        : null;
   }
 
   /** The atom's goal, if that is self-contained. */
