@@ -25,3 +25,8 @@ Two tests in `FormsTest`, and the case `engine/stale_path_fails_a_query.py`, nee
 ## Cost
 
 After a rule's eighth nested call, later steps run once for each binding and not once for each distinct answer. A relation of many such large rules still holds a worker until it has spent 2 million steps, and then ends with `limit`.
+
+## Attempts to break it
+
+A reviewer who did not write the fix gave a maker about 1 MiB of rules in eight shapes, among them 700 rules of 200 calls. A plain query of its `evidence` was answered with each. The forms' derived relations were not: see B130's file.
+The planner's own bound was attacked no further than by B93's random bodies.

@@ -1,6 +1,6 @@
 # B94: a comparison does not always guard later arithmetic
 
-Status: mended
+Status: open
 
 ## How it showed
 
@@ -23,3 +23,10 @@ The case `guard_does_not_guard.py` passes unchanged.
 ## Cost
 
 As for B93. Arithmetic that the guard itself needs runs before it in any order, and is unprotected from other guards if it is in an aggregate or beyond the bound on tries.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran the random bodies of [B93](B93-binding-is-not-passed.md), which found no wrong row, and 15 bodies with guards. The shapes under Cost do break P58, so the bug is open again.
+
+What remains needs two guards, of which the first waits for arithmetic that only the second makes safe. It ends with `evaluation_error` if that arithmetic is in an aggregate, or follows six other tried `=`.
+An example is `lot(N), A > 0, B > 0, A = sum { S : S = 10 / N }, B = N * 2`. Two tests in `BodyOrderTest` show it, marked `@KnownBug`. No fix was tried. A whole one would have to hold an error back until the guards before it have been applied.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.simulation.oracle.NaiveFixpoint;
@@ -49,6 +50,24 @@ class BodyOrderTest {
       })
   void aGuardIsAppliedFirstAndACallIsGivenItsValue(String body) {
     checkAgainstTheReference("", "?- " + body + ".");
+  }
+
+  @Test
+  @KnownBug(id = "B94", cause = "An aggregate can't be tried, so it runs before the second guard.")
+  void aGuardProtectsAnAggregateThatAnotherGuardNeeds() {
+    checkAgainstTheReference(
+        "", "?- lot(N), A > 0, B > 0, A = sum { S : S = 10 / N }, B = sum { T : T = N * 2 }.");
+  }
+
+  @Test
+  @KnownBug(id = "B94", cause = "A body gets at most six tries.")
+  void aGuardProtectsTheSeventhStepTowardsAnotherGuard() {
+    checkAgainstTheReference(
+        "",
+        """
+        ?- lot(N), A > 0, B > 0, X1 = N + 1, X2 = X1 + 1, X3 = X2 + 1, X4 = X3 + 1, X5 = X4 + 1,
+            X6 = X5 + 1, A = X6 / N, B = N * 2.
+        """);
   }
 
   @Test
