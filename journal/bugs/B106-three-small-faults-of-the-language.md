@@ -23,3 +23,8 @@ The fix of B55 lets a rule of 256 calls be planned. `Form` had already come to s
 ## Cost
 
 A member whose installed rules hold such a fact must remove it the next time that it installs rules.
+
+## Attempts to break it
+
+A reviewer who did not write the fix installed over-long rows on a real node: as a fact, in a rule's head and in letters of two bytes. Each was refused. One that a rule computes ended with `evaluation_error`, and one of 32,000 bytes was answered.
+Three forms took part numbers with U+2028, U+2029, a vertical tab, a form feed, a line feed and format characters.

@@ -21,3 +21,7 @@ With more than that, it skips this step and asks for the proof directly.
 ## Cost
 
 Such a proof is made for every answer of each call, and so is slower.
+
+## Attempts to break it
+
+A reviewer who did not write the fix asked `why` on real nodes with 127, 128, 129 and 250 hidden variables, each in a call to another peer. The true row had a proof each time, and a false one got 404.

@@ -1,9 +1,11 @@
 package org.peerlog.engine;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,7 +108,10 @@ class FormsTest {
 
   @Test
   void rulesThatAnAuditNeverReadsCostItNoMoreThanTheyCostAnyQuery() {
-    String unread = ("far(X) :- g@c(X)" + ", g@c(X)".repeat(200) + ".").repeat(600);
+    String unread =
+        IntStream.range(0, 730)
+            .mapToObj(i -> "f" + i + "(X):-g@c(X)" + ",g@c(X)".repeat(200) + ".")
+            .collect(joining());
     var forms = new Forms(BUYER, RULES + raw("gearbox") + unread);
     Forms.Result audit = upstream(forms);
     assertThat(audit.missing()).isEmpty();
