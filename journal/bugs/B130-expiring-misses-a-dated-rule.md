@@ -42,8 +42,8 @@ Three things broke, and are mended.
 
 - **Rules that an audit never reads could fail it.** The first `form__` call derived a twin of every relation, and read all the rules again. With about 1 MiB of legal rules, `upstream` ended with `limit`, and with two of eight shapes it did so each time.
   Twins are now derived only when one is called, and only for relations that could be called. The derived relations are planned on top of the written ones (`FormsTest.rulesThatAnAuditNeverReadsCostItNoMoreThanTheyCostAnyQuery`).
-- **Their memory was not counted.** Any member's call made such a program keep up to 200 MB more, and two more caches of plans. It is now at most 67 MB for those shapes, the caches are shared, and a program is booked at twice its size.
-  The booking is still an estimate: for two of the eight shapes, the program and its planners took about 1.2 and 1.3 times as much. An `as_of` version in which an undated relation was still private has no twin of it.
+- **They kept much memory.** Any member's call made such a program keep up to 200 MB more, and two more caches of plans. Now only a call of a twin adds much, at most 67 MB for those shapes, and the caches are shared.
+  The twins count as part of their program, but the planners' tables of relations do not. An `as_of` version in which an undated relation was still private has no twin of it.
 - **Evidence that conflicts from a coming day was not foreseen.** A later day's rows are now checked against their count, as today's are (`FormsTest.aPartExpiresOnTheDayThatItsEvidenceBeginsToConflict`).
 
 A dated `bom`, `component` or `outside` gets the assembly listed. `expiring` lists nothing if only `source` is dated, or if a part goes on calling itself raw while a dated `component` gives it lines. In each, every part of today's bills is still judged,

@@ -81,9 +81,9 @@ public final class Program {
     return PLAN_BYTES + PLAN_BYTES_PER_CHARACTER * source.length();
   }
 
-  /** With all that its two planners may keep, and as much again for {@link FormRelations}. */
+  /** With all that its two planners may keep. */
   public long bytesWithPlans() {
-    return 2 * (bytes + planBytes());
+    return bytes + 2 * planBytes();
   }
 
   /** With the plans and derived relations that it has just now. */
