@@ -42,7 +42,7 @@ A reviewer who did not write the fix acted as a dishonest supplier against the n
 - **With rules,** in the engine's harness. The supplier defined `form__evidence` to borrow an honest maker's evidence, with another arity, privately, and with only a count. It denied `form__has_bill`, exported the form's own `form_row`, asked `source` about a past day,
   passed on odd names and a good part in place of the bad one, and made its status depend on its own count. Each time the bad part or an assembly above it was a finding. With an error in the honest maker's rules, none of that maker's parts passed.
   Lying in `form__is_dated` hid only the supplier's own coming recall.
-- **With frames.** `ForgingSupplierTest` answers truly about the supplier's own part, and sends forged evidence and counts, echoed and altered offers, completions and calls, and leaves messages out of its reports. It held on 600 seeds for each form, of which over 500 gave a complete answer.
+- **With frames.** `ForgingSupplierTest` answers truly about the supplier's own part, and sends forged evidence and counts, echoed and altered offers, completions and calls, and leaves messages out of its reports. It runs 40 seeds for each form. With the same lies and one more certificate, it held on 600, of which over 500 gave a complete answer.
   B24's case, on real nodes, gave no pass.
 - **`LyingSupplierTest` had grown weaker.** It forged evidence only for a goal of six columns, which the form no longer has. It now forges the evidence and its count, and held on 600 seeds.
 
