@@ -26,3 +26,13 @@ Without the fix, the test's copy never came back.
 ## Cost
 
 With a limit below 8,192 open files, fewer than 1,024 nodes can be in mid-handshake at once. A copy that has opened its store again does not serve until it has met its partner.
+
+## Attempts to break it
+
+A reviewer who did not write the fix took both nodes' descriptors away and gave them back at random, as often as every half millisecond, for 70 s of writes, queries and backups.
+The copies stopped 26 times and came back. No acknowledged write was lost, no complete answer lacked one, all 38 backups that ended were sound zip files, and no node died. No catch-up by checkpoint was forced.
+
+One hole was found by reading. A store that could not open its `note` for lack of a descriptor took it for damaged and deleted it, and so forgot the last write that it knew of ([B5](B5-a-copy-forgets-a-version.md)).
+That opening now fails, and is tried again. `NoDescriptorsTest` uses up a process's descriptors, and the note was gone before the fix.
+
+The review's three cases passed. The project's passed three times with both nodes on one core, and twice with two busy processes there too. A shortage is known by its English words, and no locale with translated system messages was tried.

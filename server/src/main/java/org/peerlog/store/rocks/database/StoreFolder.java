@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.peerlog.process.OpenFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -168,6 +169,9 @@ public final class StoreFolder {
     try {
       note = Files.exists(root.resolve("metadata")) ? readSealed("note") : note;
     } catch (IOException e) {
+      if (OpenFiles.isShortage(e.getMessage())) {
+        throw e; // The note is sound, and may be all that knows of a write.
+      }
       LOG.warn("{} can't be read, and is ignored: {}", root.resolve("note"), e.getMessage());
     }
     if (note.length == 0 && Files.deleteIfExists(root.resolve("note"))) {
