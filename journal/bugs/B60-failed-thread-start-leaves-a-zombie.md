@@ -29,3 +29,14 @@ All four errors left the process running without the fix.
 ## Cost
 
 Sixteen idle threads for the copies, one for each worker, and a short-lived one each second.
+
+## Attempts to break it
+
+A reviewer who did not write the fix looked for an `Error` that input can cause, and found none.
+
+- Real nodes got queries, rules, `/explain` and `/why` with up to 30,000 parentheses, operators, literals, chained rules, negations and aggregates; proofs up to 300,000 deep; and malformed JSON and HTTP. None logged an error.
+- `IdentityProvider` refused 744,742 JWTs with odd algorithms, keys and fields, and threw nothing else.
+- `AnswerLines` turned Jackson's complaint about a half-written line into an `AssertionError`, so a bug in one answer could have halted the node. No input is known to get there. It is now an exception, as in `JsonInput`, and `JsonTest` failed before that.
+
+SIGTERM was sent at four points in and after the restart of B102, once with a request held open. The node closed within 5.3 s each time, removed its `pid`, and served its fact after the next start. A restart that has begun is finished first.
+The review's case passed. The project's passed three times with both nodes on one core, and twice with two busy processes there too. Its changes only add demands. [The fuzzer's run](../../docs/fuzzing.md) is another attempt.

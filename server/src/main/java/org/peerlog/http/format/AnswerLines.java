@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -219,8 +220,9 @@ public final class AnswerLines {
     json.flush();
   }
 
-  private static AssertionError impossible(IOException e) {
-    return new AssertionError("memory can always be written", e);
+  /** Jackson also throws this when it is misused. That ends one answer; an error would halt us. */
+  private static UncheckedIOException impossible(IOException e) {
+    return new UncheckedIOException("memory can always be written", e);
   }
 
   /** Gives its array away instead of copying it. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.language.error.Diagnostic;
@@ -69,7 +70,7 @@ final class JsonInput {
       String why = e.getOriginalMessage().split("[:(\n]", 2)[0].strip();
       throw invalid("the body is not JSON" + where + " (" + brief(why) + ")", example);
     } catch (IOException e) {
-      throw new AssertionError("a string can always be read", e);
+      throw new UncheckedIOException("a string can always be read", e);
     }
   }
 

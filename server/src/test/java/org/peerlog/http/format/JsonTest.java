@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.engine.api.Verdict;
 import org.peerlog.language.error.InvalidException;
+import org.peerlog.value.Date;
 import org.peerlog.value.Dates;
 import org.peerlog.value.Numeric;
 import org.peerlog.value.Value;
@@ -68,5 +72,20 @@ class JsonTest {
       Value.of(Long.MAX_VALUE)
     };
     JsonFuzzer.checkRoundTrip(List.of(row, Value.NONE));
+  }
+
+  /** An error would halt the node. */
+  @Test
+  void aBugThatLeavesALineHalfWrittenEndsOnlyThatAnswer() {
+    var lines = new AnswerLines(List.of("X"));
+    var versions = new HashMap<String, Long>();
+    versions.put("acme", null);
+    var stats = new Verdict.Stats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    var broken = new Verdict(List.of(), versions, stats, Map.of());
+    Date today = requireNonNull(Date.parse("2027-04-04"));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> lines.finish(broken, today, null, false))
+          .isInstanceOf(RuntimeException.class);
+    }
   }
 }
