@@ -22,7 +22,8 @@ Withholding pongs would not have been enough, since any frame from another worke
 
 After SIGTERM, a node that has not closed 9 s after its grace is halted, with the exit code 1.
 
-Only workers are watched. A read that hangs on another thread, as for a backup or `/relations`, holds up that request, and on one core the others that need a virtual thread, until a worker meets the hang too.
+The read of an old version's rules, which a request makes before it reaches a worker, is watched in the same way (`WatchedReads`). A request whose own thread hangs loses its connection half a second after the node is found stuck.
+Backups, `/relations`, `/disclosures` and the saving of paths read and write on platform threads of their own. A hang there holds up only work of that kind, and the node serves until a query meets the hang too.
 A disk that answers each read in just under the limit is slow and not stuck, and is not failed over.
 
 ## Test
@@ -39,3 +40,18 @@ The tests of links, copies and SIGTERM failed with their parts of the fix taken 
 
 One more thread, and a counter for each read, which was not measured. A disk that stalls a worker for 1.5 s now ends the queries that were asked at that node, though it might have returned a moment later.
 A node that needs more than 14 s to stop is halted, and leaves its `pid` behind, as after SIGKILL.
+
+## Attempts to break it
+
+A reviewer who did not write the fix held back `pread64` at a real node that was told it had one core, and broke the fix in three ways. Each time the node still said `serving`, while an ordered query got 429 and a long query got no reply.
+
+- One `GET /relations`, or one `GET /backup`, kept the only carrier of virtual threads. They now use `OwnThread`, and the same two queries were then complete. Reading disclosures and saving paths were moved too, though no hang was made there.
+- One query with `as_of` hung while it read that version's rules. The node now says `stopped`, and the ordered query got 503.
+- That query itself still got no reply, since the refusal waited for its thread. Its connection is now dropped.
+
+`RoutesTest` has a test for each, and each failed before its fix. `WatchdogTest` has one for a read on a virtual thread. This costs a thread for each backup, and up to four each for `/relations` and `/disclosures`, whose further requests wait.
+
+No node was taken for stuck in 50 s of queries with `as_of` for eight programs of 2,500 rules, beside large sorts, with both nodes and eight busy processes on one core.
+The review's three cases passed. The project's case passed three times with all four nodes on one core, and twice with two busy processes there too. Its changes only add demands.
+
+Not tried: an HTTP loop reads the disk in the moment when new rules are stored but not yet served. That read is not watched.

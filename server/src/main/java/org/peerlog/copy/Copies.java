@@ -24,6 +24,8 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.process.Failures;
+import org.peerlog.process.Heartbeat;
+import org.peerlog.process.WatchedReads;
 import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.Handover;
@@ -77,6 +79,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   private volatile Map<Text, HostedCopy> byName = Map.of();
 
   private final Map<Path, CompletableFuture<Void>> vacating = new HashMap<>();
+  private final WatchedReads reads = new WatchedReads();
   private boolean closed;
   private volatile boolean isStuck;
 
@@ -128,6 +131,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
             timer,
             meters,
             limits,
+            reads,
             () -> isStuck);
     var _ =
         timer.scheduleWithFixedDelay(
@@ -159,6 +163,11 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
         vacating.put(folderOf(peer), vacated(peer).thenRun(() -> noteLeaving(peer)));
       }
     }
+  }
+
+  /** The longest {@link Copy#openWatched} that is under way, or null. */
+  public @Nullable Heartbeat oldestRead() {
+    return reads.oldest();
   }
 
   /** While the node is stuck, no copy says that it serves, and none can be read. */

@@ -16,6 +16,11 @@ public interface Copy {
   /** Never blocks. */
   Status status();
 
+  /** As {@link #open}, and the node is stuck while this hangs. The caller must not pause in it. */
+  default Reading openWatched(Pin pin) {
+    return open(pin);
+  }
+
   /** Whether its node can't run queries for now, because a worker is stuck. Never blocks. */
   default boolean isStuck() {
     return false;

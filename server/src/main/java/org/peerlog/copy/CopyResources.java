@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import javax.crypto.SecretKey;
+import org.peerlog.process.WatchedReads;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Stores;
 import org.peerlog.transport.Links;
@@ -23,4 +24,5 @@ record CopyResources(
     ScheduledExecutorService timer,
     CopyMeters meters,
     ReplicationLimits limits,
+    WatchedReads reads,
     BooleanSupplier isStuck) {}

@@ -123,6 +123,11 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     return open == null ? UNAVAILABLE : Pins.open(now, open, pin);
   }
 
+  @Override
+  public Reading openWatched(Pin pin) {
+    return node.reads().watch(() -> open(pin));
+  }
+
   Readers readers() {
     return readers;
   }

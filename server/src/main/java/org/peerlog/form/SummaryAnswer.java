@@ -13,6 +13,7 @@ import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Verdict;
 import org.peerlog.engine.api.Wait;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.process.OwnThread;
 import org.peerlog.value.Row;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
@@ -87,17 +88,10 @@ public final class SummaryAnswer implements Queries.Admitted, Queries.Client {
   @Override
   public void verdict(Verdict verdict) {
     Runnable delivery = () -> deliver(verdict);
-    if (takenBytes <= SMALL_BYTES || !startOwnThread(delivery)) {
+    if (takenBytes <= SMALL_BYTES) {
       Thread.startVirtualThread(delivery);
-    }
-  }
-
-  private static boolean startOwnThread(Runnable task) {
-    try {
-      Thread.ofPlatform().name("summary").daemon().start(task);
-      return true;
-    } catch (OutOfMemoryError atLimitOfThreads) {
-      return false;
+    } else {
+      OwnThread.start("summary", delivery);
     }
   }
 

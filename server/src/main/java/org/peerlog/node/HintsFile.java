@@ -31,7 +31,8 @@ final class HintsFile implements AutoCloseable {
   private final Path file;
   private final Hints hints;
   private final ScheduledExecutorService saver =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("hints").factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("hints").daemon().factory());
   private long savedChanges;
 
   HintsFile(Path file, Hints hints) {

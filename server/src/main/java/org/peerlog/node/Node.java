@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -224,7 +225,9 @@ public final class Node implements AutoCloseable {
             LOG.info("No query worker is stuck any more, so this node serves again");
           }
         };
-    own(new Watchdog(workers.turns(), patience, onChange)).start();
+    var turns = new ArrayList<>(workers.turns());
+    turns.add(copies::oldestRead);
+    own(new Watchdog(turns, patience, onChange)).start();
   }
 
   private void hostAddedPeers(Keyrings keyrings, Copies copies) {

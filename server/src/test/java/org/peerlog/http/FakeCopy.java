@@ -34,6 +34,13 @@ final class FakeCopy implements Copy, Snapshot {
   volatile CopyState state = CopyState.SERVING;
 
   volatile boolean isStuck;
+
+  /** The threads that have counted its facts or begun a backup. */
+  final List<Thread> diskReaders = new CopyOnWriteArrayList<>();
+
+  /** Runs in each watched read. */
+  volatile Runnable onWatchedRead = () -> {};
+
   private final Peer peer;
 
   FakeCopy(Peer peer) {
@@ -64,6 +71,12 @@ final class FakeCopy implements Copy, Snapshot {
   }
 
   @Override
+  public Reading openWatched(Pin pin) {
+    onWatchedRead.run();
+    return open(pin);
+  }
+
+  @Override
   public Reading open(Pin pin) {
     if (state != CopyState.SERVING) {
       return new Reading.Unavailable();
@@ -75,11 +88,13 @@ final class FakeCopy implements Copy, Snapshot {
 
   @Override
   public Backup backUp() {
+    diskReaders.add(Thread.currentThread());
     throw new UnavailableException("this copy has no disk");
   }
 
   @Override
   public Map<String, Long> relationSizes() {
+    diskReaders.add(Thread.currentThread());
     return Map.of("e", 1L);
   }
 

@@ -2,21 +2,27 @@ package org.peerlog.http;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.peerlog.http.TestApi.QUERY;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.access.Issuer;
 import org.peerlog.access.Role;
 import org.peerlog.access.Token;
@@ -205,6 +211,36 @@ class RoutesTest {
     assertThat(api.asOwner("GET /status", "").json().get("version").asInt()).isEqualTo(7);
     assertThat(api.asOwner("GET /copies", "").json().findValuesAsText("version"))
         .containsExactly("7", "7");
+  }
+
+  /** A virtual thread keeps its core while it reads a file, and a node may have only one. */
+  @Test
+  void aCountOrABackupThatHangsHoldsUpNoOtherRequest() throws Exception {
+    assertThat(api.asOwner("GET /relations", "").status()).isEqualTo(200);
+    assertThat(api.asOwner("GET /backup", "").status()).isEqualTo(503);
+    assertThat(api.copy.diskReaders).hasSize(2).noneMatch(Thread::isVirtual);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"POST /query", "POST /explain"})
+  void aClientIsNotKeptWaitingForOldRulesOnADiskThatHangs(String route) {
+    var disk = new Semaphore(0);
+    api.copy.onWatchedRead =
+        () -> {
+          api.copy.isStuck = true;
+          disk.acquireUninterruptibly();
+        };
+    String request = "{\"query\": \"?- X = 1.\", \"as_of\": {\"acme\": 7}}";
+    try {
+      assertTimeoutPreemptively(
+          Duration.ofSeconds(20),
+          () ->
+              assertThatThrownBy(() -> api.asOwner(route, request))
+                  .isInstanceOf(IOException.class));
+      assertThat(api.copy.isStuck).isTrue();
+    } finally {
+      disk.release();
+    }
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.peerlog.process.Heartbeat;
+import org.peerlog.process.WatchedReads;
 
 /** The test makes each look itself, so nothing here depends on the machine's speed. */
 class WatchdogTest {
@@ -46,6 +47,30 @@ class WatchdogTest {
     look(3 * PATIENCE_LOOKS);
     assertThat(changes).containsExactly(true);
     finishRead(worker);
+    look(1);
+    assertThat(changes).containsExactly(true, false);
+  }
+
+  @Test
+  void aReadThatHangsOnAVirtualThreadIsStuckUntilItReturns() throws InterruptedException {
+    var reads = new WatchedReads();
+    Thread reader =
+        Thread.startVirtualThread(
+            () ->
+                reads.watch(
+                    () -> {
+                      disk.acquireUninterruptibly();
+                      return true;
+                    }));
+    while (!disk.hasQueuedThreads()) {
+      Thread.onSpinWait();
+    }
+    turn.set(reads.oldest());
+    look(Watchdog.ENDLESS * PATIENCE_LOOKS + 1); // Its core may have gone on to other work.
+    assertThat(changes).containsExactly(true);
+    disk.release();
+    reader.join();
+    turn.set(reads.oldest());
     look(1);
     assertThat(changes).containsExactly(true, false);
   }

@@ -44,6 +44,8 @@ public final class Exchange {
   /** What any request holds, apart from its body and its reply. */
   private static final int REQUEST_BYTES = 8 << 10;
 
+  private static final long STRANDED_MILLIS = 500;
+
   static final Duration NO_LIMIT = Duration.ofDays(1);
 
   private final RoutingContext routing;
@@ -156,7 +158,7 @@ public final class Exchange {
   void check() {
     if (isStranded.getAsBoolean()) {
       isStranded = () -> false;
-      loop.runOnContext(_ -> interrupt(Refusal.stuck()));
+      loop.runOnContext(_ -> strand());
     }
     try {
       tokenCheck.run();
@@ -180,7 +182,7 @@ public final class Exchange {
   }
 
   /**
-   * Runs work for a client that may have no token, and so pays for nothing. It waits for a permit,
+   * Runs work that nobody pays for, such as that of a client with no token. It waits for a permit,
    * and leaves the queue if the client hangs up, so no more wait than there are connections.
    */
   public <T> Future<T> inBackground(FairSemaphore turns, Callable<T> work) {
@@ -331,6 +333,19 @@ public final class Exchange {
     } catch (RejectedExecutionException _) {
       // The server has closed, and its connections with it.
     }
+  }
+
+  /** The request's own thread may be the one that hangs, and then no refusal would follow. */
+  private void strand() {
+    interrupt(Refusal.stuck());
+    loop.owner()
+        .setTimer(
+            STRANDED_MILLIS,
+            _ -> {
+              if (!isReplyWritten && !isReplyGone) {
+                client.drop();
+              }
+            });
   }
 
   private void interrupt(Refusal why) {

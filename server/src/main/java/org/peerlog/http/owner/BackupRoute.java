@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -15,6 +16,7 @@ import org.peerlog.copy.Backup;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.Refusal;
+import org.peerlog.process.OwnThread;
 
 /** Streams a copy's backup to its owner, no faster than the owner reads it. */
 public final class BackupRoute {
@@ -31,18 +33,19 @@ public final class BackupRoute {
           "this copy is already being backed up; try again when that is done");
     }
     exchange.onInterrupt(_ -> exchange.client().drop());
+    Callable<Exchange> send =
+        () -> {
+          try (Backup backup = call.copy().backUp()) {
+            backup.writeTo(new BufferedOutputStream(new Download(exchange), CHUNK_BYTES));
+          } catch (IOException e) {
+            throw Refusal.unavailable("the backup broke off: " + e.getMessage());
+          } finally {
+            underWay.remove(peer);
+          }
+          return exchange;
+        };
     return exchange
-        .inBackground(
-            () -> {
-              try (Backup backup = call.copy().backUp()) {
-                backup.writeTo(new BufferedOutputStream(new Download(exchange), CHUNK_BYTES));
-              } catch (IOException e) {
-                throw Refusal.unavailable("the backup broke off: " + e.getMessage());
-              } finally {
-                underWay.remove(peer);
-              }
-              return exchange;
-            })
+        .inBackground(() -> OwnThread.call("backup", send))
         .compose(_ -> exchange.sent(exchange.response().end()));
   }
 

@@ -5,12 +5,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.concurrent.Callable;
 import org.peerlog.disclosure.Disclosed;
 import org.peerlog.disclosure.DisclosureLog;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
+import org.peerlog.process.OwnThread;
 
 /** An owner's record of who asked, a page at a time. */
 public final class DisclosureRoute {
@@ -18,8 +21,10 @@ public final class DisclosureRoute {
   private static final int MAX_PAGE = 10_000;
 
   private static final long LINE_BYTES = 2048;
+  private static final int READS_AT_ONCE = 4;
 
   private final DisclosureLog disclosures;
+  private final FairSemaphore reads = new FairSemaphore(READS_AT_ONCE);
 
   public DisclosureRoute(DisclosureLog disclosures) {
     this.disclosures = disclosures;
@@ -30,8 +35,9 @@ public final class DisclosureRoute {
     long before = parameter(exchange, "before", Long.MAX_VALUE, Long.MAX_VALUE);
     int limit = (int) parameter(exchange, "limit", DEFAULT_PAGE, MAX_PAGE);
     exchange.memory().reserve(LINE_BYTES * limit);
+    Callable<ObjectNode> read = () -> describe(disclosures.read(call.peer(), before, limit));
     return exchange
-        .inBackground(() -> describe(disclosures.read(call.peer(), before, limit)))
+        .inBackground(reads, () -> OwnThread.call("disclosure-page", read))
         .compose(exchange::reply);
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
+import org.peerlog.http.exchange.FairSemaphore;
 import org.peerlog.http.exchange.Json;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.Utf8;
@@ -18,6 +19,7 @@ import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Export;
 import org.peerlog.language.ast.Relation;
 import org.peerlog.memory.Fuel;
+import org.peerlog.process.OwnThread;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.entry.Preparer;
 import org.peerlog.value.Text;
@@ -32,7 +34,10 @@ public final class RulesRoutes {
    */
   private static final long DESCRIPTION_EXPANSION = 64;
 
+  private static final int COUNTS_AT_ONCE = 4;
+
   private final Bodies bodies;
+  private final FairSemaphore counts = new FairSemaphore(COUNTS_AT_ONCE);
 
   public RulesRoutes(Bodies bodies) {
     this.bodies = bodies;
@@ -48,7 +53,7 @@ public final class RulesRoutes {
     Snapshot latest = call.latest();
     exchange.memory().reserve(DESCRIPTION_EXPANSION * latest.program().source().length());
     return exchange
-        .inBackground(call.copy()::relationSizes)
+        .inBackground(counts, () -> OwnThread.call("relations", call.copy()::relationSizes))
         .map(sizes -> describe(latest.program(), sizes).put("version", latest.version()))
         .compose(exchange::reply);
   }

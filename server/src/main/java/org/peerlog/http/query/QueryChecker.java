@@ -107,12 +107,13 @@ public final class QueryChecker {
     Long version = request.asOf().get(origin);
     // An old program is parsed in one turn, and charged below. If many were parsed by turns, they
     // would fill the memory together before any was refused, and displace queries that are running.
+    // It is read from the disk first, and a hang would keep every other request from its turn.
     Reading reading =
         version == null
             ? call.copy().open(new Pin.Latest())
             : Fuel.paidBy(
                 (_, _) -> {},
-                () -> call.copy().open(Pin.named(version, request.notBefore().get(origin))));
+                () -> call.copy().openWatched(Pin.named(version, request.notBefore().get(origin))));
     return new Attempt(
         request,
         switch (reading) {

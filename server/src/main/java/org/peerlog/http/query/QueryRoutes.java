@@ -69,6 +69,7 @@ public final class QueryRoutes {
   }
 
   public Future<?> explain(Call call) {
+    call.exchange().strandedWhen(call.copy()::isStuck);
     return checker.checkSound(call, checked -> describe(call, checked));
   }
 
