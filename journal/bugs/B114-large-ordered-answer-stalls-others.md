@@ -22,3 +22,7 @@ The test failed without the fix.
 ## Cost
 
 One thread for each large summary, while it is put out.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran the review's case on the merged code, and all 161 small ordered queries were complete. Backups and `/relations` kept the carrier in the same way; see [B59](B59-hung-disk-is-not-failed-over.md).

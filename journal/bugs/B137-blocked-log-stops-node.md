@@ -22,3 +22,7 @@ Without the queue, its process stopped in mid-log.
 ## Cost
 
 A line reaches the log a moment later, so SIGKILL or running out of heap can lose the last few. A log file that is set in Logback's own configuration is not queued.
+
+## Attempts to break it
+
+A reviewer who did not write the fix started a real node with `PEERLOG_LOG=DEBUG` and standard error on a pipe of 4 KiB that nobody read. All of 1,500 queries were complete, and SIGTERM ended it in 1.5 s.

@@ -23,3 +23,7 @@ With the lock held as before, its request had no reply.
 ## Cost
 
 One more copy of each block that is spilled.
+
+## Attempts to break it
+
+A reviewer who did not write the fix read it and found nothing, but ran no attack of their own.

@@ -22,3 +22,7 @@ The test failed without the fix.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix read it and found nothing, but ran no attack of their own.

@@ -21,3 +21,7 @@ It also looks at each of its control groups, of either version, and at their par
 ## Cost
 
 A node in a small container no longer trains by itself.
+
+## Attempts to break it
+
+A reviewer who did not write the fix read it and found nothing, but ran no attack of their own.

@@ -22,3 +22,7 @@ Without the fix, the test saw no ping.
 ## Cost
 
 One ping when two nodes dial each other at the same moment.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran the review's case on the merged code, and it passed. Nothing else was tried.

@@ -25,3 +25,7 @@ Without the fix, the test's answer had no verdict of `complete`.
 ## Cost
 
 A client with a token can hold an answer for longer by reading slowly. That memory is in its account, and is taken back if others need it.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran the review's case on the merged code: the client got all 9.8 MB and `complete`. Nothing else was tried.
