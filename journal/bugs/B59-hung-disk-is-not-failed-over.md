@@ -47,7 +47,7 @@ A reviewer who did not write the fix held back `pread64` at a real node that was
 
 - One `GET /relations`, or one `GET /backup`, kept the only carrier of virtual threads. They now use `OwnThread`, and the same two queries were then complete. Reading disclosures and saving paths were moved too, though no hang was made there.
 - One query with `as_of` hung while it read that version's rules. The node now says `stopped`, and the ordered query got 503.
-- That query itself still got no reply, since the refusal waited for its thread. Its connection is now dropped.
+- That query itself still got no reply, since the refusal waited for its thread. Its connection is now dropped, as the real node then showed.
 
 `RoutesTest` has a test for each, and each failed before its fix. `WatchdogTest` has one for a read on a virtual thread. This costs a thread for each backup, and up to four each for `/relations` and `/disclosures`, whose further requests wait.
 
