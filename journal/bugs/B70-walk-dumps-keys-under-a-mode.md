@@ -36,3 +36,8 @@ tools/test-java -Xmx3g -Dseed=808 -Dmodes=true -DoptIn=false -Dstream=2 org.peer
 ```
 
 The benchmark's own rules have no modes, and are on paths as before.
+
+## Attempts to break it
+
+A reviewer who did not write the fix had chains mapped through relations that have no mode of their own, but end at one that has. The links that this left got round that mode, which is mended under [B71](B71-link-id-gets-round-a-mode.md#attempts-to-break-it).
+No other attack on the walks was run.

@@ -21,3 +21,13 @@ Two tests of `PathPrivacyTest` keep ids from a time when the relation took part,
 ## Cost
 
 That of B70. A `data/paths` from before still opens, and its links of relations with modes go unused.
+
+## Attempts to break it
+
+A reviewer who did not write the fix **broke it** with a broker. `risk(P, R) :- risk@c(P, R).` needs no mode of its own, so it was still a link, although asking for all of it only meets the next peer's mode.
+Three such brokers led to a supplier with a mode. A member that had only a broker's id had it checked, started it, and read the supplier's fact.
+
+That is mended. Without its owner's consent, a goal is a link only if its relation, asked for whole, would give each callee all the columns that the goal gives it (`WholeCalls`). Walks and checks both ask, so an older link is of no use.
+`PathPrivacyTest.aRelationThatPassesOnItsCallersKeyLendsNoIdToGetRoundTheNextPeersMode` read the fact in all four of its forms before the change: directly, through `=`, through a private helper, and beside a rule that does look its key up.
+
+It costs speed where a recursion carries a given column along unchanged, as in `risk@b(0, recalled)`. Such a call is now followed hop by hop, even if no peer has a mode, unless the peers opt in.

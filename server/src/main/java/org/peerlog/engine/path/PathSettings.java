@@ -4,6 +4,7 @@ import java.util.Set;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.evaluation.Exports;
 import org.peerlog.engine.evaluation.PeerContext;
+import org.peerlog.engine.evaluation.WholeCalls;
 import org.peerlog.plan.Goal;
 
 /**
@@ -38,6 +39,18 @@ public record PathSettings(
   boolean includes(PeerContext peer, Goal goal) {
     return includes(peer.peer())
         && Exports.isPublic(peer, goal.relation())
-        && (Exports.hasNoMode(peer, goal) || optedIn.contains(peer.name().toString()));
+        && (Exports.hasNoMode(peer, goal) || hasOptedIn(peer));
+  }
+
+  /**
+   * Whether that goal may be a link. It must also pass on no key that only its caller knew, or its
+   * id would get round the mode of the relation that it calls. This is too slow to ask of each call.
+   */
+  boolean mayLink(PeerContext peer, Goal goal) {
+    return includes(peer, goal) && (hasOptedIn(peer) || WholeCalls.cover(peer, goal));
+  }
+
+  private boolean hasOptedIn(PeerContext peer) {
+    return optedIn.contains(peer.name().toString());
   }
 }

@@ -153,7 +153,7 @@ public final class SitePaths {
    * @return the fuel that it took
    */
   public int check(Link link, PeerContext peer) {
-    if (!(includes(peer, link.subgoal().goal())
+    if (!(hints.settings().mayLink(peer, link.subgoal().goal())
         && TailCalls.of(peer, link.subgoal()) instanceof TailCalls calls)) {
       return 0;
     }

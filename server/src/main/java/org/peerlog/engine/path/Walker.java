@@ -293,7 +293,7 @@ public final class Walker {
   private @Nullable PeerContext openIfIncluded(Visit visit) {
     return peerWithPrimary(visit.call().peer(), context.node()) instanceof Peer peer
             && context.open(peer, visit.today()) instanceof PeerContext at
-            && hints.settings().includes(at, visit.call().goal())
+            && hints.settings().mayLink(at, visit.call().goal())
         ? at
         : null;
   }
