@@ -27,3 +27,23 @@ In the simulation, with every origin edited to release at once (`tools/plant-bug
 **Wire:** two new kinds of entry in a batch. Nothing changes for a negation in the query's own text, one that needs no other peer, or one whose callee says "complete".
 Otherwise each waiting node exchanges messages with every node below it. On a ring of 25 peers, each on its own node, one guard over the ring took 152 frames and 78 steps in place of 56 and 30. A guard at every peer took 2,600 and 54 in place of 200 and 6.
 A member that a query reaches can learn which nodes take part below a negation.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran 2,746 random attacks by an origin on five engines. The guards were negations, nested negations, `count` and `sum`, over callees that forward, join, negate, loop or export `to`, with and without proofs and relayed batches.
+The origin released at random, dropped, held and replayed batches, finished sites, let leases run out, made the guard's calls first under its own address or the guard's with a guessed tag, and sent false inquiries and replies. **Nothing leaked,** and 1,126 runs gave the harmless row.
+With a message on its way counted as taken, the same attacks read the secret.
+
+**The cost is larger than the section above says.** These are honest queries on a ring with a node for each peer, in the engine's test harness, where a crossing takes a step of 1 ms. Each guard negates a recursion over the whole ring. A cell is frames; steps.
+
+| guards | peers | at 534a749 | now |
+|---|---|---|---|
+| one | 400 | 1,610; 407 | 4,401; 1,207 |
+| at every peer, side by side | 100 | 1,300; 8 | 60,700; 208 |
+| the same | 400 | 5,200; 8 | 962,800; 808 |
+| at each step of a recursion round the ring | 100 | 1,402; 602 | 70,902; 20,602 |
+| the same | 400 | 5,602; 2,402 | 75 rows of 400, and `deadline`, after 60,000 steps |
+
+No answer was wrong. Each waiting node finds the nodes below it one round trip at a time, and shares nothing with the others. Naming those nodes in the release, so that all are asked at once, should make the steps linear again. That was not tried.
+
+`as_of` can read a guard's callee at an older version. That is the answer which the interface defines for the exported relation, in which each peer is read at the version asked for, so it is a limit and breaks no promise.

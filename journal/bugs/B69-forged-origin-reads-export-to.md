@@ -24,3 +24,10 @@ A member that a listed origin's running query really reaches can still call a li
 ## Cost
 
 One round trip to the origin, for each node that has such a call and has not heard from the origin. The other work of that query on that node waits too.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran the random attacks of [B68](B68-early-release-opens-a-negation.md#attempts-to-break-it) against a guard whose callee is exported `to` some, and nothing leaked. Those had a true origin.
+The ways in which an origin is proven were only read, and no way round them was found.
+
+A member that a listed origin's query reaches gets from a go-between just what an honest member's rule would get, since the origin and the caller are both listed. Rules are private, so no node could tell the two apart.

@@ -44,7 +44,8 @@ public record PathSettings(
 
   /**
    * Whether that goal may be a link. It must also pass on no key that only its caller knew, or its
-   * id would get round the mode of the relation that it calls. This is too slow to ask of each call.
+   * id would get round the mode of the relation that it calls. This is too slow to ask of each
+   * call.
    */
   boolean mayLink(PeerContext peer, Goal goal) {
     return includes(peer, goal) && (hasOptedIn(peer) || WholeCalls.cover(peer, goal));
