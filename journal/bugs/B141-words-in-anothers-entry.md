@@ -21,3 +21,8 @@ Unless the caller is the origin, the entry begins with the caller: "a call from 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A reviewer who did not write the fix put words in names with the forms' prefixes, in a call of another arity, in a value that fails arithmetic, and in a value that names a peer.
+Where the words came back, the entry named their caller, or was the entry of that unknown peer.

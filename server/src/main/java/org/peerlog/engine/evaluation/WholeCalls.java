@@ -56,7 +56,8 @@ public final class WholeCalls {
   }
 
   private boolean covers(Target wider, Target tail) {
-    return wider.peer().equals(Operand.Slot.SELF) && tail.peer().equals(Operand.Slot.SELF)
+    boolean areOwn = wider.peer().equals(Operand.Slot.SELF) && tail.peer().equals(wider.peer());
+    return areOwn
         ? covers(wider.callee().goal(), tail.callee().goal())
         : givesAsMuch(wider.callee().goal(), tail.callee().goal());
   }
