@@ -37,3 +37,16 @@ listed as awaited, a report's waiting levels were free, and the ledger paid for 
 ## Cost
 
 A query that meets more than 8 new nodes at a node that has not heard of them starts again. A member can still make one frame cost a frame of about 30 kB for each real node.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case, which passed, and then attacked the origin with reports. Three attacks worked. All are mended, and each has a test in `EngineBoundsTest` that failed first.
+
+| attack | before | fix |
+|---|---|---|
+| One node reports 80,000 messages as consumed. Its member's other node reports each as produced in a report of its own, and sends the first of those last. | That frame held the worker for 96 s, since the ledger read the consumed messages from their start for each. | It goes on where it stopped. |
+| 1.4 million outstanding messages, which a node with 256 MiB for queries accepts. | Each `LINK_SILENT` fault then cost 300 ms, and the timers of 5 s cost 8.8 s. | The ledger counts messages by pairs of nodes. Timers look at the oldest 16,384 and at one for each pair. Only the end of an attempt looks at all. |
+| A report of 131,000 made-up peers, to a query that has waited for a peer and has 1,000 entries in `missing`. | Each such frame took over 6 s. | The rewrite of `Blame` has since removed that search. |
+
+With messages outstanding for more than 16,384 peers, a `waiting` notice may now leave out a peer, or name one whose neighbour on the same node is the slow one.
+The changed test in `HostileMemberTest` asks for 48 bytes a pin where it asked for 10, and its former input is now in `EngineBoundsTest`, which asks that it is refused. It fails if terms are charged at their length alone.

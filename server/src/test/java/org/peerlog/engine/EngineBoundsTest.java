@@ -10,9 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -171,6 +172,43 @@ class EngineBoundsTest {
   }
 
   @Test
+  void aReportWhoseCausesComeOneByOneIsNotReadAgainForEach() {
+    peers = new Peers("", ONE, ONE);
+    Message.Work honest = honestWork();
+    int count = 60_000;
+    long[] consumed = LongStream.range(0, count).map(id -> Message.nameOf(3, id)).toArray();
+    inject(2, 0, report(honest, 0, consumed, List.of(), List.of()));
+    IntFunction<Message> cause =
+        id ->
+            report(honest, id, new long[0], List.of(new Message.Produced(id, 2, 0, 1)), List.of());
+    // The member's other node holds back its first report, which then sets off all the others.
+    IntStream.range(1, count).forEach(id -> inject(3, 0, cause.apply(id)));
+    assertThat(timeOf(() -> inject(3, 0, cause.apply(0)))).isLessThan(LINEAR_TIME);
+  }
+
+  @Test
+  void manyOutstandingMessagesMakeNoLaterFrameOrTimerSlow() {
+    peers = new Peers("", ONE, ONE);
+    Message.Work honest = honestWork();
+    for (int sequence = 0; sequence < 4; sequence++) {
+      List<Message.Produced> produced =
+          LongStream.range(131_000L * sequence, 131_000L * (sequence + 1))
+              .mapToObj(id -> new Message.Produced(id, 3, 0, 1))
+              .toList();
+      inject(2, 0, report(honest, sequence, new long[0], produced, List.of()));
+    }
+    var last = List.of(new Message.Produced(1_000_000, 5, 0, 2));
+    inject(2, 0, report(honest, 4, new long[0], last, List.of()));
+    var fault =
+        new Message.Fault(honest.query(), honest.attempt(), Message.Fault.Cause.LINK_SILENT, 4);
+
+    assertThat(timeOf(() -> IntStream.range(0, 1000).forEach(_ -> inject(2, 0, fault))))
+        .isLessThan(LINEAR_TIME);
+    assertThat(timeOf(() -> peers.pass(20_000))).isLessThan(LINEAR_TIME);
+    assertThat(peers.hasProbed(0, 5)).as("the addressee of the newest message is probed").isTrue();
+  }
+
+  @Test
   void aReportThatNamesMadeUpNodesMakesTheOriginSendThemNothing() {
     Message.Work honest = honestWork();
     List<Message.SealedBatch> sealedBatches =
@@ -198,16 +236,7 @@ class EngineBoundsTest {
   void aQueryThatWaitsForADeadPeerPaysForItsListOfMissingPeers() {
     peers.origin().lost(2);
     peers.origin().lost(3);
-    String digits =
-        IntStream.range(0, 10).mapToObj("d(\"%d\")."::formatted).collect(Collectors.joining());
-    String query =
-        digits
-            + """
-            r(X) :- p@b(X).
-            r(X) :- d(A), d(B), d(C), Name = concat(concat(A, B), concat(C, "%s")), p@Name(X).
-            ?- r(X).
-            """
-                .formatted("x".repeat(120));
+    String query = callsOfPeerBAndAThousandUnknownPeers();
     List<Peers.Answer> answers = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
       answers.add(peers.start(query, false, false));
@@ -217,14 +246,64 @@ class EngineBoundsTest {
     assertThat(answers.stream().filter(each -> !each.isOver()).count()).isBetween(10L, 30L);
   }
 
+  @Test
+  void aReportOfManyPeersIsNotComparedWithEachMissingPeer() {
+    peers = new Peers("", ONE, ONE);
+    peers.origin().lost(2);
+    peers.origin().lost(3);
+    peers.start(callsOfPeerBAndAThousandUnknownPeers(), false, false);
+    peers.pass(40);
+    peers.tamper(this::note);
+    peers.origin().restored(2);
+    while (sent.stream().noneMatch(Message.Work.class::isInstance)) {
+      peers.step();
+    }
+    Message.Work honest = lastWork();
+    List<Message.PeerWork> work =
+        IntStream.range(100, 131_000).mapToObj(id -> new Message.PeerWork(id, 1, 1, 0, 0)).toList();
+    var report =
+        new Message.Report(
+            honest.query(),
+            honest.attempt(),
+            0,
+            1,
+            CriticalPath.START,
+            new long[0],
+            List.of(),
+            new int[0],
+            work,
+            List.of(),
+            0,
+            0,
+            new byte[0],
+            List.of(),
+            Message.PathNotes.NONE,
+            List.of());
+
+    assertThat(timeOf(() -> IntStream.range(0, 8).forEach(_ -> inject(4, 0, report))))
+        .isLessThan(LINEAR_TIME);
+  }
+
+  private static String callsOfPeerBAndAThousandUnknownPeers() {
+    String digits =
+        IntStream.range(0, 10).mapToObj("d(\"%d\")."::formatted).collect(Collectors.joining());
+    return digits
+        + """
+        r(X) :- p@b(X).
+        r(X) :- d(A), d(B), d(C), Name = concat(concat(A, B), concat(C, "%s")), p@Name(X).
+        ?- r(X).
+        """
+            .formatted("x".repeat(120));
+  }
+
+  private Message note(Message message) {
+    sent.add(message);
+    return message;
+  }
+
   /** The first frame of a query that waits for b, and whose frames go nowhere from now on. */
   private Message.Work honestWork() {
-    UnaryOperator<Message> note =
-        message -> {
-          sent.add(message);
-          return message;
-        };
-    peers.tamper(note);
+    peers.tamper(this::note);
     peers.hold((_, _) -> true);
     peers.start("?- p@b(X).", false, false);
     peers.pass(2);
@@ -267,13 +346,22 @@ class EngineBoundsTest {
 
   private static Message.Report report(
       Message.Work of, List<Message.Produced> produced, List<Message.SealedBatch> sealedBatches) {
+    return report(of, 0, new long[0], produced, sealedBatches);
+  }
+
+  private static Message.Report report(
+      Message.Work of,
+      int sequence,
+      long[] consumed,
+      List<Message.Produced> produced,
+      List<Message.SealedBatch> sealedBatches) {
     return new Message.Report(
         of.query(),
         of.attempt(),
         0,
-        0,
+        sequence,
         CriticalPath.START,
-        new long[0],
+        consumed,
         produced,
         new int[0],
         List.of(),

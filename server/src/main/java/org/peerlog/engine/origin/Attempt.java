@@ -252,12 +252,16 @@ final class Attempt {
     return heardFrom.keySet();
   }
 
-  /** The peers that have been sent work and have not reported it done. */
-  Collection<Debt> awaited() {
+  /**
+   * The peers that have been sent work and have not reported it done.
+   *
+   * @param isForVerdict otherwise a {@link Ledger#sample} will do
+   */
+  Collection<Debt> awaited(boolean isForVerdict) {
     Map<Integer, Debt> debts = new LinkedHashMap<>();
     IntSet wholeNodes = new IntOpenHashSet(0);
     int unlisted = 0;
-    for (Ledger.Outstanding each : ledger.outstanding()) {
+    for (Ledger.Outstanding each : isForVerdict ? ledger.outstanding() : ledger.sample()) {
       int node = each.message().node();
       for (int i = 0; i < each.message().peerCount(); i++) {
         int peer = each.message().peerAt(i);
@@ -289,7 +293,7 @@ final class Attempt {
   long suspectedMillis(long now) {
     NodeHealth health = context.health();
     long longest = -1;
-    for (Ledger.Outstanding each : ledger.outstanding()) {
+    for (Ledger.Outstanding each : ledger.sample()) {
       longest = Math.max(longest, health.suspectedMillis(each.sender(), now));
       longest = Math.max(longest, health.suspectedMillis(each.message().node(), now));
     }
@@ -297,8 +301,7 @@ final class Attempt {
   }
 
   boolean hasOutstanding(int sender, int receiver) {
-    return ledger.outstanding().stream()
-        .anyMatch(each -> each.sender() == sender && each.message().node() == receiver);
+    return ledger.hasOutstanding(sender, receiver);
   }
 
   long stalledMillis(long now) {
@@ -316,7 +319,7 @@ final class Attempt {
     // It takes two looks to find a node quiet, and both must fit in the wait for a hedge.
     lookAt = now + Math.max(LOOK_MILLIS, (now - startedAt) / Hedging.AGE_DIVISOR / 2);
     IntSet owing = new IntLinkedOpenHashSet();
-    ledger.outstanding().forEach(each -> owing.add(each.message().node()));
+    ledger.sample().forEach(each -> owing.add(each.message().node()));
     owing.remove(context.node());
     owing.intStream().filter(quietNodes::contains).forEach(context.links()::probe);
     quietNodes.clear();
@@ -341,7 +344,7 @@ final class Attempt {
     allCheckedAt = checksAll ? now : allCheckedAt;
     IntSet senders = new IntOpenHashSet();
     IntSet suspects = new IntLinkedOpenHashSet();
-    for (Ledger.Outstanding each : ledger.outstanding()) {
+    for (Ledger.Outstanding each : ledger.sample()) {
       int node = each.message().node();
       senders.add(each.sender());
       suspects.add(each.sender());

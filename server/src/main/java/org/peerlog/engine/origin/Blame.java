@@ -117,13 +117,13 @@ final class Blame {
   /** Never empty: if no other peer is at fault, the origin is. */
   List<Missing> atDeadline(@Nullable Attempt attempt) {
     List<Missing> missing = new ArrayList<>(refusals(attempt));
-    missing.addAll(owing(attempt));
+    missing.addAll(owing(attempt, /* isForVerdict= */ true));
     return missing.isEmpty() ? List.of(late(originPeer)) : missing;
   }
 
   /** The peers that the query lacks so far, and that may still answer. */
   List<Wait> waits(@Nullable Attempt attempt) {
-    return owing(attempt).stream()
+    return owing(attempt, /* isForVerdict= */ false).stream()
         .filter(each -> each.isUnreachable() || each.reason() == Missing.Reason.DEADLINE)
         .map(
             each ->
@@ -185,10 +185,10 @@ final class Blame {
     return missing.isUnreachable() && context.directory().peer(Value.of(missing.peer())) != null;
   }
 
-  private List<Missing> owing(@Nullable Attempt attempt) {
+  private List<Missing> owing(@Nullable Attempt attempt, boolean isForVerdict) {
     List<Missing> owing = new ArrayList<>();
     List<Missing> incidental = new ArrayList<>(0);
-    for (Debt debt : debts.all(attempt, context.nowMillis())) {
+    for (Debt debt : debts.all(attempt, context.nowMillis(), isForVerdict)) {
       Missing missing = presentReason(debt);
       (debt.isIncidental() && !missing.isUnreachable() ? incidental : owing).add(missing);
     }

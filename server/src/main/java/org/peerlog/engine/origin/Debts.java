@@ -87,12 +87,13 @@ final class Debts {
 
   /**
    * @param attempt the one that is running, if any
+   * @param isForVerdict see {@link Attempt#awaited}
    */
-  List<Debt> all(@Nullable Attempt attempt, long now) {
+  List<Debt> all(@Nullable Attempt attempt, long now, boolean isForVerdict) {
     Map<Integer, Debt> all = new LinkedHashMap<>(carried);
     if (attempt != null) {
       boolean isRepeating = now - attempt.startedAt < REPEAT_MILLIS;
-      for (Debt debt : attempt.awaited()) {
+      for (Debt debt : attempt.awaited(isForVerdict)) {
         all.merge(
             debt.peer,
             isRepeating && answered.contains(debt.peer) ? debt.asIncidental() : debt,
@@ -104,7 +105,8 @@ final class Debts {
 
   /** Takes over what an attempt still lacked, before another starts. */
   void carryOver(Attempt attempt, long now) {
-    List<Debt> owed = attempt.isSettled() ? attempt.absent() : all(attempt, now);
+    List<Debt> owed =
+        attempt.isSettled() ? attempt.absent() : all(attempt, now, /* isForVerdict= */ true);
     carried.clear();
     owed.forEach(debt -> carried.put(debt.peer, debt));
     for (int peer : attempt.peersHeardFrom()) {

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
@@ -29,8 +30,14 @@ import org.peerlog.value.SecretSeed;
  * So whatever a member reports, a message between two honest nodes stays here until it is done.
  */
 final class Ledger {
+  /** A {@link #sample} lists messages one by one until they are for so many peers. */
+  private static final int MOST_SAMPLED = 16_384;
+
   /** By their scrambled names, since members choose those. */
   private final Long2ObjectMap<Outstanding> outstanding = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The pairs of nodes between which any message is outstanding. */
+  private final Long2ObjectMap<Pair> pairs = new Long2ObjectLinkedOpenHashMap<>();
 
   private final LevelCounts outstandingByLevel = new LevelCounts();
   private final Int2ObjectMap<SiteReports> sites = new Int2ObjectLinkedOpenHashMap<>();
@@ -52,6 +59,15 @@ final class Ledger {
 
   record Release(int node, int level, int throughReport) {}
 
+  private static final class Pair {
+    Outstanding newest;
+    int messages;
+
+    Pair(Outstanding first) {
+      newest = first;
+    }
+  }
+
   /** The reports of one site that have arrived and wait for their turn. */
   private static final class SiteReports {
     final int node;
@@ -59,6 +75,9 @@ final class Ledger {
     final Int2ObjectMap<Message.Report> held = new Int2ObjectAVLTreeMap<>();
     int next;
     int[] waitingLevels = {};
+
+    /** How many of the messages that the next report consumed have been found to be known. */
+    int knownCauses;
 
     /** The name of a message that the next report consumed, and that is not known yet. */
     @Nullable Long blockedBy;
@@ -71,12 +90,11 @@ final class Ledger {
 
   void produce(int sender, Message.Produced message) {
     long name = Message.nameOf(sender, message.id());
-    if (outstanding.put(SecretSeed.scramble(name), new Outstanding(sender, message))
-        instanceof Outstanding repeated) {
-      forget(repeated);
+    var entry = new Outstanding(sender, message);
+    if (outstanding.put(SecretSeed.scramble(name), entry) instanceof Outstanding repeated) {
+      count(repeated, -1);
     }
-    otherPeers += message.otherPeers().size();
-    outstandingByLevel.add(message.level(), 1);
+    count(entry, 1);
     if (sites.get(message.node()) instanceof SiteReports reports
         && reports.blockedBy != null
         && reports.blockedBy == name) {
@@ -122,6 +140,7 @@ final class Ledger {
       Message.Report report = reports.held.get(reports.next);
       if (report != null && causesAreKnown(reports, report)) {
         reports.held.remove(reports.next++);
+        reports.knownCauses = 0;
         heldBytes -= report.memoryBytes();
         if (!reports.held.isEmpty()) {
           ready.add(reports);
@@ -173,6 +192,35 @@ final class Ledger {
   }
 
   /**
+   * The oldest outstanding messages, which are usually all, and otherwise also one for each pair of
+   * nodes. A member can report millions, so whatever looks again and again must look only at these.
+   */
+  Collection<Outstanding> sample() {
+    if (outstanding.size() + otherPeers <= MOST_SAMPLED) {
+      return outstanding.values();
+    }
+    List<Outstanding> sample = new ArrayList<>();
+    long peers = 0;
+    for (Outstanding each : outstanding.values()) {
+      peers += each.message.peerCount();
+      if (peers > MOST_SAMPLED) {
+        break;
+      }
+      sample.add(each);
+    }
+    for (Pair pair : pairs.values()) {
+      Message.Produced whole = pair.newest.message;
+      var forOnePeer = new Message.Produced(whole.id(), whole.node(), whole.level(), whole.peer());
+      sample.add(new Outstanding(pair.newest.sender, forOnePeer));
+    }
+    return sample;
+  }
+
+  boolean hasOutstanding(int sender, int receiver) {
+    return pairs.containsKey(keyOfPair(sender, receiver));
+  }
+
+  /**
    * The node on whose word a message is still outstanding: its sender, unless the addressee's
    * reports wait for another node to report what it has sent.
    */
@@ -183,13 +231,31 @@ final class Ledger {
         : each.sender;
   }
 
-  private void forget(Outstanding gone) {
-    outstandingByLevel.add(gone.message.level(), -1);
-    otherPeers -= gone.message.otherPeers().size();
+  private void count(Outstanding entry, int change) {
+    outstandingByLevel.add(entry.message.level(), change);
+    otherPeers += (long) change * entry.message.otherPeers().size();
+    long key = keyOfPair(entry.sender, entry.message.node());
+    Pair pair = pairs.get(key);
+    if (pair == null) {
+      pair = new Pair(entry);
+      pairs.put(key, pair);
+    } else if (change > 0) {
+      pair.newest = entry;
+    }
+    pair.messages += change;
+    if (pair.messages == 0) {
+      pairs.remove(key);
+    }
   }
 
+  private static long keyOfPair(int sender, int receiver) {
+    return (long) sender << Integer.SIZE | Integer.toUnsignedLong(receiver);
+  }
+
+  /** It goes on where it last stopped, since the causes may become known one at a time. */
   private boolean causesAreKnown(SiteReports reports, Message.Report report) {
-    for (long name : report.consumed()) {
+    for (; reports.knownCauses < report.consumed().length; reports.knownCauses++) {
+      long name = report.consumed()[reports.knownCauses];
       if (!(outstanding.get(SecretSeed.scramble(name)) instanceof Outstanding sent
           && sent.message.node() == reports.node)) {
         reports.blockedBy = name;
@@ -202,7 +268,7 @@ final class Ledger {
   private void apply(SiteReports reports, Message.Report report) {
     for (long name : report.consumed()) {
       if (outstanding.remove(SecretSeed.scramble(name)) instanceof Outstanding done) {
-        forget(done);
+        count(done, -1);
       }
     }
     for (Message.Produced message : report.produced()) {
