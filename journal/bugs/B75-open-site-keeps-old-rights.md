@@ -29,3 +29,12 @@ The two cases in `security/` now renew their leases.
 
 **Wire:** the cause `OUTDATED`. A move or a removal restarts the attempts that are under way, and a narrowed export restarts those that have used it. A site that works for more than one slice looks up its peers' newest rules before each report,
 and gives up if a copy has stopped serving meanwhile.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran both ported cases, which passed. They differ from the originals only in requiring that the lease was renewed, and in `--former-is-off`.
+An auditor's text got nothing from a withdrawn relation of its own peer by a negation, an aggregate, a rule of its own, `@a` or a variable peer, and nor did a call of `form__on_day__price`. `SiteLeaseTest` now holds these, and the last fails if `isNarrowed` looks only at written relations.
+A directory that changed at each of the first 14 steps of three queries with negations changed no answer.
+
+One attack worked in the engine's harness, and was not tried on real nodes. A site skipped the comparison whenever the copy's latest version was below its own, which is also so after the peer has gone back to a backup.
+It now reopens its own version then, and gives up if that is gone. `aPeerThatGoesBackToAnEarlierVersionHasThatVersionsExports` got a complete answer without this.

@@ -78,6 +78,7 @@ final class Peers {
   private long latestVersion = 1;
   private long oldestVersion = 1;
   private final Map<Integer, Long> epochs = new HashMap<>();
+  private final Set<Integer> restoredPeers = new HashSet<>();
   private final Set<List<Integer>> probes = new HashSet<>();
   private BiPredicate<Integer, Integer> isHeld = (_, _) -> false;
   private BiPredicate<Integer, Integer> isCut = (_, _) -> false;
@@ -483,6 +484,12 @@ final class Peers {
     epochs.merge(peer - 'a', 2L, Long::sum);
   }
 
+  /** The same, but the backup is of the first version, so the number goes back too. */
+  void restoreFirstVersion(char peer, String rules) {
+    restore(peer, rules);
+    restoredPeers.add(peer - 'a');
+  }
+
   /** From now on, neither copy of any peer but the origin serves. */
   void stopServing() {
     othersServe = false;
@@ -497,7 +504,7 @@ final class Peers {
     if (!othersServe && peer.id() != 0) {
       return new Reading.Unavailable();
     }
-    long version = pin instanceof Pin.Served(long served) ? served : latestVersion;
+    long version = pin instanceof Pin.Served(long served) ? served : latestVersionOf(peer);
     if (version < oldestVersion) {
       return new Reading.VersionGone("it is no longer kept");
     }
@@ -510,6 +517,10 @@ final class Peers {
             version,
             epoch,
             () -> version < oldestVersion));
+  }
+
+  private long latestVersionOf(Peer peer) {
+    return restoredPeers.contains(peer.id()) ? 1 : latestVersion;
   }
 
   private record RulesOnly(

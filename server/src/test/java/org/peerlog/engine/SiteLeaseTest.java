@@ -113,6 +113,49 @@ class SiteLeaseTest {
     assertThat(answer.rows()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?- wanted@c(K), not own(K, 1).",
+        "?- wanted@c(K), not own(K, 9).",
+        "?- wanted@c(K), own@a(K, P).",
+        "?- wanted@c(K), N = count { P : own(K, P) }.",
+        "r(K, P) :- own(K, P). ?- wanted@c(K), r(K, P).",
+        "at(a). ?- wanted@c(K), at(A), own@A(K, P)."
+      })
+  void howeverItsTextReadsThat(String query) {
+    var answer = askAndKeepOpen(query);
+    peers.supersede('a', "own(nut, 9).");
+    peers.release();
+    assertThat(peers.finish(answer).missing()).containsExactly("a denied");
+    assertThat(answer.rows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".export price to c.", ".export price. .mode price(?, +)."})
+  void aRelationThatIsDerivedForTheFormsIsNarrowedWithItsSource(String exports) {
+    var answer =
+        askAndKeepOpen(
+            """
+            ?- form__on_day__price@b(bolt, B, today), wanted@c(K), B > 0,
+               form__on_day__price@b(K, P, today).
+            """);
+    peers.supersede('b', exports + " price(bolt, 3). price(nut, 4).");
+    peers.release();
+    assertThat(peers.finish(answer).missing()).containsExactly("b denied");
+    assertThat(answer.rows()).isEmpty();
+  }
+
+  @Test
+  void aPeerThatGoesBackToAnEarlierVersionHasThatVersionsExports() {
+    peers.write();
+    var answer = askAndKeepOpen("?- quote@b(P).");
+    peers.restoreFirstVersion('b', ".export price." + PRICES);
+    peers.release();
+    assertThat(peers.finish(answer).missing()).isNotEmpty();
+    assertThat(answer.rows()).isEmpty();
+  }
+
   @Test
   void aProofShowsNoPremiseThatHasBeenWithdrawn() {
     peers.hold((_, to) -> to == 4);

@@ -189,17 +189,22 @@ final class LocalPeers {
 
   /** Null if the rules have not changed since the peer was opened. */
   private @Nullable Program newerRules(PeerContext peer) {
-    if (!(context.snapshots().open(peer.peer(), new Pin.Latest())
-        instanceof Reading.Ready(Snapshot latest))) {
-      // A copy that is not serving can't know what its peer exports.
-      throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peer.id());
-    }
     Snapshot pinned = peer.snapshot();
-    // The partner may have served a version that is not yet this copy's latest.
-    return latest.version() < pinned.version()
-            || latest.currentProgram().equals(pinned.currentProgram())
-        ? null
-        : latest.currentProgram();
+    Snapshot latest = reopen(peer, new Pin.Latest());
+    if (latest.version() < pinned.version()) {
+      // Either the partner has served a version that is not yet this copy's latest, or the peer has
+      // gone back to a backup. Only in the first case does this copy still have that version.
+      latest = reopen(peer, new Pin.Served(pinned.version()));
+    }
+    return latest.currentProgram().equals(pinned.currentProgram()) ? null : latest.currentProgram();
+  }
+
+  private Snapshot reopen(PeerContext peer, Pin pin) {
+    if (context.snapshots().open(peer.peer(), pin) instanceof Reading.Ready(Snapshot snapshot)) {
+      return snapshot;
+    }
+    // A copy that is not serving can't know what its peer exports.
+    throw new FaultException(Message.Fault.Cause.COPY_UNAVAILABLE, peer.id());
   }
 
   private static void confirm(PeerContext peer, String relation, Program newer) {
