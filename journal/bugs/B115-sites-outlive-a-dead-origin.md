@@ -22,3 +22,8 @@ A site that has not noticed its origin's death gives up when its lease runs out.
 ## Cost
 
 One frame for each such site when a link comes back.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case on real nodes. None of 10 sites was left, and a runaway query ended with `deadline`.
+The test that replaces that case holds the engine's count. That `Workers` passes this count to admission is held by no test, and was seen only in that run.

@@ -29,6 +29,8 @@ In both it restarts with the same disk, a fact is removed, and the query is trie
 Writing the version to disk, or to the other copy, before the read only moves the moment at which the two runs part. The one verdict that is right in both is an incomplete one, and that breaks the promise that a query completes while one copy of each peer is in reach.
 
 The same happens if *both* copies' processes die after the write, and are not back in turn, or if more than 3,000 queries are open at the copy, or a full node takes the memory of a query that is between attempts.
+A member can bring the second about. It ends 3,000 attempts that have a day left, and the copy then tells its partner of those alone. A reviewer saw that in the engine's harness, and `aMembersLeftoverQueriesDoNotKeepAVersionFromTheOtherCopy` is expected to fail.
+A share of the readers for each origin's node, at both copies, should mend it, and has not been tried.
 Saving the readers with each write would narrow the first of these, but could not remove the case above, and has not been built.
 
 ## Test

@@ -22,3 +22,7 @@ A full node ends such queries like any others, beginning with the token that hol
 ## Cost
 
 A query with very many missing peers can be ended for want of memory while it waits.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case, which passed. A long list of missing peers also made some reports slow, which is under [B57](B57-one-frame-stalls-a-worker.md).

@@ -22,3 +22,7 @@ The case now waits 8 s and not 45, and reads again just before the stop.
 ## Cost
 
 A long query has several entries for one caller and relation, which add up.
+
+## Attempts to break it
+
+A reviewer who did not write the fix ran the original case and the ported one, and both passed. The ported one is stricter: it waits less, and the totals must be exact. No other attack was run.

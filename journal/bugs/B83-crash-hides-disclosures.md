@@ -22,3 +22,7 @@ Three tests in `DisclosureLogTest`: crashes, an orderly stop followed by a crash
 ## Cost
 
 **Disk:** the new file. A folder from 534a749 that has a log lacks it, and so shows one gap at its first start. A crash leaves a gap even if nothing was lost.
+
+## Attempts to break it
+
+A reviewer who did not write the fix reran the original case, which passed, and read the order in which a node starts and stops: the marker is removed before any link or client is served, and written after the workers have logged. No other attack was run.

@@ -12,6 +12,7 @@ import org.peerlog.engine.wire.Codec;
 import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
+import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.store.Pin;
 
 /**
@@ -205,6 +206,20 @@ class FirstVersionTest {
     peers.loseWhatIsHeld();
     peers.restart(2);
     peers.write();
+
+    assertThat(peers.finish(answer).verdict().versions()).containsEntry("b", 1L);
+  }
+
+  @Test
+  @KnownBug(id = "B22", cause = "A copy tells its partner of only its 3,000 oldest readers.")
+  void aMembersLeftoverQueriesDoNotKeepAVersionFromTheOtherCopy() {
+    for (int query = 0; query < ReplicationLimits.MOST_READERS; query++) {
+      peers.readers(2).add(query); // As an attempt does that ends with a day left to retry in.
+    }
+    Peers.Answer answer = askUnheard();
+    peers.write();
+    peers.loseWhatIsHeld();
+    peers.origin().lost(2);
 
     assertThat(peers.finish(answer).verdict().versions()).containsEntry("b", 1L);
   }
