@@ -413,6 +413,17 @@ final class Peers {
     held.removeIf(each -> each.to == to);
   }
 
+  /** Lets through one of the frames that have been held, whichever it is. */
+  void releaseAny(SplittableRandom choice) {
+    if (!held.isEmpty()) {
+      network.add(held.remove(choice.nextInt(held.size())).action);
+    }
+  }
+
+  void releaseOldest() {
+    network.add(held.removeFirst().action);
+  }
+
   /** What has been held never arrives. */
   void loseWhatIsHeld() {
     held.clear();

@@ -15,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -199,6 +200,42 @@ class AnswerStreamTest {
       assertThat(verdict.at("/versions/acme").asLong()).isEqualTo(7);
       assertThat(verdict.at("/missing/1/peer").asText()).isEqualTo("forge");
     }
+  }
+
+  @Test
+  void aLongVerdictIsChargedUntilItsClientHasReadIt() throws Exception {
+    try (var api = new TestApi(folder, ROOMY)) {
+      Socket stalled = api.connectAndQuery();
+      api.asked().listener().verdict(naming(100_000));
+      assertThat(api.memory.heldBytes()).isGreaterThan(20 << 20);
+      stalled.close();
+      eventually(() -> api.memory.heldBytes() == 0);
+    }
+  }
+
+  @Test
+  void oneThatThereIsNoMemoryForSaysSoAndStillNamesThePeersThatAreDown() throws Exception {
+    try (var api = new TestApi(folder, ROOMY, 16 << 20)) {
+      var begun = api.query(QUERY);
+      TestApi.Asked asked = api.asked();
+      Iterator<JsonNode> lines = begun.get();
+      assertThat(lines.next().has("columns")).isTrue();
+      asked.listener().verdict(naming(100_000));
+      JsonNode verdict = lines.next();
+      assertThat(verdict.at("/missing/0/reason").asText()).isEqualTo("limit");
+      assertThat(verdict.at("/missing/1/peer").asText()).isEqualTo("smelt");
+      assertThat(verdict.at("/missing").size()).isEqualTo(1001);
+    }
+  }
+
+  /** So many unknown names, and then a member that is down. */
+  private static Verdict naming(int strangers) {
+    List<Missing> missing = new ArrayList<>();
+    for (int i = 0; i < strangers; i++) {
+      missing.add(new Missing("stranger" + i, Missing.Reason.UNKNOWN_PEER, "x".repeat(200)));
+    }
+    missing.add(UNREACHABLE.cause());
+    return new Verdict(missing, Map.of(), COMPLETE.stats(), Map.of());
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.vertx.core.internal.buffer.BufferInternal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,9 @@ final class AnswerStream implements Queries.Client {
 
   /** After so many parts, an answer waits for its turn on the event loop before each. */
   private static final int PARTS_AT_ONCE = 4;
+
+  /** A verdict with no more entries than this is held without being charged. */
+  private static final int FEW_MISSING = 1000;
 
   private static final long NO_TIMER = -1;
 
@@ -209,7 +213,24 @@ final class AnswerStream implements Queries.Client {
   }
 
   @Override
-  public synchronized void verdict(Verdict reached) {
+  public void verdict(Verdict reached) {
+    MemoryLimitException lack = null;
+    if (reached.missing().size() > FEW_MISSING) {
+      try { // The query paid for this list until now, and a client may be slow to read it.
+        call.exchange()
+            .memory()
+            .reserve(reached.missing().stream().mapToLong(Missing::memoryBytes).sum());
+      } catch (MemoryLimitException e) {
+        lack = e;
+      }
+    }
+    conclude(reached, lack);
+  }
+
+  /**
+   * @param lack why the verdict can't be held, or null if it can
+   */
+  private synchronized void conclude(Verdict reached, @Nullable MemoryLimitException lack) {
     if (!hearsEngine()) {
       return;
     }
@@ -220,6 +241,8 @@ final class AnswerStream implements Queries.Client {
       stopThen(() -> refuse(Refusal.unavailable("this copy has stopped serving; ask the other")));
     } else if (reached.isBusy()) {
       stopThen(() -> crowdedOut(Refusal.crowdedOut(reached.cause())));
+    } else if (lack != null) {
+      stopThen(() -> fellBehind(lack));
     } else if (!reached.isComplete() && !format.hasVerdict()) {
       stopThen(() -> cutShort(reached));
     } else {
@@ -394,7 +417,10 @@ final class AnswerStream implements Queries.Client {
     }
   }
 
-  /** If the engine has given a verdict, its versions and the peers that it names still hold. */
+  /**
+   * If the engine has given a verdict, its versions and the peers that it names still hold. There
+   * may be no memory for a long list, so only its start is kept, with those that are down first.
+   */
   private void abandon(Missing.Reason reason, String detail) {
     Verdict own = unfinished(call, reason, detail, rowsSent);
     Verdict reached;
@@ -408,6 +434,8 @@ final class AnswerStream implements Queries.Client {
     List<Missing> missing = new ArrayList<>(own.missing());
     reached.missing().stream()
         .filter(each -> each.reason() != Missing.Reason.BUSY)
+        .sorted(Comparator.comparing(each -> !each.isUnreachable()))
+        .limit(FEW_MISSING)
         .forEach(missing::add);
     cutShort(
         new Verdict(missing, reached.versions(), reached.stats().withRows(rowsSent), Map.of()));
@@ -446,6 +474,7 @@ final class AnswerStream implements Queries.Client {
       }
       state = State.ENDED;
       isRunning = verdict == null;
+      verdict = null; // A stalled connection keeps this stream alive.
     }
     vertx.cancelTimer(deadlineTimer);
     vertx.cancelTimer(clientTimer);
