@@ -37,6 +37,7 @@ record EvidenceQuery(
   static final int LATER_EVIDENCE = 9;
   static final int LATER_LINE = 10;
   static final int LATER_ACCEPTED = 11;
+  static final int LATER_SOURCE = 12;
 
   private static final String EVIDENCE_RULES =
       """
@@ -70,17 +71,24 @@ record EvidenceQuery(
           form_part(P, M), P = P, form__is_dated@M(Dated).
       form_day(today).
       form_day(D) :- form_day(E), form_days(N), E < 9999-12-31, E - today <= N, D = E + 1.
-      form_row(9, P, M, S, B, N, C, F, U, D) :- form_part(P, M), form__is_dated@M(1), form_day(D),
-          D > today, form__on_day__evidence@M(P, S, B, N, C, F, U, D).
-      form_row(11, "", M, S, "", "", "", "", "", D) :- M = self, form__is_dated@M(1), form_day(D),
-          D > today, form__on_day__accepted@M(S, D).
+      form_row(9, P, M, S, B, N, C, F, U, D) :- form_part(P, M), form__is_dated@M(K), K != 0,
+          form_day(D), D > today, form__on_day__evidence@M(P, S, B, N, C, F, U, D).
+      form_row(11, "", M, S, "", "", "", "", "", D) :- M = self, form__is_dated@M(K), K != 0,
+          form_day(D), D > today, form__on_day__accepted@M(S, D).
       """;
 
+  /** Where a part's lines can't tell what an audit would reach from it, its sources are asked. */
   private static final String LATER_LINE_RULES =
       """
       form_row(10, P, M, C, S, "", "", "", "", D) :-
-          form_part(P, M), form__has_bill@M(P), form__is_dated@M(1),
+          form_part(P, M), form__has_bill@M(P), form__is_dated@M(K), K != 0,
           form_day(D), D > today, form__on_day__component@M(P, C, S, _, _, D).
+      form_row(12, P, M, C, S, "", "", "", "", D) :-
+          form_part(P, M), form__is_dated@M(K), K = 2, not form__has_bill@M(P),
+          form_day(D), form__on_day__source@M(P, C, S, D).
+      form_row(12, P, M, C, S, "", "", "", "", D) :-
+          form_part(P, M), form__is_dated@M(K), K = 3,
+          form_day(D), form__on_day__source@M(P, C, S, D).
       """;
 
   /**

@@ -122,6 +122,7 @@ public final class Judgement implements Summary {
       case EvidenceQuery.IS_DATED,
           EvidenceQuery.LATER_EVIDENCE,
           EvidenceQuery.LATER_LINE,
+          EvidenceQuery.LATER_SOURCE,
           EvidenceQuery.LATER_ACCEPTED ->
           outlook.add(kind, row, () -> partIn(row));
       default -> partIn(row);
@@ -314,6 +315,7 @@ public final class Judgement implements Summary {
     }
     List<Row> lines = outlook.lines(part, day);
     return then.stream().anyMatch(each -> !each.basis().equals(now.basis()))
+        || !outlook.hasSameSources(part, requireNonNull(Date.ofEpochDay(today)), day)
         || lines.size() != bills.lines().size(part)
         || !lines.stream().allMatch(line -> bills.lines().contains(part, line));
   }

@@ -47,7 +47,7 @@ final class Outlook {
         group,
         switch (kind) {
           case EvidenceQuery.LATER_ACCEPTED -> row.columns(3, 1);
-          case EvidenceQuery.LATER_LINE -> row.columns(3, 2);
+          case EvidenceQuery.LATER_LINE, EvidenceQuery.LATER_SOURCE -> row.columns(3, 2);
           default -> row.columns(3, 6);
         });
   }
@@ -71,6 +71,14 @@ final class Outlook {
 
   List<Row> lines(int part, Date day) {
     return rowsOf(EvidenceQuery.LATER_LINE, part, day);
+  }
+
+  /** True also where the part's lines tell enough, so that its sources were not asked for. */
+  boolean hasSameSources(int part, Date one, Date other) {
+    int group = groups.find(tag(EvidenceQuery.LATER_SOURCE, part), Row.of(one));
+    List<Row> others = rowsOf(EvidenceQuery.LATER_SOURCE, part, other);
+    return others.size() == (group < 0 ? 0 : rows.size(group))
+        && others.stream().allMatch(row -> rows.contains(group, row));
   }
 
   boolean originAccepts(Value standard, Date day) {

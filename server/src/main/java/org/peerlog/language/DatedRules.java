@@ -58,7 +58,7 @@ final class DatedRules {
 
   /**
    * The standard rules by which a part passes while a certificate holds. An auditor can foresee
-   * their outcome from the certificates. What {@code finding} says matters only once it has failed.
+   * their outcome from the certificates. The last {@code objection} is that of an earlier release.
    */
   private static final Program STANDARD =
       FormRelations.parseForFree(
@@ -74,9 +74,29 @@ final class DatedRules {
               certificate_of(P, Standard, From, Until).
           evidence(P, Status, Basis, N, "", "", "") :-
               status(P, Status), basis(P, Basis), certificate_count(P, N), N = 0.
+          finding(P, Why) :- not bought_outside(P), listed(P), Why = max { W : objection(P, W) }.
+          objection(P, Why) :-
+              certificate(P, S, Expires, Issued), accepted(S), revoked(P, S, _),
+              Day = min { D : revoked(P, S, D), D >= Issued },
+              Day <= Expires, Day <= today, Why = concat("revoked on ", text(Day)).
+          objection(P, Why) :-
+              certificate(P, S, _, Issued), accepted(S), Issued > today,
+              Day = min { I : accepted_certificate(P, I), I > today },
+              Why = concat("not valid before ", text(Day)).
+          objection(P, Why) :-
+              certificate(P, S, Expires, _), accepted(S), Expires < today,
+              Why = concat("expired on ", text(Expires)).
+          objection(P, Why) :-
+              certificate(P, S, Expires, Issued), accepted(S), revoked(P, S, Day), Issued <= Day,
+              Day <= Expires, Day <= today, Why = concat("revoked on ", text(Day)).
+          source(A, P, M) :- component(A, P, M, _, _).
+          source(A, P, M) :- component(A, C, S, _, _), source@S(C, P, M).
           .mode status(+, ?). .mode evidence(+, ?, ?, ?, ?, ?, ?).
           .decl part(a: text). .decl bought_outside(a: text). .decl accepted(a: text).
-          .decl finding(a: text, b: text). .decl basis(a: text, b: text).
+          .decl listed(a: text). .decl basis(a: text, b: text).
+          .decl certificate(a: text, b: text, c: date, d: date).
+          .decl revoked(a: text, b: text, c: date). .decl accepted_certificate(a: text, b: date).
+          .decl component(a: text, b: text, c: text, d: decimal, e: text).
           .decl certificate_count(a: text, b: int).
           .decl certificate_of(a: text, b: text, c: date, d: date).
           """);
@@ -131,23 +151,26 @@ final class DatedRules {
     if (!(program.relation("accepted") instanceof Relation accepted)) {
       return Optional.empty();
     }
-    var answer = new Term.Constant(Value.of(isForeseeable() ? 0 : 1));
+    var answer = new Term.Constant(Value.of(datedness()));
     var fact = new Rule(atom(FormRelations.IS_DATED, List.of(answer)), List.of());
     return Optional.of(
         new Relation(FormRelations.IS_DATED, 1, null, List.of(fact), accepted.export(), Modes.ANY));
   }
 
-  /** Whether only the standard rules make what an audit reads here depend on the day. */
-  private boolean isForeseeable() {
-    List<String> judging = List.of("evidence", "status", "certified");
-    boolean readsDated =
-        Stream.concat(STANDARD.relations().stream().map(Relation::name), Stream.of("component"))
-            .filter(name -> !judging.contains(name) && !name.equals("finding"))
-            .anyMatch(dated::contains);
-    return !readsDated
-        && judging.stream()
-            .flatMap(name -> rulesOf(program, name))
-            .allMatch(rule -> !isDated(rule) || isStandard(rule));
+  /** See {@link FormRelations#IS_DATED}. */
+  private int datedness() {
+    if (!isForeseeable("source")) {
+      return 3;
+    }
+    if (dated.contains("component") && dated.contains("source")) {
+      return 2;
+    }
+    return STANDARD.relations().stream().map(Relation::name).allMatch(this::isForeseeable) ? 0 : 1;
+  }
+
+  /** Whether only standard rules make the relation itself depend on the day. */
+  private boolean isForeseeable(String name) {
+    return rulesOf(program, name).filter(this::isDated).allMatch(DatedRules::isStandard);
   }
 
   private static Stream<Rule> rulesOf(Program program, String name) {
@@ -158,8 +181,8 @@ final class DatedRules {
 
   private static boolean isStandard(Rule rule) {
     return rulesOf(STANDARD, rule.head().relation())
-        .map(DatedRules::withoutPlaces)
-        .anyMatch(withoutPlaces(rule)::equals);
+        .map(DatedRules::shapeOf)
+        .anyMatch(shapeOf(rule)::equals);
   }
 
   private boolean isDated(Rule rule) {
@@ -189,11 +212,14 @@ final class DatedRules {
     return !causes.isEmpty();
   }
 
-  private static Rule withoutPlaces(Rule rule) {
+  /** Without places, and with its variables numbered. */
+  private static Rule shapeOf(Rule rule) {
+    Map<String, Term> numbered = new HashMap<>();
     return new Rewrite(
             term ->
                 term instanceof Term.Variable named
-                    ? new Term.Variable(named.name(), NOWHERE)
+                    ? numbered.computeIfAbsent(
+                        named.name(), _ -> new Term.Variable("#" + numbered.size(), NOWHERE))
                     : term,
             UnaryOperator.identity(),
             List.of())
@@ -290,7 +316,7 @@ final class DatedRules {
                 fold,
                 counted.stream().map(terms).toList(),
                 body.stream().map(this::literal).toList(),
-                with(groups, moreGroups),
+                with(groups.stream().map(each -> (Term.Variable) terms.apply(each)).toList(), moreGroups),
                 NOWHERE);
       };
     }

@@ -24,8 +24,8 @@ public final class FormRelations {
   public static final String ON_DAY = PREFIX + "on_day__";
 
   /**
-   * Has the one row 0 if a part's certificates alone say on which days it passes at this peer, and
-   * otherwise 1. It is exported as {@code accepted} is.
+   * Has one row. It is 0 if a part's certificates alone say on which days it passes at this peer,
+   * and otherwise at least 1. It is 2 if {@code component} depends on the day, and 3 if {@code source} has rules of its own that do. It is exported as {@code accepted} is.
    */
   public static final String IS_DATED = PREFIX + "is_dated";
 

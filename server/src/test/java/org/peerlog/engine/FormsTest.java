@@ -235,6 +235,56 @@ class FormsTest {
                 "its bill changes on 2027-02-01, and only today's has been audited"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "source(gearbox, shim, b) :- today >= 2027-02-01.",
+        "source(A, P, M) :- source@c(A, P, M).",
+        "component(gearbox, shim, b, 1, b) :- today >= 2027-02-01."
+      })
+  void aRawPartIsListedIfTheAuditOfAComingDayReachesSomethingInsideIt(String rule) {
+    String broker = ".export source. source(gearbox, shim, b) :- today >= 2027-02-01.";
+    assertThat(expiring(new Forms(BUYER, RULES + raw("gearbox") + rule, broker)).of("gearbox"))
+        .containsExactly(
+            "2027-01-31", "27", "its bill changes on 2027-02-01, and only today's has been audited");
+  }
+
+  @Test
+  void anAssemblyIsListedIfItsMakerStopsPassingOnWhatIsInsideIt() {
+    String maker =
+        assembly("gearbox", "cog", "b").replace("source@S(C, P, M).", "source@S(C, P, M), P = P.")
+            + raw("cog");
+    assertThat(expiring(new Forms(BUYER, maker))).isEqualTo(new Forms.Result(List.of(), List.of()));
+    String until = "component(A, P, M, _, _), today < 2027-02-01.";
+    assertThat(expiring(new Forms(BUYER, maker.replace("component(A, P, M, _, _).", until))).rows())
+        .extracting(row -> row.subList(0, 3))
+        .containsExactly(List.of("gearbox", "b", "2027-01-31"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"finding", "objection"})
+  void aPartExpiresWhenTheFindingThatCallsItCertifiedEnds(String relation) {
+    String maker =
+        RULES.replace("accepted(\"AS9100\").", "accepted(other).").replace("\n" + relation + "(", "\nunused(")
+            + raw("gearbox")
+            + ".mode unused(+, ?). %s(_P, certified) :- today < 2027-02-01.".formatted(relation);
+    assertThat(upstream(new Forms(BUYER, maker)).of("gearbox")).startsWith("certified");
+    assertThat(expiring(new Forms(BUYER, maker)).of("gearbox"))
+        .containsExactly("2027-01-31", "27", "certified");
+  }
+
+  @Test
+  void theStandardRulesOfAnEarlierReleaseAndOtherNamesOfVariablesAreForeseenToo() {
+    String earlier =
+        RULES
+            .replace("source(A, P, M) :- component(A, P,", "source(B, P, M) :- component(B, P,")
+            .replaceFirst(
+                "revoked\\(P, S, _\\),\\s+Day = min .*", "revoked(P, S, Day), Issued <= Day,");
+    var forms = new Forms(BUYER, "first(X) :- bom(X, _, _, _)." + earlier + raw("gearbox"));
+    assertThat(expiring(forms)).isEqualTo(new Forms.Result(List.of(), List.of()));
+    assertThat(forms.peers.heardBy('b')).doesNotContain("on_day");
+  }
+
   @Test
   void aPartIsListedIfOneOfItsComingDaysCannotBeRead() {
     String maker =
