@@ -251,9 +251,20 @@ public final class AuthorityFolder {
         before -> {
           Register after = step.apply(before.register());
           if (!after.equals(before.register())) {
+            keepForgottenPlacements(before.register(), after);
             publish(after.withDismissals(dismissals(before, after)), before.authorities());
           }
         });
+  }
+
+  private void keepForgottenPlacements(Register before, Register after) {
+    for (Peer peer : before.peers()) {
+      String name = peer.name().toString();
+      if (after.peer(name).isPresent()
+          && !MoveRules.forgottenHolders(before.placement(name), after.placement(name)).isEmpty()) {
+        removed.addForgotten(before.placement(name));
+      }
+    }
   }
 
   private List<Dismissal> dismissals(SignedDirectory before, Register after) {

@@ -44,6 +44,10 @@ final class MoveRules {
       String name = peer.name().toString();
       if (before.peer(name).isEmpty()
           && removed.lastPlacement(name).orElse(null) instanceof Placement was) {
+        for (Placement earlier : removed.forgotten(name)) {
+          checkOffMarksAreCurrent(earlier, after.placement(name));
+          checkNoHolderIsForgotten(earlier, after.placement(name));
+        }
         checked = checked.withMove(name, checkReturn(was, after.placement(name)));
       }
     }
@@ -80,20 +84,29 @@ final class MoveRules {
 
   /** A removed peer's nodes may go on serving it, and its new copies wait only for those named. */
   private static void checkNoHolderIsForgotten(Placement was, Placement next) {
+    forgottenHolders(was, next).forEach(host -> checkIsKnown(next, host.key(), host.url()));
+  }
+
+  /** The nodes that may be serving under one placement, and that a later one does not know of. */
+  static List<Placement.Host> forgottenHolders(Placement was, Placement next) {
     if (next.history().signedOffAtMillis() > was.signedAtMillis()) {
-      return;
+      return List.of();
     }
     var holders = new ArrayList<>(List.of(was.primary(), was.replica()));
     was.history().formerCopies().stream()
         .filter(copy -> !copy.isOff())
         .forEach(copy -> holders.add(copy.host()));
-    holders.forEach(host -> checkIsKnown(next, host.key(), host.url()));
+    holders.removeIf(host -> isKnown(next, host.key()));
+    return holders;
+  }
+
+  private static boolean isKnown(Placement next, String key) {
+    return next.names(key)
+        || next.history().formerCopies().stream().anyMatch(copy -> copy.host().key().equals(key));
   }
 
   private static void checkIsKnown(Placement next, String key, String where) {
-    if (!next.names(key)
-        && next.history().formerCopies().stream()
-            .noneMatch(copy -> copy.host().key().equals(key))) {
+    if (!isKnown(next, key)) {
       throw new ConfigException(
           ("%s may have been held at %s before, and that node may still answer for it. This"
                   + " placement, from a new or restored folder, does not know of it. Make sure"

@@ -1,8 +1,12 @@
 package org.peerlog.membership;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.peerlog.config.ConfigException;
 import org.peerlog.config.TextFiles;
 import org.peerlog.trust.Placement;
 
@@ -25,6 +29,34 @@ record RemovedPeers(Path folder) {
     return Files.exists(file)
         ? Optional.of(TextFiles.parse(file, Placement::read))
         : Optional.empty();
+  }
+
+  /** Only the peer's present copies know of a node that its next placement has left out. */
+  void addForgotten(Placement replaced) {
+    Path file = forgottenOf(replaced.peer()).resolve(replaced.signedAtMillis() + ".txt");
+    if (!Files.exists(file)) {
+      TextFiles.create(file, replaced.text());
+    }
+  }
+
+  /** The peer's placements that named a node which the one after them did not know of. */
+  List<Placement> forgotten(String peer) {
+    if (!Files.exists(forgottenOf(peer))) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(forgottenOf(peer))) {
+      return files
+          .filter(file -> file.toString().endsWith(".txt"))
+          .sorted()
+          .map(file -> TextFiles.parse(file, Placement::read))
+          .toList();
+    } catch (IOException e) {
+      throw new ConfigException("cannot read " + forgottenOf(peer) + ": " + e.getMessage(), e);
+    }
+  }
+
+  private Path forgottenOf(String peer) {
+    return folder.resolve(peer + ".forgotten");
   }
 
   private Path fileOf(String peer) {

@@ -318,6 +318,26 @@ class JoiningTest {
   }
 
   @Test
+  void aRemovedPeerDoesNotComeBackForgettingANodeThatARestoredFolderLeftOutBefore()
+      throws IOException {
+    Path file = folder.resolve("acme/placement.txt");
+    String backup = Files.readString(file);
+    admit(false, request("b1", "b1", "acme"));
+    place("acme", "a1", "b1");
+    Files.writeString(file, backup);
+    place("acme", "a1", "a2"); // Only a1 now knows that b1 may be serving.
+    admin.removePeer("acme");
+
+    JoinRequest c1 = request("c1", "c1", "acme");
+    JoinRequest c2 = request("c2", "c2", "acme");
+    admit(false, c1, c2);
+    Placement forgetful = sign("acme", "c1", "c2");
+    assertRefused(() -> admin.place(forgetful, false), "may have been held at https://b1.example");
+    var formerIsOff = new OwnerChoices(false, true, List.of());
+    admin.place(new OwnerFolder(folder.resolve("acme")).place("acme", c1, c2, formerIsOff), false);
+  }
+
+  @Test
   void aRemovedPeerDoesNotComeBackForgettingANodeThatMayStillServeIt() throws IOException {
     admin.removePeer("acme");
     JoinRequest b1 = request("b1", "b1", "acme");
