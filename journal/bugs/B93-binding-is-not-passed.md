@@ -25,6 +25,7 @@ It is a generator of its own, so that the simulation's seeds keep their meaning.
 ## Cost
 
 A tried `=` is computed twice. Each try may double a body's orders, so a body gets at most six, and a long body or a plan with many such bodies gets fewer. Beyond that an `=` is treated as an aggregate is.
+[B94](B94-guard-does-not-guard.md)'s second fix has since removed that bound, and lets an aggregate be tried too.
 
 ## Attempts to break it
 

@@ -1,6 +1,6 @@
 # B94: a comparison does not always guard later arithmetic
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,25 +8,27 @@ Status: open
 
 ## Cause
 
-`BodyOrder` falls back on the first safe literal, and lets an aggregate pass a guard that is waiting.
+`BodyOrder` fell back on the first safe literal, and let an aggregate pass a guard that was waiting.
 
 ## Fix
 
-Arithmetic, also inside an aggregate, is held until every comparison written before it has been applied. If only held arithmetic is left, that which the guard needs goes first, and is tried as in [B93](B93-binding-is-not-passed.md).
-So `A > 0, B > 0, A = 10 / N, B = N * 2` gives no error either.
+Arithmetic, also inside an aggregate, is held until every comparison written before it has been applied. If it must go sooner, to serve a guard or a call, it is *tried*, as in [B93](B93-binding-is-not-passed.md).
+Where a try fails, the remainder of the body is ordered afresh with that literal last, so its error is raised only if no guard drops the binding first.
+
+That remainder is planned only when a binding first needs it (`Callee.Deferred`). So a body needs no order for each set of tries that could fail, and there is no bound on their number.
+An aggregate is tried by a second plan of its braces, which has an answer exactly if some arithmetic there fails. In a remainder, a call that lacks a value because of the failure waits until nothing else can serve a guard, since it may fit no mode.
 
 ## Test
 
-`BodyOrderTest`, as for B93. Its random bodies put divisions after a guard whose value comes from an `=`, a chain of them, a call or an aggregate, in any order. `anErrorThatNoGuardPreventsIsStillReported` checks that a try hides no error.
-The case `guard_does_not_guard.py` passes unchanged.
+`BodyOrderTest` has fixed bodies, among them forty divisions that all fail at once, and two generators. The second puts up to nine guards before chains, calls and aggregates in any order, in queries, rules, recursion, negation and braces. Both pass 3,000 seeds.
+`anErrorThatNoGuardPreventsIsStillReported` checks that a try hides no error. The case `guard_does_not_guard.py` passes unchanged.
 
 ## Cost
 
-As for B93. Arithmetic that the guard itself needs runs before it in any order, and is unprotected from other guards if it is in an aggregate or beyond the bound on tries.
+What is tried is computed twice, and that now includes aggregates. A remainder is planned by the worker that evaluates, even for a query's own text, and is kept only while something uses it.
+If no guard drops the binding and a guard still waits for a call, that call is made without the failed value. Under a mode the answer is then incomplete with `denied`, and not with `evaluation_error`.
 
 ## Attempts to break it
 
-A reviewer who did not write the fix ran the random bodies of [B93](B93-binding-is-not-passed.md), which found no wrong row, and 15 bodies with guards. The shapes under Cost do break P58, so the bug is open again.
-
-What remains needs two guards, of which the first waits for arithmetic that only the second makes safe. It ends with `evaluation_error` if that arithmetic is in an aggregate, or follows six other tried `=`.
-An example is `lot(N), A > 0, B > 0, A = sum { S : S = 10 / N }, B = N * 2`. Two tests in `BodyOrderTest` show it, marked `@KnownBug`. No fix was tried. A whole one would have to hold an error back until the guards before it have been applied.
+A reviewer who did not write the first fix ran the random bodies of B93, which found no wrong row, and 15 bodies with guards. That fix planned every order ahead, so it allowed six tries, and none of an aggregate.
+`lot(N), A > 0, B > 0, A = sum { S : S = 10 / N }, B = N * 2` ended with `evaluation_error`, as did a seventh `=`. That reopened the bug, and led to the fix above.

@@ -1,5 +1,7 @@
 package org.peerlog.plan;
 
+import java.util.function.Supplier;
+
 /** What a call evaluates. */
 public sealed interface Callee {
   /** A relation, at whichever peer the call names. */
@@ -13,6 +15,30 @@ public sealed interface Callee {
     @Override
     public Goal goal() {
       return plan.goal();
+    }
+  }
+
+  /**
+   * Like {@link Inline}, but planned only when it is called. Equal only to itself. The remainder of
+   * a body is called so, since planning one for each way in which arithmetic can fail would take
+   * exponential time.
+   */
+  final class Deferred implements Callee {
+    private final Goal goal;
+    private final LocalGoal link;
+
+    public Deferred(Goal goal, Supplier<Plan> compiler) {
+      this.goal = goal;
+      link = new LocalGoal(goal, _ -> compiler.get());
+    }
+
+    public Plan plan() {
+      return link.plan();
+    }
+
+    @Override
+    public Goal goal() {
+      return goal;
     }
   }
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.simulation.oracle.NaiveFixpoint;
@@ -44,6 +43,8 @@ class BodyOrderTest {
         "lot(N), Good > 0, Total = sum { S : S = 10 / N }, made@b(N, Good)",
         "lot(N), Good > 0, Share = 10 / N, shared@b(N, Good, Share)",
         "lot(N), A > 0, B > 0, A = 10 / N, B = N * 2",
+        "lot(N), A > 0, B > 0, Y = 10 / N, keyed@b(Y, A), B = N * 2",
+        "lot(N), A > 0, B > 0, Y = 10 / N, Z = Y + 1, keyed@b(Z, W), keyed@b(W, A), made@b(N, B)",
         "lot(N), Good > 0, U = N + 1, keyed@b(U, Good)",
         "lot(N), Good = Same + 0, V = N + 2, U = V - 1, keyed@b(U, Same)",
         "lot(N), Good > 0, U = max { S : S = N + 1 }, keyed@b(U, Good)"
@@ -53,14 +54,12 @@ class BodyOrderTest {
   }
 
   @Test
-  @KnownBug(id = "B94", cause = "An aggregate can't be tried, so it runs before the second guard.")
   void aGuardProtectsAnAggregateThatAnotherGuardNeeds() {
     checkAgainstTheReference(
         "", "?- lot(N), A > 0, B > 0, A = sum { S : S = 10 / N }, B = sum { T : T = N * 2 }.");
   }
 
   @Test
-  @KnownBug(id = "B94", cause = "A body gets at most six tries.")
   void aGuardProtectsTheSeventhStepTowardsAnotherGuard() {
     checkAgainstTheReference(
         "",
@@ -70,11 +69,27 @@ class BodyOrderTest {
         """);
   }
 
-  @Test
-  void anErrorThatNoGuardPreventsIsStillReported() {
-    Peers.Answer answer =
-        new Peers(LOTS, MADE)
-            .asAuditor("?- lot(N), Good >= 0, Share = 10 / N, shared@b(N, Good, Share).");
+  @ParameterizedTest
+  @ValueSource(strings = {"A# = # / N", "A# = sum { S# : S# = # / N }"})
+  void aGuardProtectsAnyAmountOfArithmeticThatFailsAtOnce(String division) {
+    String guards = IntStream.range(10, 50).mapToObj(i -> "A" + i + " > 0, ").collect(joining());
+    String divisions =
+        IntStream.range(10, 50).mapToObj(i -> division.replace("#", "" + i)).collect(joining(", "));
+    checkAgainstTheReference(
+        "p(N) :- lot(N), " + guards + "B > 0, " + divisions + ", B = N * 2. .export p.",
+        "?- p(N).");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lot(N), Good >= 0, Share = 10 / N, shared@b(N, Good, Share)",
+        "lot(N), A > 0, B >= 0, A = sum { S : S = 10 / N }, B = N * 2",
+        "lot(N), A > 0, B >= 0, A = sum { S : made@b(M, _), M <= N, S = 10 / M }, B = N * 2",
+        "A > 0, B >= 0, A = 1 / 0, B = 0 * 2"
+      })
+  void anErrorThatNoGuardPreventsIsStillReported(String body) {
+    Peers.Answer answer = new Peers(LOTS, MADE).asAuditor("?- " + body + ".");
     assertThat(answer.missing()).containsExactly("a evaluation_error");
   }
 
@@ -137,6 +152,65 @@ class BodyOrderTest {
       checkAgainstTheReference("", "?- " + body + ".");
     } else {
       checkAgainstTheReference("far(N, G) :- " + body + ". .export far.", "?- far(N, G).");
+    }
+  }
+
+  /**
+   * Several guards come first, and what gives them their values follows in any order. Only G's
+   * guard makes the others' arithmetic safe. The body stands in a query, a rule, a recursive rule,
+   * under a negation, or in an aggregate that is itself tried.
+   */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void randomBodiesWithSeveralGuardsAgreeWithTheReference(int seed) {
+    var random = new Random(seed);
+    int place = random.nextInt(5);
+    boolean isInBraces = place == 4;
+    List<String> guards = new ArrayList<>(List.of(pick(random, "G > 0", "G - 1 >= 0")));
+    List<String> values = new ArrayList<>(List.of("lot(N)"));
+    values.add(
+        pick(
+            random,
+            "G = N * 2",
+            "made@b(N, G)",
+            "lot(N), U = N + 1, keyed@b(U, G)",
+            isInBraces ? "G = N + 0" : "G = sum { T : T = N * 2 }"));
+    for (int i = random.nextInt(1, 9); i > 0; i--) {
+      guards.add(pick(random, "A# > 0", "A# + 1 > 1", "A# != 2").replace("#", "" + i));
+      List<String> chain = new ArrayList<>(List.of("X#_0 = N + 0"));
+      for (int links = random.nextInt(9); chain.size() < links; ) {
+        chain.add("X#_%d = X#_%d * 1".formatted(chain.size(), chain.size() - 1));
+      }
+      String last = "X#_" + (chain.size() - 1);
+      chain.add(
+          switch (random.nextInt(isInBraces ? 3 : 6)) {
+            case 0 -> "A# = 10 / " + last;
+            case 1 -> "ratio(1, " + last + ") = A#";
+            case 2 -> "Y# = 10 / " + last + ", made@b(Y#, A#)";
+            case 3 -> "A# = sum { S# : S# = 10 / " + last + " }";
+            case 4 -> "A# = count { M# : made@b(M#, _), M# / " + last + " > 0 }";
+            default ->
+                "A# = max { S# : S# > 0, H# >= 0, S# = 10 / %1$s, H# = %1$s * 2 }".formatted(last);
+          });
+      for (String each : chain) {
+        values.add(each.replace("#", "" + i));
+      }
+    }
+    Collections.shuffle(guards, random);
+    Collections.shuffle(values, random);
+    String body = String.join(", ", guards) + ", " + String.join(", ", values);
+    switch (place) {
+      case 0 -> checkAgainstTheReference("", "p(N, G) :- " + body + ". ?- p(N, G).");
+      case 1 -> checkAgainstTheReference("p(N, G) :- " + body + ". .export p.", "?- p(N, G).");
+      case 2 ->
+          checkAgainstTheReference(
+              "p(0). p(1). p(G) :- p(N), N < 9, " + body + ". .export p.", "?- p(N).");
+      case 3 ->
+          checkAgainstTheReference("p(N) :- " + body + ". .export p.", "?- lot(N), not p(N).");
+      default ->
+          checkAgainstTheReference(
+              "",
+              "?- lot(K), C >= 0, D > 0, C = count { N : " + body + ", N / K >= 0 }, D = K * 2.");
     }
   }
 

@@ -47,6 +47,9 @@ public final class Exports {
     if (callee instanceof Callee.Inline inline) {
       return inline.plan();
     }
+    if (callee instanceof Callee.Deferred deferred) {
+      return deferred.plan();
+    }
     if (!caller.source().isQueryText()) {
       return peer.planner.plan(callee.goal());
     }

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +17,7 @@ import java.util.function.Predicate;
 import org.peerlog.language.ast.Declaration;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.memory.Fuel;
-import org.peerlog.plan.compiler.OrderedLiteral.Role;
+import org.peerlog.plan.compiler.OrderedLiteral.Remainder;
 
 /**
  * Sideways information passing: the order in which a body is evaluated. Whatever is local and can
@@ -24,29 +25,13 @@ import org.peerlog.plan.compiler.OrderedLiteral.Role;
  * peer's modes allow, since nothing is known of other peers' data.
  *
  * <p>A comparison guards the arithmetic written after it, so such arithmetic is <i>held</i> until
- * the comparison has been applied. But a held {@code =} may give a value to a call, or to the guard
- * itself. It is then <i>tried</i> early, and where it has no result, another order takes over in
- * which it goes as late as it can. So a body may have several orders, of which each binding follows
- * exactly one.
+ * the comparison has been applied. But held arithmetic may give a value to a call, or to the guard
+ * itself. It is then <i>tried</i> early. Where it fails, the remainder of the body is ordered
+ * afresh, with that literal as late as it can go. So its error is raised only if no guard drops the
+ * binding first.
  */
 final class BodyOrder {
-  /**
-   * Each try may double the number of a body's orders. So all the bodies of one plan share this
-   * bound on the size of their further orders.
-   */
-  static final class Allowance {
-    private static final int MOST_TRIES = 6;
-
-    private int size = 10_000;
-
-    int triesFor(int bodySize) {
-      int tries = 0;
-      while (tries < MOST_TRIES && ((2L << tries) - 1) * bodySize <= size) {
-        tries++;
-      }
-      return tries;
-    }
-  }
+  private static final long REFERENCE_BYTES = 8;
 
   private final Scope scope;
   private final List<WaitingLiteral> left = new ArrayList<>();
@@ -54,84 +39,68 @@ final class BodyOrder {
   private final Set<String> bound;
   private final List<OrderedLiteral> ordered = new ArrayList<>();
 
-  /** Bit <i>i</i> is set if the try with that number has no result in this order. */
-  private final int failingTries;
-
-  private final int size;
-  private final int mostTries;
   private final Set<WaitingLiteral> failed = new HashSet<>();
-  private int tries;
 
   /** The written place of the first comparison that is still to be applied. */
   private int firstGuard;
 
-  private BodyOrder(
-      Scope scope, List<Literal> body, Set<String> bound, int failingTries, Allowance allowance) {
+  private BodyOrder(Scope scope, Remainder body, Set<String> bound) {
     this.scope = scope;
     this.bound = new HashSet<>(bound);
-    this.failingTries = failingTries;
-    for (Literal literal : body) {
+    for (Literal literal : body.literals()) {
       var waiting = new WaitingLiteral(scope, literal, left.size(), bound);
       left.add(waiting);
       for (String name : waiting.free) {
         mentions.computeIfAbsent(name, _ -> new ArrayList<>()).add(waiting);
       }
     }
-    size = left.stream().mapToInt(each -> each.size).sum();
-    mostTries = allowance.triesFor(size);
+    body.failed().forEach(place -> failed.add(left.get(place)));
     while (!left.isEmpty()) {
       Fuel.spend(8L + left.size() / 2, 0); // Each choice glances at every literal.
       place(next());
     }
   }
 
-  /** The order in which all that is tried has a result. */
+  /** The order without its tries. */
   static List<Literal> usual(Scope scope, List<Literal> body, Set<String> bound) {
-    return new BodyOrder(scope, body, bound, 0, new Allowance())
-        .ordered.stream()
-            .filter(each -> each.role() == Role.APPLY)
-            .map(OrderedLiteral::literal)
-            .toList();
+    return of(scope, new Remainder(body), bound).stream()
+        .filter(each -> each.ifItFails() == null)
+        .map(OrderedLiteral::literal)
+        .toList();
   }
 
-  /** The usual order, and then one for each way in which tries can fail. */
-  static List<List<OrderedLiteral>> all(
-      Scope scope, List<Literal> body, Set<String> bound, Allowance allowance) {
-    List<List<OrderedLiteral>> orders = new ArrayList<>();
-    int spent = 0;
-    Deque<Integer> unmade = new ArrayDeque<>(List.of(0));
-    while (unmade.poll() instanceof Integer failing) {
-      var order = new BodyOrder(scope, body, bound, failing, allowance);
-      spent += failing == 0 ? 0 : order.size;
-      orders.add(order.ordered);
-      int afterLastFailure = Integer.SIZE - Integer.numberOfLeadingZeros(failing);
-      for (int next = afterLastFailure; next < order.tries; next++) {
-        unmade.add(failing | 1 << next);
-      }
-    }
-    allowance.size -= spent;
-    return orders;
+  static List<OrderedLiteral> of(Scope scope, Remainder body, Set<String> bound) {
+    return new BodyOrder(scope, body, bound).ordered;
   }
 
   private void place(WaitingLiteral next) {
     // With nothing else to do first, a try could spare no error.
-    if (isHeld(next) && canTry(next) && where(left, WaitingLiteral::isSafe).size() > 1) {
-      boolean fails = (failingTries >> tries++ & 1) != 0;
-      List<String> inputs = next.variables.stream().filter(bound::contains).toList();
-      ordered.add(
-          new OrderedLiteral(
-              next.literal, inputs, fails ? Role.IF_NOT_COMPUTABLE : Role.IF_COMPUTABLE));
-      if (fails) {
-        failed.add(next);
-        return;
-      }
+    if (isHeld(next) && !failed.contains(next) && where(left, WaitingLiteral::isSafe).size() > 1) {
+      ordered.add(tryOf(next));
     }
     left.remove(next);
-    ordered.add(new OrderedLiteral(next.literal, next.variables, Role.APPLY));
+    ordered.add(new OrderedLiteral(next.literal, next.variables, null));
     for (String name : List.copyOf(next.free)) {
       bound.add(name);
       mentions.getOrDefault(name, List.of()).forEach(each -> each.bind(name));
     }
+  }
+
+  private OrderedLiteral tryOf(WaitingLiteral tried) {
+    Set<String> inputs = new LinkedHashSet<>();
+    List<Integer> failing = new ArrayList<>();
+    for (int i = 0; i < left.size(); i++) {
+      WaitingLiteral each = left.get(i);
+      Fuel.spend(1L + each.variables.size() / 4, REFERENCE_BYTES);
+      if (each.free.size() < each.variables.size()) {
+        each.variables.stream().filter(bound::contains).forEach(inputs::add);
+      }
+      if (each.equals(tried) || failed.contains(each)) {
+        failing.add(i);
+      }
+    }
+    List<Literal> literals = left.stream().map(each -> each.literal).toList();
+    return new OrderedLiteral(tried.literal, List.copyOf(inputs), new Remainder(literals, failing));
   }
 
   private WaitingLiteral next() {
@@ -142,7 +111,9 @@ final class BodyOrder {
     List<WaitingLiteral> fitting = where(safe, each -> each.fitsMode(bound));
     // Only a query's text can fit no mode, and then the call is refused when it is made.
     List<WaitingLiteral> allowed = fitting.isEmpty() ? safe : fitting;
-    List<WaitingLiteral> free = where(allowed, each -> !isHeld(each));
+    Set<WaitingLiteral> starved = starved();
+    List<WaitingLiteral> free =
+        where(allowed, each -> !isHeld(each) && (each.isStored || !starved.contains(each)));
     List<WaitingLiteral> heldBinders =
         where(allowed, each -> isHeld(each) && !each.free.isEmpty() && !failed.contains(each));
     return first(free, each -> each.isComparison() && !each.hasArithmetic)
@@ -151,15 +122,36 @@ final class BodyOrder {
         .or(() -> first(free, WaitingLiteral::isComparison))
         .or(() -> free.stream().findFirst().map(written -> before(written, free, heldBinders)))
         .or(() -> allowed.size() == 1 ? Optional.empty() : neededByGuard(heldBinders))
+        .or(() -> first(allowed, each -> !isHeld(each)))
         .orElse(allowed.getFirst());
+  }
+
+  /**
+   * The literals that lack a value because arithmetic has failed. A call among them may fit no mode
+   * without it, so it waits until nothing else can serve a guard.
+   */
+  private Set<WaitingLiteral> starved() {
+    if (failed.isEmpty()) {
+      return Set.of();
+    }
+    Set<WaitingLiteral> found = new HashSet<>();
+    Set<String> lacking = new HashSet<>();
+    Deque<WaitingLiteral> unvisited = new ArrayDeque<>(failed);
+    while (unvisited.poll() instanceof WaitingLiteral next) {
+      for (String name : next.free) {
+        if (next.canBind(name) && lacking.add(name)) {
+          List<WaitingLiteral> users = mentions.getOrDefault(name, List.of());
+          Fuel.spend(1L + users.size() / 4, 0);
+          users.stream().filter(found::add).forEach(unvisited::add);
+        }
+      }
+    }
+    found.removeIf(each -> !(each.literal instanceof Literal.Atom));
+    return found;
   }
 
   private boolean isHeld(WaitingLiteral each) {
     return each.hasArithmetic && each.place > firstGuard;
-  }
-
-  private boolean canTry(WaitingLiteral each) {
-    return each.isComparison() && !failed.contains(each) && tries < mostTries;
   }
 
   private static boolean isLocalFilter(WaitingLiteral each) {
@@ -174,11 +166,7 @@ final class BodyOrder {
     if (!(written.literal instanceof Literal.Atom atom)) {
       return written;
     }
-    // What can't be tried leaves its guard behind only if a mode has asked for that.
-    List<WaitingLiteral> early =
-        where(
-            heldBinders,
-            each -> each.place < written.place && (canTry(each) || scope.isAsWritten()));
+    List<WaitingLiteral> early = where(heldBinders, each -> each.place < written.place);
     if (!early.isEmpty()) {
       Set<WaitingLiteral> feeders = feeders(List.of(written), each -> each.place < written.place);
       if (first(early, feeders::contains).orElse(null) instanceof WaitingLiteral feeder) {

@@ -120,6 +120,13 @@ public record Explanation(String plan, List<String> warnings) {
         case Step.Assign _ -> "compute";
         case Step.Cite _ -> "note the proof";
         case Step.Emit _ -> "answer";
+        case Step.Call call when call.target().callee() instanceof Callee.Deferred ->
+            "since that has no result, apply its guards, and fail if they all hold";
+        case Step.Call call when call.target().callee() instanceof Callee.Inline ->
+            "go on if the aggregate's arithmetic fails";
+        case Step.Await await
+            when await.fold() == null && await.target().callee() instanceof Callee.Inline ->
+            "go on if this finds no arithmetic that fails:";
         case Step.Call call ->
             "call "
                 + words(call.target())

@@ -373,19 +373,24 @@ public final class Planner {
       int outputs,
       boolean isSelfContained,
       Function<Adornment, List<List<StepTree.Placed>>> compiler) {
+    Goal goal = anonymousGoal(context, given, outputs);
+    return new Plan(
+        goal,
+        context.source(),
+        isSelfContained,
+        false,
+        !isSelfContained,
+        StepTree.of(compiler.apply(goal.adornment()), given.size()));
+  }
+
+  static Goal anonymousGoal(RuleCompiler.Context context, List<Byte> given, int outputs) {
     var columns = new byte[given.size() + outputs];
     check(outputs <= Adornment.MOST_WANTED, "a plan with %s columns", outputs);
     Fuel.spend((long) COLUMN_STEPS * columns.length, PLAN_BYTES);
     for (int i = 0; i < columns.length; i++) {
       columns[i] = i < given.size() ? given.get(i) : (byte) (i - given.size());
     }
-    var adornment = new Adornment(columns);
-    return new Plan(
-        StepInterner.of(new Goal(context.relation(), adornment, context.evidence())),
-        context.source(),
-        isSelfContained,
-        false,
-        !isSelfContained,
-        StepTree.of(compiler.apply(adornment), given.size()));
+    return StepInterner.of(
+        new Goal(context.relation(), new Adornment(columns), context.evidence()));
   }
 }

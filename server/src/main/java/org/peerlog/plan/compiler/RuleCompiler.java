@@ -29,6 +29,7 @@ import org.peerlog.plan.Operands;
 import org.peerlog.plan.Plan;
 import org.peerlog.plan.Step;
 import org.peerlog.plan.Target;
+import org.peerlog.plan.compiler.OrderedLiteral.Remainder;
 import org.peerlog.proof.Proof;
 import org.peerlog.value.Value;
 
@@ -43,9 +44,12 @@ final class RuleCompiler {
   /** Each refinement reads the rest of the body again, so they nest only this deeply. */
   private static final int MOST_REFINEMENTS = 8;
 
+  private static final Operand YES = new Operand.Constant(Value.of(1));
+
   private final Context context;
   private final Slots slots = new Slots();
   private final List<StepTree.Placed> steps = new ArrayList<>();
+  private final List<List<StepTree.Placed>> forks = new ArrayList<>();
   private final Premises premises;
   private final Literal.Atom conclusion;
   private final List<Term> answer;
@@ -59,6 +63,8 @@ final class RuleCompiler {
 
   /**
    * @param mayForward whether the goal's callers have a return address to pass on
+   * @param seeksFailure whether the body is to have an answer where its arithmetic fails, and not
+   *     where it holds. That is how an aggregate is tried.
    */
   record Context(
       Scope scope,
@@ -66,10 +72,10 @@ final class RuleCompiler {
       Plan.Source source,
       Evidence evidence,
       boolean mayForward,
-      BodyOrder.Allowance allowance) {
+      boolean seeksFailure) {
     Context(
         Scope scope, String relation, Plan.Source source, Evidence evidence, boolean mayForward) {
-      this(scope, relation, source, evidence, mayForward, new BodyOrder.Allowance());
+      this(scope, relation, source, evidence, mayForward, /* seeksFailure= */ false);
     }
   }
 
@@ -93,18 +99,29 @@ final class RuleCompiler {
     given.forEach((slot, term) -> unify(term, slot));
   }
 
-  /** The ordinary case: the steps for each of the body's orders. */
+  /** The ordinary case: the body's steps, and those that leave it where a try fails. */
   static List<List<StepTree.Placed>> compile(
       Context context, List<? extends Term> head, Adornment adornment, List<Literal> body) {
+    return compile(context, head, adornment, new Remainder(body));
+  }
+
+  private static List<List<StepTree.Placed>> compile(
+      Context context, List<? extends Term> head, Adornment adornment, Remainder body) {
     Set<String> given =
         IntStream.range(0, head.size())
             .filter(adornment::isGiven)
             .boxed()
             .flatMap(column -> Variables.in(head.get(column)))
             .collect(Collectors.toSet());
-    return BodyOrder.all(context.scope(), body, given, context.allowance()).stream()
-        .map(order -> new RuleCompiler(context, head, adornment).body(order))
-        .toList();
+    return new RuleCompiler(context, head, adornment)
+        .ways(BodyOrder.of(context.scope(), body, given));
+  }
+
+  private List<List<StepTree.Placed>> ways(List<OrderedLiteral> order) {
+    List<StepTree.Placed> usual = body(order);
+    return context.seeksFailure()
+        ? forks
+        : Stream.concat(Stream.of(usual), forks.stream()).toList();
   }
 
   private List<StepTree.Placed> body(List<OrderedLiteral> order) {
@@ -117,9 +134,14 @@ final class RuleCompiler {
         1);
     while (!rest.isEmpty()) {
       OrderedLiteral next = takeNext();
+      if (next.ifItFails() instanceof Remainder remainder) {
+        forkIfItFails(next.literal(), List.of(callOf(remainder, next.variables())));
+        continue;
+      }
+      if (context.seeksFailure() && WaitingLiteral.hasArithmetic(next.literal())) {
+        forkIfItFails(next.literal(), List.of());
+      }
       switch (next.literal()) {
-        case Literal.Comparison tried when next.role() != OrderedLiteral.Role.APPLY ->
-            testIfComputable(tried, next.role() == OrderedLiteral.Role.IF_COMPUTABLE);
         case Literal.Atom atom when context.scope().stored(atom) instanceof Declaration stored ->
             lookup(stored, atom, false);
         case Literal.Atom atom when among(atom, false) instanceof Step step -> add(step);
@@ -160,13 +182,78 @@ final class RuleCompiler {
     return laterUses.getOrDefault(variable, 0) > 0;
   }
 
-  private void testIfComputable(Literal.Comparison equation, boolean wanted) {
-    Expression arithmetic = equation.left() instanceof Term ? equation.right() : equation.left();
-    add(
-        new Step.Test(
-            Literal.Comparison.Operator.EQUAL,
-            new Operand.IsComputable(slots.operand(arithmetic)),
-            new Operand.Constant(Value.of(wanted ? 1 : 0))));
+  /** A frame for which the literal's arithmetic fails takes these steps, and not the body's. */
+  private void forkIfItFails(Literal literal, List<Step> otherwise) {
+    Step fails;
+    Step succeeds;
+    if (literal instanceof Literal.Aggregate aggregate) {
+      Target failure = failureIn(aggregate);
+      fails = new Step.Call(failure, slots.match(List.of()), 0, null);
+      succeeds = new Step.Await(failure, null, 0);
+    } else {
+      var comparison = (Literal.Comparison) literal;
+      Operand both =
+          new Operand.Arithmetic(
+              Expression.Operator.MULTIPLY,
+              isComputable(comparison.left()),
+              isComputable(comparison.right()));
+      fails = new Step.Test(Literal.Comparison.Operator.NOT_EQUAL, both, YES);
+      succeeds = new Step.Test(Literal.Comparison.Operator.EQUAL, both, YES);
+    }
+    int shared = steps.size();
+    int slotsShared = slotsPlaced;
+    Fuel.spend(shared / 4, (long) Integer.BYTES * shared);
+    add(fails);
+    otherwise.forEach(this::add);
+    if (context.seeksFailure()) {
+      add(new Step.Emit(new Operands(List.of())));
+    }
+    forks.add(List.copyOf(steps));
+    steps.subList(shared, steps.size()).clear();
+    slotsPlaced = slotsShared;
+    add(succeeds);
+  }
+
+  private Operand isComputable(Expression side) {
+    return side instanceof Term ? YES : new Operand.IsComputable(slots.operand(side));
+  }
+
+  /** A call that has an answer if any arithmetic in the aggregate's braces fails. */
+  private Target failureIn(Literal.Aggregate aggregate) {
+    List<Operand> groups = aggregate.groups().stream().map(slots::operand).toList();
+    Plan plan =
+        withoutColumns(
+            inner(context.source().braces(), /* seeksFailure= */ true),
+            aggregate.groups(),
+            groups.stream().map(this::given).toList(),
+            new Remainder(aggregate.body()));
+    return inline(plan, groups);
+  }
+
+  /** It is given {@code self} too, since a plan with no binding would pass for a query's body. */
+  private Step callOf(Remainder remainder, List<String> inputs) {
+    List<Term> head = new ArrayList<>(List.of(new Term.Self()));
+    inputs.forEach(name -> head.add(new Term.Variable(name, Planner.NOWHERE)));
+    List<Operand> binding = head.stream().map(slots::operand).toList();
+    List<Byte> given = binding.stream().map(this::given).toList();
+    Context inner = inner(context.source(), context.seeksFailure());
+    var callee =
+        new Callee.Deferred(
+            Planner.anonymousGoal(inner, given, 0),
+            () -> withoutColumns(inner, head, given, remainder));
+    return new Step.Call(
+        target(callee, binding, Operand.Slot.SELF, null), slots.match(List.of()), 0, null);
+  }
+
+  /** A plan that only has an answer, or has none. */
+  private static Plan withoutColumns(
+      Context context, List<? extends Term> head, List<Byte> given, Remainder body) {
+    return Planner.anonymous(
+        context,
+        given,
+        0,
+        context.scope().isSelfContained(body.literals()),
+        adornment -> compile(context, head, adornment, body));
   }
 
   /** The head's own stored facts. */
@@ -306,9 +393,13 @@ final class RuleCompiler {
             inner(context.source().braces()),
             groups.stream().map(this::given).toList(),
             List.of(new Planner.Alternative(head, aggregate.body())));
+    return inline(body, groups);
+  }
+
+  private Target inline(Plan body, List<Operand> binding) {
     return target(
         new Callee.Inline(body),
-        groups,
+        binding,
         Operand.Slot.SELF,
         body.isSelfContained() ? new LocalGoal(body.goal(), _ -> body) : null);
   }
@@ -332,6 +423,7 @@ final class RuleCompiler {
     columns.forEach(term -> Variables.in(term).forEach(name -> found.put(name, term)));
     boolean refines =
         context.evidence() == Evidence.NONE
+            && !context.seeksFailure()
             && refinementDepth < MOST_REFINEMENTS
             && target.traced()
             && !columns.isEmpty()
@@ -358,12 +450,12 @@ final class RuleCompiler {
         inner,
         Collections.nCopies(inputs.size(), Adornment.BOUND),
         outputs.size(),
-        context.scope().isSelfContained(order.stream().map(OrderedLiteral::literal).toList()),
+        context.scope().isSelfContained(order.stream().flatMap(OrderedLiteral::mayRun).toList()),
         adornment -> {
           List<Term> head = Stream.concat(inputs.stream(), outputs.stream()).toList();
           var compiler = new RuleCompiler(inner, head, adornment);
           compiler.refinementDepth = refinementDepth + 1;
-          return List.of(compiler.body(order));
+          return compiler.ways(order);
         });
   }
 
@@ -458,8 +550,12 @@ final class RuleCompiler {
   }
 
   private Context inner(Plan.Source source) {
+    return inner(source, /* seeksFailure= */ false);
+  }
+
+  private Context inner(Plan.Source source, boolean seeksFailure) {
     return new Context(
-        context.scope(), context.relation(), source, Evidence.NONE, true, context.allowance());
+        context.scope(), context.relation(), source, Evidence.NONE, true, seeksFailure);
   }
 
   private void add(Step step) {

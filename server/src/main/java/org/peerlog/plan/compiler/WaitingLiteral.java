@@ -23,9 +23,6 @@ final class WaitingLiteral {
   /** Its place in the body as written. */
   final int place;
 
-  /** Roughly what it costs to compile: ten for the literal, and one for each term and operator. */
-  final int size;
-
   final List<String> variables;
   final boolean isSelfContained;
   final boolean isStored;
@@ -51,7 +48,6 @@ final class WaitingLiteral {
     this.place = place;
     variables = Variables.in(literal).distinct().toList();
     Fuel.spend(10 + 4L * variables.size(), 0);
-    size = size(literal);
     free = unbound(variables.stream(), bound);
     isSelfContained = scope.isSelfContained(literal);
     isStored = literal instanceof Literal.Atom atom && scope.stored(atom) != null;
@@ -77,29 +73,7 @@ final class WaitingLiteral {
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  private static int size(Literal literal) {
-    return 10
-        + switch (literal) {
-          case Literal.Atom atom -> atom.arguments().size();
-          case Literal.Negation(var atom) -> atom.arguments().size();
-          case Literal.Comparison test -> size(test.left()) + size(test.right());
-          case Literal.Aggregate aggregate ->
-              aggregate.body().stream().mapToInt(WaitingLiteral::size).sum();
-        };
-  }
-
-  private static int size(Expression expression) {
-    return 1
-        + switch (expression) {
-          case Term _ -> 0;
-          case Expression.Minus minus -> size(minus.operand());
-          case Expression.Arithmetic sum -> size(sum.left()) + size(sum.right());
-          case Expression.Call call ->
-              call.arguments().stream().mapToInt(WaitingLiteral::size).sum();
-        };
-  }
-
-  private static boolean hasArithmetic(Literal literal) {
+  static boolean hasArithmetic(Literal literal) {
     return switch (literal) {
       case Literal.Comparison test ->
           !(test.left() instanceof Term && test.right() instanceof Term);
