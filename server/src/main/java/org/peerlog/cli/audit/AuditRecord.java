@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
@@ -53,6 +54,9 @@ public record AuditRecord(
     List<String> columns,
     List<List<Object>> rows) {
   static final String FORMAT = "peerlog-audit-record/2";
+
+  /** From when a query begins until it has read its last peer, with some error of clocks. */
+  private static final Duration USUAL_DELAY = Duration.ofMinutes(1);
 
   public static AuditRecord of(String peer, Query query, Instant askedAt, Answer answer) {
     Verdict verdict = Verdicts.require(answer.outcome());
@@ -107,6 +111,18 @@ public record AuditRecord(
           }
         });
     return repetition().notBefore(dates);
+  }
+
+  /**
+   * A query whose verdict has at least the record's version of each peer that is known to have been
+   * serving that version soon after the record's date, and a lower one of any other.
+   */
+  Query probeOfItsDate() {
+    var earlier = new TreeMap<>(versions);
+    earlier.replaceAll((_, version) -> Math.max(0, version - 1));
+    var dates = new TreeMap<String, Instant>();
+    versions.keySet().forEach(name -> dates.put(name, date().plus(USUAL_DELAY)));
+    return repetition().asOf(earlier).notBefore(dates);
   }
 
   /** Only UTC will do, or a forger's offset could make an old record read as a later one. */

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.peerlog.cli.input.Source;
 import org.peerlog.cli.input.Target;
@@ -16,6 +17,7 @@ import org.peerlog.client.Answer;
 import org.peerlog.client.Outcome;
 import org.peerlog.client.PeerClient;
 import org.peerlog.client.Query;
+import org.peerlog.client.Verdict;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,12 +69,41 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     Screen.say(finding.message() + record.warningOfDate() + record.warningOfVersions());
     if (finding.exitCode() == Exit.OK) {
+      warnIfDatedEarly(peer, record);
       warnIfOutdated(peer, query, record);
     }
     if (!finding.difference().isEmpty()) {
       finding.difference().print(record.columns());
     }
     return finding.exitCode();
+  }
+
+  /**
+   * An early date can't be refuted: a query may wait long for a peer, and a peer may have lost its
+   * times. But a peer can confirm that it had the record's version by then.
+   */
+  private void warnIfDatedEarly(PeerClient peer, AuditRecord record) {
+    var doubted = new TreeMap<>(record.versions());
+    String cause = "";
+    try {
+      Answer then = peer.ask(record.probeOfItsDate().within(deadline), Verdicts::reportWaiting);
+      Verdict verdict = Verdicts.require(then.outcome());
+      // A later version of one peer may keep a complete query from reaching another.
+      long unread = verdict.isComplete() ? Long.MAX_VALUE : 0;
+      doubted
+          .entrySet()
+          .removeIf(
+              each -> verdict.versions().getOrDefault(each.getKey(), unread) >= each.getValue());
+    } catch (IOException | Failure e) {
+      cause = " (" + e.getMessage() + ")";
+    }
+    if (!doubted.isEmpty()) {
+      Screen.say(
+          Screen.harmless(
+              ("WARNING: the record's date is not confirmed. The versions %s are not known to have"
+                   + " existed by %s%s, so its rows may have come true only later.")
+                  .formatted(doubted, record.askedAt(), cause)));
+    }
   }
 
   /**
