@@ -1,10 +1,13 @@
 package org.peerlog.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -33,6 +36,7 @@ final class Copies {
 
   private final HttpClient http;
   private final List<URI> nodes;
+  private final String peer;
   private final String prefix;
   private final String token;
   private final String readOnlyToken;
@@ -43,7 +47,7 @@ final class Copies {
    */
   private volatile @Nullable URI primary;
 
-  Copies(HttpClient http, List<URI> nodes, String prefix, String token, boolean asAuditor) {
+  Copies(HttpClient http, List<URI> nodes, String peer, String token, boolean asAuditor) {
     if (nodes.isEmpty()) {
       throw new IllegalArgumentException("give the address of at least one node");
     }
@@ -58,7 +62,8 @@ final class Copies {
     }
     this.http = http;
     this.nodes = List.copyOf(nodes);
-    this.prefix = prefix;
+    this.peer = peer;
+    this.prefix = "/v1/peers/" + URLEncoder.encode(peer, UTF_8);
     this.token = token;
     this.readOnlyToken = Tokens.readOnly(token);
     this.asAuditor = asAuditor;
@@ -69,11 +74,11 @@ final class Copies {
   }
 
   Copies only(URI node) {
-    return new Copies(http, List.of(node), prefix, token, asAuditor);
+    return new Copies(http, List.of(node), peer, token, asAuditor);
   }
 
   Copies asAuditor() {
-    return new Copies(http, nodes, prefix, token, true);
+    return new Copies(http, nodes, peer, token, true);
   }
 
   /** Tries each copy in turn, with the read-only form of the token. */
@@ -169,6 +174,9 @@ final class Copies {
       if (!Http.isPrivate(named)) {
         throw new IOException("redirected to " + named + ", where the token would be exposed");
       }
+      if (node == null && Tokens.isMarked(token) && !Tokens.wasMadeAt(token, named)) {
+        named = signedPrimary(nodes, "the replica names " + named).resolve(prefix + call.path());
+      }
       primary = null;
       response = watch(named, call, token);
     }
@@ -177,7 +185,9 @@ final class Copies {
 
   /**
    * Asks the copies for their roles, with the read-only form. A replica's host may lie, so a node's
-   * word that it is the primary counts only if it made the token, or if every other address agrees.
+   * word that it is the primary counts only if it made the token, or if another address agrees.
+   * Otherwise the owner's signature decides. A token from an earlier release names no owner, so
+   * with it a lone address has to be believed.
    *
    * @return null if the only address is the replica's
    */
@@ -188,7 +198,8 @@ final class Copies {
     var claimants = new ArrayList<URI>();
     var failures = new ArrayList<IOException>();
     Comparator<URI> makerFirst = Comparator.comparing(node -> !Tokens.wasMadeAt(token, node));
-    for (URI node : nodes.stream().distinct().sorted(makerFirst).toList()) {
+    List<URI> addresses = nodes.stream().distinct().sorted(makerFirst).toList();
+    for (URI node : addresses) {
       try {
         if (claimsToBePrimary(node)) {
           if (Tokens.wasMadeAt(token, node)) {
@@ -202,22 +213,50 @@ final class Copies {
         failures.add(e);
       }
     }
-    if (claimants.size() == 1 && failures.isEmpty()) {
+    boolean isUnopposed = claimants.size() == 1 && failures.isEmpty();
+    if (isUnopposed && (addresses.size() > 1 || !Tokens.isMarked(token))) {
       return claimants.getFirst();
     }
     if (claimants.isEmpty() && !failures.isEmpty()) {
       throw failures.getFirst();
     }
-    if (nodes.size() == 1) {
+    if (claimants.isEmpty() && addresses.size() == 1) {
       return null;
+    }
+    String doubt =
+        failures.isEmpty()
+            ? claimants.size() + " of " + addresses.size() + " claim to be"
+            : String.valueOf(failures.getFirst().getMessage());
+    if (Tokens.isMarked(token) && !claimants.isEmpty()) {
+      return signedPrimary(claimants, doubt);
     }
     throw new IOException(
         ("nothing was sent, since the copies do not agree on which is the primary, and a replica's"
                 + " host must not see the whole token (%s). Give the primary's address alone")
-            .formatted(
-                failures.isEmpty()
-                    ? claimants.size() + " of them claim to be"
-                    : failures.getFirst().getMessage()));
+            .formatted(doubt));
+  }
+
+  /** Where the owner has signed that the primary is, by a placement that one of these shows. */
+  private URI signedPrimary(List<URI> witnesses, String doubt) throws IOException {
+    var problems = new StringJoiner("; ").add(doubt);
+    for (URI node : witnesses) {
+      try {
+        byte[] reply = only(node).read(Call.get("/placement", LONGEST_SILENCE));
+        String placement = Json.MAPPER.readTree(reply).path("placement").asText();
+        if (SignedPrimary.in(placement, peer, token) instanceof URI signed) {
+          return signed;
+        }
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        problems.add(e.getMessage());
+      }
+    }
+    throw new IOException(
+        ("nothing was sent, since no signature of this token's owner shows which node is the"
+             + " primary, and a replica's host must not see the whole token (%s). Give both copies'"
+             + " addresses while they run, or make a new token with `peerlog owner token`")
+            .formatted(problems));
   }
 
   private boolean claimsToBePrimary(URI node) throws IOException {

@@ -65,8 +65,7 @@ public final class PeerClient {
    */
   public PeerClient(HttpClient http, List<URI> nodes, String peer, String token) {
     this.peer = peer;
-    this.copies =
-        new Copies(http, nodes, "/v1/peers/" + URLEncoder.encode(peer, UTF_8), token, false);
+    this.copies = new Copies(http, nodes, peer, token, false);
   }
 
   private PeerClient(String peer, Copies copies) {

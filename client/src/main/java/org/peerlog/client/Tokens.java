@@ -8,6 +8,8 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The two forms of a token. Whoever runs a node sees the tokens that are sent there, and the
@@ -20,6 +22,8 @@ public final class Tokens {
 
   private static final String READ_ONLY_PREFIX = "plr_";
   private static final int MARK_BYTES = 8;
+  private static final Pattern MARKS =
+      Pattern.compile("(_(?<owner>[0-9a-f]{32})_(?<millis>\\d{1,18}))?_[0-9a-f]{16}$");
 
   /** Finding the algorithm costs twice as much as hashing a secret. */
   private static final ThreadLocal<MessageDigest> DIGEST =
@@ -38,6 +42,28 @@ public final class Tokens {
   public static String markOf(URI primary) {
     String address = String.valueOf(primary.getAuthority()).toLowerCase(Locale.ROOT);
     return "_" + HexFormat.of().formatHex(sha256(address), 0, MARK_BYTES);
+  }
+
+  /** What stands before that ending: the owner's key, and the time of the placement in force. */
+  public static String markOf(String ownerKey, long signedAtMillis) {
+    return "_" + hashOf(ownerKey) + "_" + signedAtMillis;
+  }
+
+  /** False for a token from an earlier release, which has only its secret. */
+  static boolean isMarked(String token) {
+    return token.startsWith(PREFIX) && MARKS.matcher(token).find();
+  }
+
+  /** Whether the token names that owner's key, and was made under no later placement than this. */
+  static boolean follows(String token, String ownerKey, long signedAtMillis) {
+    Matcher marks = MARKS.matcher(token);
+    return marks.find()
+        && hashOf(ownerKey).equals(marks.group("owner"))
+        && signedAtMillis >= Long.parseLong(marks.group("millis"));
+  }
+
+  private static String hashOf(String ownerKey) {
+    return HexFormat.of().formatHex(sha256(ownerKey), 0, 2 * MARK_BYTES);
   }
 
   /** Whether that node made the token, and so can learn nothing from being shown it. */

@@ -256,6 +256,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
             : !exchange.keyring.tokens().isEmpty());
   }
 
+  public Placement placement(Peer peer) {
+    return signers.placements().apply(peer);
+  }
+
   /** When the placement that this copy's tokens last followed was signed. */
   public long placedAtMillis(Peer peer) {
     return exchange(peer).placedAtMillis;

@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.client.Tokens;
+import org.peerlog.trust.Placement;
 
 /**
  * What a node keeps of a bearer token: never the secret, only its hash. A secret is 256 random
@@ -39,9 +40,10 @@ public record Token(String sha256, String name, Role role, long expiresAtMillis,
     }
   }
 
-  /** One that tells clients which address its primary has. */
-  public static Minted mint(String name, Role role, @Nullable Instant expires, URI primary) {
-    return mint(name, role, expires, Tokens.markOf(primary));
+  /** One that tells a client where its primary is, and whose signature may move it. */
+  public static Minted mint(String name, Role role, @Nullable Instant expires, Placement now) {
+    String owner = Tokens.markOf(now.ownerKey(), now.signedAtMillis());
+    return mint(name, role, expires, owner + Tokens.markOf(URI.create(now.primary().url())));
   }
 
   public static Minted mint(String name, Role role, @Nullable Instant expires) {

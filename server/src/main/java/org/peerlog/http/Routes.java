@@ -90,6 +90,7 @@ final class Routes {
             new ApiRoute(POST, "/explain", AUDITOR, CURRENT_TOKENS, queries::explain),
             new ApiRoute(GET, "/status", AUDITOR, NOTHING, status::status),
             new ApiRoute(GET, "/members", AUDITOR, CURRENT_TOKENS, status::members),
+            new ApiRoute(GET, "/placement", AUDITOR, CURRENT_TOKENS, status::placement),
             new ApiRoute(GET, "/saved-queries", AUDITOR, CURRENT_TOKENS, this::savedQueries),
             new ApiRoute(POST, "/facts", OWNER, PRIMARY, writes::changeFacts),
             new ApiRoute(POST, "/facts/:relation", OWNER, PRIMARY, writes::loadCsv),

@@ -316,7 +316,9 @@ final class DatedRules {
                 fold,
                 counted.stream().map(terms).toList(),
                 body.stream().map(this::literal).toList(),
-                with(groups.stream().map(each -> (Term.Variable) terms.apply(each)).toList(), moreGroups),
+                with(
+                    groups.stream().map(each -> (Term.Variable) terms.apply(each)).toList(),
+                    moreGroups),
                 NOWHERE);
       };
     }

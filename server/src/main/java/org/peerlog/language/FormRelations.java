@@ -25,7 +25,8 @@ public final class FormRelations {
 
   /**
    * Has one row. It is 0 if a part's certificates alone say on which days it passes at this peer,
-   * and otherwise at least 1. It is 2 if {@code component} depends on the day, and 3 if {@code source} has rules of its own that do. It is exported as {@code accepted} is.
+   * and otherwise at least 1. It is 2 if {@code component} depends on the day, and 3 if {@code
+   * source} has rules of its own that do. It is exported as {@code accepted} is.
    */
   public static final String IS_DATED = PREFIX + "is_dated";
 

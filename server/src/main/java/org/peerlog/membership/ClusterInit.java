@@ -3,7 +3,6 @@ package org.peerlog.membership;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -194,7 +193,8 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
       String name = node.address().name();
       nodes.putObject(name).put("url", node.address().url()).put("dir", "nodes/" + name);
     }
-    List<ObjectNode> entries = register.peers().parallelStream().map(this::mintTokens).toList();
+    List<ObjectNode> entries =
+        register.peers().parallelStream().map(peer -> mintTokens(peer, register)).toList();
     ObjectNode byName = cluster.putObject("peers");
     for (int i = 0; i < peers.size(); i++) {
       byName.set(peers.get(i), entries.get(i));
@@ -202,9 +202,9 @@ public record ClusterInit(Path folder, List<String> peers, List<String> hosts, i
     return cluster.toPrettyString();
   }
 
-  private ObjectNode mintTokens(Peer peer) {
-    URI primary = URI.create(endpoints().get(peer.primary()).url());
-    Token.Minted owner = Token.mint("owner", Role.OWNER, null, primary);
+  private ObjectNode mintTokens(Peer peer, Register register) {
+    Token.Minted owner =
+        Token.mint("owner", Role.OWNER, null, register.placement(peer.name().toString()));
     Token.Minted auditor = Token.mint("auditor", Role.AUDITOR, null);
     for (Path home : Stream.of(peer.primary(), peer.replica()).map(n -> home(name(n))).toList()) {
       try {

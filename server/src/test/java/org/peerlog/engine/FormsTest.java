@@ -246,7 +246,9 @@ class FormsTest {
     String broker = ".export source. source(gearbox, shim, b) :- today >= 2027-02-01.";
     assertThat(expiring(new Forms(BUYER, RULES + raw("gearbox") + rule, broker)).of("gearbox"))
         .containsExactly(
-            "2027-01-31", "27", "its bill changes on 2027-02-01, and only today's has been audited");
+            "2027-01-31",
+            "27",
+            "its bill changes on 2027-02-01, and only today's has been audited");
   }
 
   @Test
@@ -265,7 +267,9 @@ class FormsTest {
   @ValueSource(strings = {"finding", "objection"})
   void aPartExpiresWhenTheFindingThatCallsItCertifiedEnds(String relation) {
     String maker =
-        RULES.replace("accepted(\"AS9100\").", "accepted(other).").replace("\n" + relation + "(", "\nunused(")
+        RULES
+                .replace("accepted(\"AS9100\").", "accepted(other).")
+                .replace("\n" + relation + "(", "\nunused(")
             + raw("gearbox")
             + ".mode unused(+, ?). %s(_P, certified) :- today < 2027-02-01.".formatted(relation);
     assertThat(upstream(new Forms(BUYER, maker)).of("gearbox")).startsWith("certified");

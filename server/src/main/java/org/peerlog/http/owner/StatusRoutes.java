@@ -42,6 +42,11 @@ public final class StatusRoutes {
     return call.exchange().reply(reply);
   }
 
+  public Future<?> placement(Call call) {
+    return call.exchange()
+        .reply(Json.object().put("placement", keyrings.placement(call.peer()).text()));
+  }
+
   public Future<?> copies(Call call) {
     Status status = call.copy().status();
     ObjectNode other = place(call.peer(), call.peer().partnerOf(thisNode));

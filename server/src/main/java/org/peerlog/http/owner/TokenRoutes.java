@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
-import java.net.URI;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -59,7 +58,7 @@ public final class TokenRoutes {
     }
     Instant expires = clock.instant().plus(request.lifetime());
     Token.Minted minted =
-        Token.mint(request.name(), request.role(), expires, URI.create(thisNode.url()));
+        Token.mint(request.name(), request.role(), expires, keyrings.placement(call.peer()));
     log(call, "made", minted.token());
     call.exchange().response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
     return replyOnceAtBothCopies(
