@@ -65,4 +65,4 @@ That reviewer read the changes to `MovesSimulation`. The steps, the thousand see
 It then took two mends out. Without the check on missed moves, only one of the six pinned seeds fails, and two tests of `HoldersTest`. Without the rule that copies meet under the same placement, seed 6001628 passes, and only `HoldersTest` fails. So those seeds guard less than they did.
 
 A further reviewer ran 100 random histories of moves, removals, returns and restored owners' folders against the real authority, with 171 returns in all. No accepted placement called a node off that might be serving, and no owner with a current folder was refused as restored.
-In two, a placement from a restored folder left a former node out, the peer was removed, and its return was accepted without that node. In both a copy stayed that had met it. A return on two new nodes after those steps was not tried on real nodes, and by the code nothing would wait for that one.
+In two, a placement from a restored folder left a former node out, the peer was removed, and its return was accepted without that node. In both a copy stayed that had met it. A return on two new nodes after those steps was not tried on real nodes, and by the code nothing would wait for that one. That is [B152](B152-returning-peer-forgets-a-node.md).

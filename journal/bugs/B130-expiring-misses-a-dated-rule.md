@@ -31,7 +31,6 @@ The coming days' rows are not counted, so in an incomplete answer every part of 
 Under the standard rules, one more call for each maker. A dated maker gets one call for each of its parts and each day, and a second for an assembly, so a long period over many such parts can end with `limit`. With 512 MiB of heap, 90 days of 3,000 such parts were complete in 3 s, and shipped 840,000 tuples.
 
 Whoever may read a member's `accepted` can learn whether it is dated. A relation with 64 columns, or a name of over 241 characters, has no twin, so an audit that needs one ends with `unknown_relation`.
-A rule that makes only `source` depend on the day is not looked for: it changes what a later audit reaches, and no part's evidence or bill.
 
 ## Attempts to break it
 
@@ -46,5 +45,4 @@ Three things broke, and are mended.
   The twins count as part of their program, but the planners' tables of relations do not. An `as_of` version in which an undated relation was still private has no twin of it.
 - **Evidence that conflicts from a coming day was not foreseen.** A later day's rows are now checked against their count, as today's are (`FormsTest.aPartExpiresOnTheDayThatItsEvidenceBeginsToConflict`).
 
-A dated `bom`, `component` or `outside` gets the assembly listed. `expiring` lists nothing if only `source` is dated, or if a part goes on calling itself raw while a dated `component` gives it lines. In each, every part of today's bills is still judged,
-and the maker's account of its own part contradicts itself. Nor does it foresee a rule that makes `finding` say `certified` until some day.
+A dated `bom`, `component` or `outside` gets the assembly listed. Three other kinds of dated rule got nothing listed, which is [B150](B150-expiring-misses-dated-sources.md).

@@ -45,4 +45,4 @@ Another reviewer who did not write the fix attacked that check on real nodes, an
   theirs, and a checkpoint, and so a backup, has the last. `CopiesTest.aRebuiltCopyKnowsWhenTheLastVersionWasServed` failed in all four forms without that. **Wire:** a second form of `Entries`, with a time for each entry.
 - **A date with an offset,** such as `+17:00`, read as the next day. Only UTC is checked now, and anything else is refused (`AuditRecordTest`).
 - **A date in 2098** was verified. One that is over a day ahead of the verifier's clock now gives 5 (`FindingTest`).
-- **A date before the certificate was written** is still verified, with no warning. A time that is known only shows that a version had been served by then, and not that it had not been earlier. Nothing was tried for this.
+- **A date before the certificate was written** was verified, with no warning. A time that is known only shows that a version had been served by then, and not that it had not been earlier. That is [B151](B151-backdated-record-passes-in-silence.md).
