@@ -180,6 +180,11 @@ public final class Settings {
               "How many walks a second this node begins in idle time, until it has sampled its keys"
                   + " for long chains. A busy node begins a fifth as many. 0: none."));
 
+  // It keeps a peer's bindings out of walks, and its place in long chains out of other nodes'
+  // memory. That gain was not measured. It is off because paths show a member nothing that it could
+  // not ask for, and without them a long loop takes a hop for each link. Turn it on, at both of the
+  // peer's nodes, if a supplier should see no binding that nobody has asked about. See
+  // journal/verified-paths.md.
   public static final Setting<List<String>> PATHS_OPT_OUT =
       add(
           new Setting<>(
@@ -190,6 +195,11 @@ public final class Settings {
               Config::getStringList,
               _ -> true));
 
+  // It makes long loops quick under the standard rules. In the model of 100 nodes at 40 ms, one run
+  // each, an audit's p99 was 695 ms with it and 1,660 without, or 1,507 and 2,845 with loss. It is
+  // off because any member can then get round the peer's modes. Turn it on for a peer that lies on
+  // long loops, if its owner has read "Opting in to paths" in SECURITY.md and accepts that. See
+  // journal/bugs/B70-walk-dumps-keys-under-a-mode.md.
   public static final Setting<List<String>> PATHS_OPT_IN =
       add(
           new Setting<>(
@@ -240,6 +250,11 @@ public final class Settings {
               1 << 20,
               "Disk for each copy's disclosure log. Beyond it, the oldest entries are removed."));
 
+  // It lets auditors sign in with their company's JWTs, which need no entry in the list of tokens.
+  // That list never shrinks, and is sent whole between copies, at about 80 bytes a token. No gain
+  // in speed was measured. It is off because only the owner can say whose signature to trust. Turn
+  // it on if a member has an identity provider, or more than some thousands of tokens. See
+  // journal/access.md.
   public static final Setting<List<ProviderSetting>> IDENTITY_PROVIDERS =
       add(
           new Setting<>(

@@ -48,6 +48,9 @@ public final class BackupCommand implements Callable<Integer> {
               + " its writes.")
   Path file = Path.of("");
 
+  // It lets a file's name be reused. It is off because that file may be the only copy of facts that
+  // the peer has lost. Use it once the file is known to be of no value. Its gain was not measured.
+  // See journal/bugs/B7-backup-replaced-a-better-one.md.
   @Option(
       names = "--force",
       description = "Replace FILE even if it is not an earlier backup of this peer's history.")

@@ -22,6 +22,9 @@ public final class NodeCommand implements Callable<Integer> {
       description = "Store facts here, not in data/ in its folder.")
   @Nullable Path data;
 
+  // It leaves no node behind when its parent is killed. It is off because a service has no standard
+  // input, and would stop at once. Use it for a node that a test or a demo starts. Its gain was not
+  // measured, and it has no journal entry.
   @Option(
       names = Supervisor.UNTIL_INPUT_ENDS,
       description = "Stop when standard input ends, so that the node can't outlive its parent.")

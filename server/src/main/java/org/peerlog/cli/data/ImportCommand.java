@@ -57,12 +57,18 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Which peer a company is. By default, 'Rivet Co.' is rivet-co.")
   Map<String, String> peersBySupplier = new LinkedHashMap<>();
 
+  // It keeps two versions of a component apart. It is off because a part's number must be the one
+  // that its maker uses. Use it if the makers' numbers include the version, or an import is refused
+  // for merging two. Its gain was not measured. See journal/bugs/B33-import-merges-components.md.
   @Option(
       names = "--with-versions",
       order = 2,
       description = "Name parts NAME@VERSION, not just NAME.")
   boolean withVersions;
 
+  // It keeps components of one name in different groups apart. It is off, and is to be used, for
+  // the same reasons as --with-versions. Its gain was not measured. See
+  // journal/bugs/B33-import-merges-components.md.
   @Option(names = "--with-groups", order = 2, description = "Name parts GROUP/NAME, not just NAME.")
   boolean withGroups;
 
@@ -83,6 +89,10 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--dry-run", order = 5, description = "Show the links, and save nothing.")
   boolean dryRun;
 
+  // It saves a document that would be refused. It is off because an audit could then pass on a
+  // partial bill, or another product could change. Use it after checking what the refusal names.
+  // Its gain was not measured. See journal/bugs/B34-import-changes-another-product.md and
+  // journal/bugs/B35-import-takes-an-incomplete-bill.md.
   @Option(
       names = "--force",
       order = 6,

@@ -60,6 +60,10 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Load into this relation instead.")
   @Nullable String relation;
 
+  // It loads a file that would be refused. It is off because a padded identifier matches nothing,
+  // and equal lines become one fact, which lowers a total. Use it if the file really means them.
+  // What it saves was not measured; the search for equal lines took 20 s for 20 million. See
+  // journal/defaults-and-imports.md.
   @Option(
       names = "--force",
       order = 2,

@@ -73,6 +73,9 @@ public final class RulesCommand {
       sortOptions = false)
   void install(
       @Parameters(paramLabel = "FILE", description = FILE) Path file,
+      // It lets a peer serve again after both its disks were lost. It is off because the peer then
+      // gives complete answers with none of its facts. Use it only if there is no backup. Its gain
+      // was not measured. See journal/bugs/B8-emptied-peer-passes-for-new.md.
       @Option(
               names = "--afresh",
               description = "Begin again with no facts, at a peer that has lost both its disks.")

@@ -52,8 +52,15 @@ public final class AuthorityCommand {
                   "A request from `peerlog member request`, or a placement from `peerlog owner"
                       + " place`. A new key or address for a node needs one for each of its peers.")
           List<Path> files,
+      // It lets a new machine or key take a listed node's name. It is off because an applicant
+      // could otherwise displace another member's node. Use it once that node's operator has
+      // confirmed the request. Its gain was not measured. See
+      // journal/bugs/B14-replaced-machine-serves-on.md.
       @Option(names = "--replace", description = "Let a listed node have a new key.")
           boolean replace,
+      // It lets two nodes run under one host name. It is off because the newcomer's certificate is
+      // then good for the other's host. Use it if that host's operator agrees. Its gain was not
+      // measured. See journal/authority.md.
       @Option(
               names = "--shared-host",
               description = "Let a node have the host name of another, whose operator agrees.")
@@ -107,6 +114,9 @@ public final class AuthorityCommand {
       @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder,
       @Parameters(paramLabel = "PLACEMENT", description = "A file from `peerlog owner place`.")
           Path file,
+      // It lets an owner who has lost its key carry on. It is off because it gives the peer to
+      // whoever holds the new key. Use it once the owner has confirmed that key by other means. Its
+      // gain was not measured. See journal/bugs/B89-rejoining-member-cuts-off-others.md.
       @Option(names = "--new-owner", description = "Let a listed peer have a new owner's key.")
           boolean newOwner) {
     var admin = AuthorityFolder.open(folder);

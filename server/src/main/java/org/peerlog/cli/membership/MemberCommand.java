@@ -46,6 +46,9 @@ public final class MemberCommand {
               paramLabel = "PEER",
               description = "All the peers that it may hold a copy of.")
           @Nullable List<String> peers,
+      // It retires a node's key. It is off because a renewal needs no new key, and a new one needs
+      // a placement from the owner of each of the node's peers. Use it if the key may have leaked.
+      // Its gain was not measured. See journal/bugs/B100-new-key-as-root-cuts-off-the-node.md.
       @Option(names = "--new-key", description = "Change its key once the reply is installed.")
           boolean newKey) {
     var member = new MemberFolder(folder);

@@ -54,24 +54,38 @@ public final class OwnerCommand {
               paramLabel = "NODE",
               description = "The node that will hold the other copy, and can read it all." + NODE)
           Path replica,
+      // It ends every token, even those that a thief has made. It is off because every honest
+      // client then needs a new one too. Use it if a primary's key was stolen. Its gain was not
+      // measured. See journal/bugs/B78-drop-tokens-keeps-them.md.
       @Option(
               names = "--drop-tokens",
               description =
                   "Have both copies refuse every token that has been made so far. Use it if a"
                       + " primary's key was stolen.")
           boolean dropTokens,
+      // It lets writes resume when the former node can't confirm that it has stopped. It is off
+      // because a former copy that still runs would answer its own clients from the past. Use it
+      // only once that machine is off for good. Its gain was not measured. See
+      // journal/bugs/B13-moved-copy-answers-from-the-past.md.
       @Option(
               names = "--former-is-off",
               description =
                   "Vouch that the copy which this replaces is off, and will stay so. Without this,"
                       + " writes wait until its node has confirmed that it stopped.")
           boolean formerIsOff,
+      // It lets an owner move a copy without reaching the one that stays. It is off because writes
+      // are lost if that copy is not complete. Use it only after its operator has seen it serve the
+      // peer. Its gain was not measured. See journal/bugs/B11-one-admit-takes-both-copies.md.
       @Option(
               names = "--survivor-is-complete",
               description =
                   "Vouch that the copy which stays has the peer's facts and tokens. This is needed"
                       + " only if that copy can't be asked from here, and a step is refused.")
           boolean survivorIsComplete,
+      // It keeps the tokens through a move whose last primary never ran. It is off because whoever
+      // kept an earlier primary's key could choose the tokens. Use it only in that case, and if no
+      // such key is in other hands. Its gain was not measured. See
+      // journal/bugs/B73-former-primary-makes-an-owners-token.md.
       @Option(
               names = "--trust-earlier-primaries",
               description =

@@ -52,6 +52,8 @@ public final class Failure extends RuntimeException {
   }
 
   private static Failure bug(Throwable problem) {
+    // PEERLOG_DEBUG adds the stack trace, which is of no use to a user and so is off. Set it to
+    // report a fault. There is no gain to measure, and no journal entry.
     if (System.getenv("PEERLOG_DEBUG") != null) {
       problem.printStackTrace(Screen.ERR);
     }

@@ -28,6 +28,10 @@ public final class MemoryAlarm {
 
   /** Does nothing unless the launcher has asked for it, which it does not for a node. */
   public static void arm() {
+    // With it, a command that runs out of memory fails, and neither hangs nor seems incomplete.
+    // That gain has no figure. It is off because it needs a JVM option that only the launcher adds,
+    // and the launcher turns it on for each command but `node` and `train`. See
+    // journal/bugs/B43-out-of-memory-exits-as-incomplete.md.
     if (Boolean.getBoolean("peerlog.memory-alarm")) {
       // Halting must not have to load a class. Adding a hook loads the one that it needs.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> {}));
