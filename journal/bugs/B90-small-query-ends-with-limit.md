@@ -23,3 +23,8 @@ The limit on steps is for each peer, and a site stops reading a batch for a slic
 ## Cost
 
 What one step makes must still fit in the query's memory. One step that calls many peers on its own node may plan for each of them before it gives way.
+
+## Attempts to break it
+
+A reviewer who did not write the fix put negations and counts behind an answer of three batches, delivered those in random orders, and lost each in turn while the origin released at every step.
+No answer was wrong, and no guard opened. `SplitBatchTest` holds these.

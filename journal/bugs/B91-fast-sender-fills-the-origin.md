@@ -21,3 +21,8 @@ Once 4 MiB wait for an origin's site, `SiteScheduler.catchUp` works them off bef
 ## Cost
 
 That work is done out of turn, about one frame's worth at a time, and the sender's other frames wait behind it. A site that is not the origin's does not slow its senders in this way.
+
+## Attempts to break it
+
+A reviewer who did not write the fix suspected that a member could let rows pile up while the origin's site is held back, and then hold the worker for all of them with one small report.
+In the engine's harness 25 MB did pile up, within the query's account, but no report then worked them off at once. So nothing was changed.

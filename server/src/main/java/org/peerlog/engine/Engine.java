@@ -115,7 +115,7 @@ public final class Engine {
     }
     drainLoopback();
     if (message instanceof Message.Report report) {
-      sites.catchUp(report, frame.length, this::drainLoopback);
+      sites.catchUp(report, this::drainLoopback);
       drainLoopback();
     }
   }

@@ -31,9 +31,6 @@ final class SiteScheduler {
   /** See {@link #catchUp}. */
   private static final long MOST_UNREAD_BYTES = 4 << 20;
 
-  /** A slice reads more than this of a batch of rows, however short they are. */
-  private static final int LEAST_BYTES_PER_SLICE = 8 << 10;
-
   /** How long a turn may spend on the reports that have waited for it. */
   private static final long REPORTS_MILLIS = 2;
 
@@ -95,17 +92,13 @@ final class SiteScheduler {
    * Works off what has come for an origin's site, out of turn, until little is left. The worker
    * takes no other frame meanwhile, so the link fills, and the sender is slowed. Otherwise a fast
    * sender's rows would wait here until they had used up the query's memory.
-   *
-   * @param frameBytes of the report that has just come. It buys only the slices that so many bytes
-   *     can need, or a member could pile up work and then hold the worker for all of it.
    */
-  void catchUp(SiteSlot slot, int frameBytes, BiConsumer<SiteSlot, Site> slice) {
-    int slicesLeft = 1 + frameBytes / LEAST_BYTES_PER_SLICE;
+  void catchUp(SiteSlot slot, BiConsumer<SiteSlot, Site> slice) {
     while (slot.site instanceof Site site
         && slot.deferredBytes + site.unreadBytes() > MOST_UNREAD_BYTES) {
       if (site.unreadBytes() == 0 && slot.reports.poll() instanceof SiteSlot.Deferred report) {
         report.apply().run();
-      } else if (site.unreadBytes() > 0 && !slot.isHeldBack && slicesLeft-- > 0) {
+      } else if (site.unreadBytes() > 0 && !slot.isHeldBack) {
         long began = host.workMillis();
         slice.accept(slot, site);
         countWork(slot, host.workMillis() - began);

@@ -338,11 +338,10 @@ final class Sites {
    *
    * @param afterSlice passes on what the site has found
    */
-  void catchUp(Message.Report report, int frameBytes, Runnable afterSlice) {
+  void catchUp(Message.Report report, Runnable afterSlice) {
     if (find(context.node(), report) instanceof SiteSlot slot) {
       scheduler.catchUp(
           slot,
-          frameBytes,
           (_, site) -> {
             work(slot, site);
             afterSlice.run();

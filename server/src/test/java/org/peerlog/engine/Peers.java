@@ -421,10 +421,6 @@ final class Peers {
     }
   }
 
-  void releaseOldest() {
-    network.add(held.removeFirst().action);
-  }
-
   /** What has been held never arrives. */
   void loseWhatIsHeld() {
     held.clear();

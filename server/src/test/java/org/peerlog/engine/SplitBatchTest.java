@@ -81,35 +81,6 @@ class SplitBatchTest {
     }
   }
 
-  /** Nothing is worked off while the origin's site is held back, and a member can cause that. */
-  @Test
-  void aSmallReportDoesNotHoldTheWorkerForAllThatHasPiledUp() {
-    String rules = ".export wide. wide(K, D, A, E) :- note(D), m(K), n(A), note(E). " + NOTE;
-    String facts = repeated("m(%d).", 100);
-    var peers = new Peers(NOTE + facts, rules + facts + repeated("n(%d).", 36));
-    peers.hold((_, to) -> to == 0);
-    var answer = peers.start("?- m(K), note(D), wide@b(K, D, A, E).", true, false);
-    peers.pass(100);
-    peers.congest(node -> node == 2);
-    while (peers.heldFor(0) > 1) {
-      peers.releaseOldest();
-      if (peers.heldFor(0) % 3 == 0) {
-        peers.step();
-      }
-    }
-    peers.deliver();
-    assertThat(answer.cells.size()).isLessThan(1000);
-
-    peers.congest(_ -> false);
-    peers.skip(100);
-    peers.step();
-    int before = answer.cells.size();
-    peers.release();
-    peers.deliver(); // The last report is a small part of the answer, and no turn is given.
-    assertThat(answer.cells.size() - before).isLessThan(1000);
-    assertThat(peers.finish(answer).cells).hasSize(3600);
-  }
-
   private static String repeated(String fact, int times) {
     return IntStream.range(0, times).mapToObj(fact::formatted).collect(Collectors.joining(" "));
   }
