@@ -101,7 +101,7 @@ public final class VerifyCommand implements Callable<Integer> {
       Screen.say(
           Screen.harmless(
               ("WARNING: the record's date is not confirmed. The versions %s are not known to have"
-                   + " existed by %s%s, so its rows may have come true only later.")
+                      + " existed by %s%s, so its rows may have come true only later.")
                   .formatted(doubted, record.askedAt(), cause)));
     }
   }
