@@ -21,7 +21,7 @@ The count is still an aggregate, which has a value only once the evidence is who
 Each part still comes to the origin by a way that avoids its maker (B41), and the lines of each bill are fetched and counted as before (B26).
 The maker no longer keeps each part's evidence, and a long agenda no longer reserves half as much again as it holds.
 
-What remains: `upstream` had room for 450,000 parts. The maker's node now runs out first, since `source` is followed twice and about four tasks wait there for each part. The next thing to try is to take the newest task first while an agenda is very long.
+What remains: `upstream` had room for 450,000 parts. The maker's node now runs out first, since `source` is followed twice and about four tasks wait there for each part. Taking the newest task first above 16,384 tasks was tried once, and not kept: 400,000 parts still ended with `limit`, but at the origin.
 `quantities` is unchanged, and ended with `limit` at 55,000 parts.
 
 ## Test

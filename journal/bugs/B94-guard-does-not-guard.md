@@ -20,7 +20,7 @@ An aggregate is tried by a second plan of its braces, which has an answer exactl
 
 ## Test
 
-`BodyOrderTest` has fixed bodies, among them forty divisions that all fail at once, and two generators. The second puts up to nine guards before chains, calls and aggregates in any order, in queries, rules, recursion, negation and braces. Both pass 3,000 seeds.
+`BodyOrderTest` has fixed bodies, among them forty divisions that all fail at once, and two generators. The second puts up to nine guards before chains, calls and aggregates in any order, in queries, rules, recursion, negation and braces. Both pass 3,000 seeds. Under the first fix, 122 of the second's 200 seeds fail, and so do six of the fixed bodies.
 `anErrorThatNoGuardPreventsIsStillReported` checks that a try hides no error. The case `guard_does_not_guard.py` passes unchanged.
 
 ## Cost
