@@ -35,4 +35,4 @@ The next thing to try is to shorten the HTTP timer's grace of 700 ms by the even
 A node with one core starts about half a second later. A burst that takes over 0.4 s to read is partly refused, even if it would fit.
 About a third of that crowd's refusals still come after its first second, which is [B109](B109-admitted-queries-miss.md).
 
-The promise check then saw nodes on crowded cores take 10 to 23 s to listen. So the rehearsal now stops after 1.5 s, however far it has come. That limit has no test of its own.
+The promise check then saw nodes on crowded cores take 10 to 23 s to listen. So the rehearsal now stops after 1.5 s, however far it has come. `WarmUpTest` holds that limit, and failed without it.

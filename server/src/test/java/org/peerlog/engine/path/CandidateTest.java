@@ -1,6 +1,7 @@
 package org.peerlog.engine.path;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,21 @@ class CandidateTest {
     assertThat(later.get(1).path()).isEqualTo(whole.path());
     assertThat(later.get(1).backoff()).isLessThan(Link.WHOLE);
     assertThat(SubgoalId.readAll(later.get(2).path().reader())).isEqualTo(path(1, 2));
+  }
+
+  @Test
+  void aLoopThatIsFoundBrokenGivesANewSuccessorNoOldOnesId() {
+    Call next = call(CHAIN_PEER, 2);
+    var first = new Candidate(1, call(CHAIN_PEER, 1), null);
+    first.map(Set.of(next), 0);
+    first.take(new WalkStep.Beyond(1, next, path(2, 3, 4, 1)));
+
+    Call redirected = call(CHAIN_PEER, 9);
+    var again = new Candidate(1, call(CHAIN_PEER, 1), first.link(1));
+    again.map(Set.of(redirected), 0);
+    again.take(new WalkStep.Beyond(1, redirected, path(9)));
+
+    assertThat(again.link(1).successors()).containsExactly(entry(next, 2L));
   }
 
   private static List<SubgoalId> path(long... ids) {
