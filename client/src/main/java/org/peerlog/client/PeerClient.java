@@ -163,6 +163,14 @@ public final class PeerClient {
     return version(copies.write(new Call("PUT", "/rules", TEXT, text, BULK_TIMEOUT)));
   }
 
+  /** Replaces it only if the peer is at this version, and is refused with 409 otherwise. */
+  @CanIgnoreReturnValue
+  public long installRules(String program, long ifVersion) throws IOException {
+    var text = BodyPublishers.ofString(program);
+    String path = "/rules?if_version=" + ifVersion;
+    return version(copies.write(new Call("PUT", path, TEXT, text, BULK_TIMEOUT)));
+  }
+
   /** Returns the new version, once the changes are durable on both copies. */
   @CanIgnoreReturnValue
   public long write(Changes changes) throws IOException {

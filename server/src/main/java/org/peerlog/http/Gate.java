@@ -134,7 +134,7 @@ final class Gate {
       NodeAddress address = services.directory().get().node(primary);
       throw address == null
           ? call.notServing()
-          : Refusal.redirect(address.url() + call.exchange().request().path());
+          : Refusal.redirect(address.url() + call.exchange().pathAndQuery());
     }
     // The replica's host sees read-only tokens, so they must change nothing at the primary.
     boolean changes = route.needs() == ApiRoute.Needs.PRIMARY || route.method().equals(DELETE);

@@ -154,15 +154,15 @@ final class Primary extends Replicator {
   }
 
   /**
-   * Writes wait out the last steps of a meeting. An emptied peer takes only rules: giving it those
-   * is how its owner begins afresh.
+   * Writes wait out the last steps of a meeting. An emptied peer takes only rules: giving it those,
+   * with no condition, is how its owner begins afresh.
    */
   @Override
   boolean accept(Write write, Receipt receipt) {
     if (hasStopped() || holders.hasFormers()) {
       return false;
     }
-    if (isEmptied && write instanceof Write.Rules) {
+    if (isEmptied && write instanceof Write.Rules && write.ifVersion().isEmpty()) {
       pipeline.add(write, receipt);
       restored();
       return true;

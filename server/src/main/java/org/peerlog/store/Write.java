@@ -26,8 +26,15 @@ public sealed interface Write {
     return indexes * 110L * rows + (indexes + 1) * 4L * valueBytes;
   }
 
+  /** The only version on top of which it may apply, if there is such a condition. */
+  OptionalLong ifVersion();
+
   /** Replaces the whole program. */
-  record Rules(String source) implements Write {}
+  record Rules(String source, OptionalLong ifVersion) implements Write {
+    public Rules(String source) {
+      this(source, OptionalLong.empty());
+    }
+  }
 
   /** Rows by relation. Removals come first. */
   record Facts(

@@ -175,6 +175,17 @@ class RoutesTest {
   }
 
   @Test
+  void theConditionOnRulesIsNeverLost() throws Exception {
+    assertThat(api.asOwner("PUT /rules?if_version=7", "").status()).isEqualTo(200);
+    assertThat(api.copy.writes.getLast().ifVersion()).hasValue(7);
+    assertThat(api.asOwner("PUT /rules?ifVersion=7", "").status()).isEqualTo(400);
+    assertThat(
+            api.call("PUT //v1/peers/smelt/rules?if_version=0", api.tokens.ownerOfSmelt, "")
+                .header("Location"))
+        .isEqualTo("http://n1/v1/peers/smelt/rules?if_version=0");
+  }
+
+  @Test
   void aCsvErrorCountsOnlyThePrefixThatWasSaved() throws Exception {
     String csv = "n,t\n" + "1,x\n".repeat(300_000);
     assertThat(api.asOwner("POST /facts/e", csv).json().get("rows").asInt()).isEqualTo(300_000);

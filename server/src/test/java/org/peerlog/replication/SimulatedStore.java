@@ -155,7 +155,7 @@ final class SimulatedStore implements Store {
     }
     String name =
         switch (write) {
-          case Write.Rules(String source) -> source;
+          case Write.Rules rules -> rules.source();
           case Write.Facts facts -> facts.add().keySet().iterator().next();
         };
     prepared++;

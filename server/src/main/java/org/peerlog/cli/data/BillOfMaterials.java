@@ -14,14 +14,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.cyclonedx.model.Component;
-import org.cyclonedx.model.Dependency;
-import org.cyclonedx.model.OrganizationalEntity;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.cli.data.CycloneDxDocument.Component;
+import org.peerlog.cli.data.CycloneDxDocument.Dependency;
 import org.peerlog.cli.output.Failure;
 import org.peerlog.value.Names;
 
@@ -32,19 +29,16 @@ import org.peerlog.value.Names;
  * and left out. A company that is not a member can't be asked, so its links are kept.
  */
 final class BillOfMaterials {
-  /** From CycloneDX's own list of properties for hardware. */
-  private static final String QUANTITY = "cdx:device:quantity";
-
   private final String owner;
   private final Map<String, String> peersBySupplier;
   private final boolean withVersions;
   private final boolean withGroups;
-  private final Set<String> ownNames = new LinkedHashSet<>();
   private final Set<List<String>> parts = new LinkedHashSet<>();
   private final Set<String> raw = new LinkedHashSet<>();
   private final Set<String> partial = new LinkedHashSet<>();
   private final Set<String> products = new LinkedHashSet<>();
   private final Map<String, Set<String>> nonMembersByNumber = new LinkedHashMap<>();
+  private final Set<String> members;
   private final Predicate<String> isMember;
   private final Descriptions own = new Descriptions();
   private final Descriptions ofNonMembers = new Descriptions();
@@ -56,15 +50,24 @@ final class BillOfMaterials {
   private final Map<Item, Set<Item>> contents = new LinkedHashMap<>();
 
   private final Map<String, Item> itemsByReference = new HashMap<>();
+
+  /** What the document that is being read calls the owner. */
+  private @Nullable String ownName;
+
   private int components;
   private int foreignLinks;
 
+  /**
+   * @param isMember whether a company is taken for a peer, which may be so of one that is not yet
+   */
   BillOfMaterials(
       String owner,
       Map<String, String> peersBySupplier,
       boolean withVersions,
       boolean withGroups,
+      Set<String> members,
       Predicate<String> isMember) {
+    this.members = members;
     this.isMember = isMember;
     this.owner = owner;
     this.peersBySupplier = peersBySupplier;
@@ -78,7 +81,8 @@ final class BillOfMaterials {
     itemsByReference.clear();
     contents.clear();
     Component product = document.product();
-    companyOf(product).ifPresent(ownNames::add);
+    String maker = product.company();
+    ownName = maker == null || members.contains(simplified(maker)) ? null : maker;
     Item root = item(product, owner);
     if (!root.maker().equals(owner)) {
       throw Failure.badInput(
@@ -241,16 +245,16 @@ final class BillOfMaterials {
   }
 
   private Item item(Component component, String usualMaker) {
-    if (component.getName() == null || component.getName().isBlank()) {
+    if (component.name() == null || component.name().isBlank()) {
       throw Failure.badInput("a component has no name; CycloneDX requires one");
     }
-    String group = Objects.toString(component.getGroup(), "");
-    String version = Objects.toString(component.getVersion(), "");
+    String group = Objects.toString(component.group(), "");
+    String version = Objects.toString(component.version(), "");
     return new Item(
         (withGroups && !group.isEmpty() ? group + "/" : "")
-            + component.getName()
-            + (withVersions && component.getVersion() != null ? "@" + version : ""),
-        companyOf(component).map(this::peerFor).orElse(usualMaker),
+            + component.name()
+            + (withVersions && component.version() != null ? "@" + version : ""),
+        component.company() == null ? usualMaker : peerFor(component.company()),
         group,
         version,
         quantityOf(component),
@@ -259,7 +263,7 @@ final class BillOfMaterials {
 
   @CanIgnoreReturnValue
   private Item add(CycloneDxDocument document, Component component, Item item, Item root) {
-    String reference = component.getBomRef();
+    String reference = component.reference();
     Item earlier = reference == null ? null : itemsByReference.putIfAbsent(reference, item);
     // Tools often list the product again. Any other repeat might be one part or two.
     if ((earlier != null && !(earlier.equals(root) && item.isSamePart(root)))
@@ -267,7 +271,7 @@ final class BillOfMaterials {
       throw Failure.badInput(
           "two components have the bom-ref '%s'; give each its own".formatted(reference));
     }
-    for (Component inner : document.componentsOf(component)) {
+    for (Component inner : component.components()) {
       link(item, add(document, inner, item(inner, item.maker()), root));
     }
     return item;
@@ -275,9 +279,9 @@ final class BillOfMaterials {
 
   /** A service is not a part, so it is in no bill and has none. */
   private void addDependencies(CycloneDxDocument document, Dependency user, Set<Item> placed) {
-    for (Dependency used : document.dependenciesOf(user)) {
-      String from = document.resolve(user);
-      String to = document.resolve(used);
+    for (Dependency used : user.dependsOn()) {
+      String from = user.reference();
+      String to = used.reference();
       if (!document.isService(from) && !document.isService(to)) {
         link(referred(document, from), referred(document, to));
         placed.add(referred(document, to));
@@ -348,26 +352,20 @@ final class BillOfMaterials {
   }
 
   private static BigDecimal quantityOf(Component component) {
-    List<String> given =
-        Stream.ofNullable(component.getProperties())
-            .flatMap(List::stream)
-            .filter(property -> property != null && QUANTITY.equals(property.getName()))
-            .map(property -> String.valueOf(property.getValue()).strip())
-            .distinct()
-            .toList();
+    List<String> given = component.quantities().stream().distinct().toList();
     String text = given.isEmpty() ? "1" : String.join(" and ", given);
     if (!text.matches("\\d{1,18}(\\.\\d{1,18})?")) {
       throw Failure.badInput(
-          "the %s of '%s' is not a number: '%s'".formatted(QUANTITY, component.getName(), text));
+          "the %s of '%s' is not a number: '%s'"
+              .formatted(CycloneDxDocument.QUANTITY, component.name(), text));
     }
     return new BigDecimal(text);
   }
 
   private String peerFor(String company) {
-    String simplified =
-        company.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9_]+", "-").replaceAll("^-|-$", "");
     String peer =
-        peersBySupplier.getOrDefault(company, ownNames.contains(company) ? owner : simplified);
+        peersBySupplier.getOrDefault(
+            company, company.equals(ownName) ? owner : simplified(company));
     if (!Names.isValid(peer) && isMember.test(peer)) {
       throw Failure.badInput(
           "no peer's name can be made from the supplier '%s'; give one with --supplier '%s=PEER'"
@@ -384,11 +382,11 @@ final class BillOfMaterials {
     return company;
   }
 
-  private static Optional<String> companyOf(Component component) {
-    return Stream.of(component.getManufacturer(), component.getSupplier())
-        .filter(Objects::nonNull)
-        .map(OrganizationalEntity::getName)
-        .filter(Objects::nonNull)
-        .findFirst();
+  /** Letters outside ASCII stay, so that such a name is never taken for a peer's. */
+  private static String simplified(String company) {
+    return company
+        .toLowerCase(Locale.ROOT)
+        .replaceAll("[^\\p{L}\\p{M}\\p{N}_]+", "-")
+        .replaceAll("^-|-$", "");
   }
 }

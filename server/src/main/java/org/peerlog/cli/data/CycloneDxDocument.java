@@ -1,74 +1,108 @@
 package org.peerlog.cli.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.cyclonedx.model.Composition.Aggregate.COMPLETE;
-import static org.cyclonedx.model.Composition.Aggregate.NOT_SPECIFIED;
-
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.cyclonedx.exception.ParseException;
-import org.cyclonedx.model.Bom;
-import org.cyclonedx.model.BomReference;
-import org.cyclonedx.model.Component;
-import org.cyclonedx.model.Composition;
-import org.cyclonedx.model.Dependency;
-import org.cyclonedx.model.Service;
-import org.cyclonedx.parsers.JsonParser;
-import org.cyclonedx.parsers.XmlParser;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.cli.output.Failure;
+import org.xml.sax.SAXException;
 
-/** One CycloneDX document, with its references resolved and the parser's quirks hidden. */
+/**
+ * What one CycloneDX document says about a bill, with its references resolved.
+ *
+ * <p>A missing field has a meaning, such as "contains nothing" or "is our own". So a field that
+ * CycloneDX does not define is refused wherever it could be a misspelling of one that is read.
+ */
 final class CycloneDxDocument {
-  /** The library would keep the last of two equal keys, and only the first of two documents. */
-  private static final JsonMapper STRICT_JSON =
+  /**
+   * @param company its manufacturer, or else its supplier
+   */
+  record Component(
+      @Nullable String name,
+      @Nullable String group,
+      @Nullable String version,
+      @Nullable String reference,
+      @Nullable String company,
+      List<String> quantities,
+      List<Component> components) {}
+
+  record Dependency(String reference, List<Dependency> dependsOn) {}
+
+  private record Composition(String aggregate, List<String> subjects, boolean hasVulnerabilities) {
+    boolean isDoubt() {
+      return !aggregate.equals("complete") && !aggregate.equals("not_specified");
+    }
+  }
+
+  /** From CycloneDX's own list of properties for hardware. */
+  static final String QUANTITY = "cdx:device:quantity";
+
+  private static final Set<String> DOCUMENT_FIELDS =
+      words(
+          "$schema bomFormat specVersion serialNumber version metadata components services"
+              + " externalReferences dependencies compositions vulnerabilities annotations"
+              + " formulation declarations definitions citations properties signature");
+  private static final Set<String> COMPONENT_FIELDS =
+      words(
+          "type mime-type bom-ref supplier manufacturer authors author publisher group name version"
+              + " versionRange isExternal description scope hashes licenses copyright"
+              + " patentAssertions cpe purl omniborId swhid swid modified pedigree"
+              + " externalReferences components evidence releaseNotes modelCard data"
+              + " cryptoProperties properties tags signature");
+  private static final Set<String> COMPANY_FIELDS = words("bom-ref name address url contact");
+  private static final Set<String> PROPERTY_FIELDS = words("name value");
+  private static final Set<String> DEPENDENCY_FIELDS = words("ref dependsOn provides");
+  private static final Set<String> COMPOSITION_FIELDS =
+      words("bom-ref aggregate assemblies dependencies vulnerabilities signature");
+
+  private static final JsonMapper EXACT_JSON =
       JsonMapper.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
-  /** Such as {@code <components/>}, which the library fails on or takes for a list of one. */
-  private static final Pattern EMPTY_XML_LIST =
-      Pattern.compile("<((?:\\w+:)?\\w+s)\\s*(?:/>|>(?:\\s++|<!--[^>]*-->)*+</\\1\\s*>)");
-
   private final String name;
-  private final Bom bom;
+  private final JsonNode bom;
+  private final String linkToSelf;
   private final Set<String> services = new HashSet<>();
+  private final List<Dependency> dependencies;
+  private final List<Composition> compositions;
 
-  private CycloneDxDocument(String name, Bom bom) {
+  private CycloneDxDocument(String name, JsonNode bom) {
     this.name = name;
     this.bom = bom;
-    addServices(bom.getServices());
+    checkFields(bom, "the document", DOCUMENT_FIELDS);
+    linkToSelf =
+        "urn:cdx:%s/%s#"
+            .formatted(
+                Objects.toString(text(bom, "serialNumber"), "").replaceFirst("^urn:uuid:", ""),
+                Objects.toString(text(bom, "version"), "1"));
+    addServices(bom);
+    dependencies = list(bom, "dependencies").map(this::dependency).toList();
+    compositions = list(bom, "compositions").map(this::composition).toList();
   }
 
   /** Reads JSON or XML. */
   static CycloneDxDocument parse(String name, String text) {
     String document = text.replaceFirst("^\uFEFF", "").strip();
-    boolean isXml = document.startsWith("<");
     try {
-      if (!isXml && !STRICT_JSON.readTree(document).isObject()) {
-        throw Failure.badInput(name + " is not CycloneDX: it is not a JSON object");
-      }
-      Bom bom =
-          isXml
-              ? new XmlParser()
-                  .parse(EMPTY_XML_LIST.matcher(document).replaceAll("").getBytes(UTF_8))
-              : new JsonParser().parse(document.getBytes(UTF_8));
-      return new CycloneDxDocument(name, bom);
-    } catch (ParseException | JsonProcessingException e) {
-      String problem =
-          String.valueOf(e.getCause() == null ? e.getMessage() : e.getCause().getMessage());
-      throw Failure.badInput(name + " is not CycloneDX: " + problem.lines().findFirst().orElse(""));
+      return new CycloneDxDocument(
+          name,
+          document.startsWith("<") ? CycloneDxXml.read(document) : EXACT_JSON.readTree(document));
+    } catch (IOException | SAXException e) {
+      throw malformed(name, String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     }
   }
 
@@ -77,47 +111,25 @@ final class CycloneDxDocument {
   }
 
   Component product() {
-    Component product = bom.getMetadata() == null ? null : bom.getMetadata().getComponent();
-    if (product == null) {
+    JsonNode metadata = bom.path("metadata");
+    if (!metadata.hasNonNull("component")) {
       throw Failure.badInput(
           name + " does not say which product it describes; add metadata.component");
     }
-    return product;
+    return component(metadata.path("component"));
   }
 
   /** Those at the top level. */
   List<Component> components() {
-    return each(bom.getComponents()).toList();
-  }
-
-  List<Component> componentsOf(Component assembly) {
-    return each(assembly.getComponents()).toList();
+    return list(bom, "components").map(this::component).toList();
   }
 
   List<Dependency> dependencies() {
-    return each(bom.getDependencies()).toList();
-  }
-
-  List<Dependency> dependenciesOf(Dependency user) {
-    return each(user.getDependencies()).toList();
+    return dependencies;
   }
 
   boolean isService(String reference) {
     return services.contains(reference);
-  }
-
-  /** The bom-ref that is meant, also where it is written as a BOM-Link to this very document. */
-  String resolve(BomReference reference) {
-    String written = Objects.toString(reference.getRef(), "");
-    String serial = Objects.toString(bom.getSerialNumber(), "").replaceFirst("^urn:uuid:", "");
-    if (written.startsWith("urn:cdx:%s/%d#".formatted(serial, bom.getVersion()))) {
-      try {
-        return new URI(written).getFragment();
-      } catch (URISyntaxException _) {
-        return written.substring(written.indexOf('#') + 1);
-      }
-    }
-    return written;
   }
 
   /**
@@ -126,64 +138,143 @@ final class CycloneDxDocument {
    */
   List<String> statedEmpty() {
     return Stream.concat(
-            dependencies().stream()
-                .filter(entry -> dependenciesOf(entry).isEmpty())
-                .map(this::resolve),
+            dependencies.stream()
+                .filter(entry -> entry.dependsOn().isEmpty())
+                .map(Dependency::reference),
             calledComplete().stream())
         .toList();
   }
 
   List<String> calledComplete() {
-    return each(bom.getCompositions())
-        .filter(composition -> composition.getAggregate() == COMPLETE)
-        .flatMap(CycloneDxDocument::subjects)
-        .map(this::resolve)
+    return compositions.stream()
+        .filter(composition -> composition.aggregate().equals("complete"))
+        .flatMap(composition -> composition.subjects().stream())
         .toList();
   }
 
   /** A VEX does. It may list only the components that are affected, and look just like a bill. */
   boolean reportsVulnerabilities() {
-    return each(bom.getVulnerabilities()).findAny().isPresent();
+    return list(bom, "vulnerabilities").findAny().isPresent();
   }
 
   /** The references, other than to services, whose contents are called incomplete or unknown. */
   List<String> doubted() {
-    return doubts()
-        .flatMap(CycloneDxDocument::subjects)
-        .map(this::resolve)
+    return compositions.stream()
+        .filter(Composition::isDoubt)
+        .flatMap(doubt -> doubt.subjects().stream())
         .filter(reference -> !isService(reference))
         .toList();
   }
 
   /** Whether it calls something incomplete or unknown without saying what. */
   boolean hasGeneralDoubt() {
-    return doubts()
+    return compositions.stream()
         .anyMatch(
-            doubt ->
-                subjects(doubt).findAny().isEmpty()
-                    && each(doubt.getVulnerabilities()).findAny().isEmpty());
+            each -> each.isDoubt() && each.subjects().isEmpty() && !each.hasVulnerabilities());
   }
 
-  private Stream<Composition> doubts() {
-    return each(bom.getCompositions())
-        .filter(each -> each.getAggregate() != null)
-        .filter(each -> each.getAggregate() != COMPLETE && each.getAggregate() != NOT_SPECIFIED);
+  private Component component(JsonNode node) {
+    checkFields(node, "a component", COMPONENT_FIELDS);
+    String manufacturer = company(node, "manufacturer");
+    String supplier = company(node, "supplier");
+    return new Component(
+        text(node, "name"),
+        text(node, "group"),
+        text(node, "version"),
+        text(node, "bom-ref"),
+        manufacturer == null ? supplier : manufacturer,
+        list(node, "properties")
+            .filter(this::isQuantity)
+            .map(property -> Objects.toString(text(property, "value"), "").strip())
+            .toList(),
+        list(node, "components").map(this::component).toList());
   }
 
-  private static Stream<BomReference> subjects(Composition composition) {
-    return Stream.concat(each(composition.getAssemblies()), each(composition.getDependencies()));
+  private boolean isQuantity(JsonNode property) {
+    checkFields(property, "a property", PROPERTY_FIELDS);
+    return QUANTITY.equals(text(property, "name"));
   }
 
-  private void addServices(@Nullable List<Service> list) {
-    for (Service service : each(list).toList()) {
-      if (service.getBomRef() != null) {
-        services.add(service.getBomRef());
-      }
-      addServices(service.getServices());
+  private @Nullable String company(JsonNode component, String role) {
+    if (!component.hasNonNull(role)) {
+      return null;
+    }
+    checkFields(component.path(role), "a " + role, COMPANY_FIELDS);
+    return text(component.path(role), "name");
+  }
+
+  private Dependency dependency(JsonNode node) {
+    if (!node.isTextual()) {
+      checkFields(node, "a dependency", DEPENDENCY_FIELDS);
+    }
+    return new Dependency(reference(node), list(node, "dependsOn").map(this::dependency).toList());
+  }
+
+  private Composition composition(JsonNode node) {
+    checkFields(node, "a composition", COMPOSITION_FIELDS);
+    return new Composition(
+        Objects.toString(text(node, "aggregate"), "not_specified").strip(),
+        Stream.concat(list(node, "assemblies"), list(node, "dependencies"))
+            .map(this::reference)
+            .toList(),
+        list(node, "vulnerabilities").findAny().isPresent());
+  }
+
+  /** The bom-ref that is meant, also where it is written as a BOM-Link to this very document. */
+  private String reference(JsonNode node) {
+    String written = node.isTextual() ? node.asText() : Objects.toString(text(node, "ref"), "");
+    if (!written.startsWith(linkToSelf)) {
+      return written;
+    }
+    try {
+      return new URI(written).getFragment();
+    } catch (URISyntaxException _) {
+      return written.substring(linkToSelf.length());
     }
   }
 
-  private static <T> Stream<T> each(@Nullable List<T> list) {
-    return list == null ? Stream.empty() : list.stream().filter(Objects::nonNull);
+  private void addServices(JsonNode parent) {
+    for (JsonNode service : list(parent, "services").toList()) {
+      if (text(service, "bom-ref") instanceof String reference) {
+        services.add(reference);
+      }
+      addServices(service);
+    }
+  }
+
+  private void checkFields(JsonNode node, String what, Set<String> known) {
+    if (!node.isObject()) {
+      throw malformed(name, what + " is not a JSON object");
+    }
+    for (var field : node.properties()) {
+      if (!known.contains(field.getKey())) {
+        throw malformed(
+            name,
+            "%s has '%s', which no version up to 1.7 defines; correct it or remove it"
+                .formatted(what, field.getKey()));
+      }
+    }
+  }
+
+  private @Nullable String text(JsonNode parent, String field) {
+    if (parent.path(field).isContainerNode()) {
+      throw malformed(name, "'%s' is not text".formatted(field));
+    }
+    return parent.hasNonNull(field) ? parent.path(field).asText() : null;
+  }
+
+  private Stream<JsonNode> list(JsonNode parent, String field) {
+    if (parent.hasNonNull(field) && !parent.path(field).isArray()) {
+      throw malformed(name, "'%s' is not a list".formatted(field));
+    }
+    return parent.path(field).valueStream().filter(each -> !each.isNull());
+  }
+
+  private static RuntimeException malformed(String name, String problem) {
+    return Failure.badInput(name + " is not CycloneDX: " + problem);
+  }
+
+  private static Set<String> words(String text) {
+    return Set.of(text.split(" ", -1));
   }
 }

@@ -107,9 +107,11 @@ public final class ImportCommand implements Callable<Integer> {
     Program rules = NewPeer.rules(peer);
     boolean isStandard = arity(rules, linkRelation) >= 4 && arity(rules, "outside") == 1;
     // Other rules have no way to speak of a non-member, so every supplier is taken for a peer.
-    Predicate<String> isMember = isStandard ? Set.copyOf(peer.members())::contains : _ -> true;
+    Set<String> members = Set.copyOf(peer.members());
+    Predicate<String> isMember = isStandard ? members::contains : _ -> true;
     var bill =
-        new BillOfMaterials(peer.peer(), peersBySupplier, withVersions, withGroups, isMember);
+        new BillOfMaterials(
+            peer.peer(), peersBySupplier, withVersions, withGroups, members, isMember);
     for (Path file : files) {
       Source document = Source.read(file);
       bill.read(document.name(), document.text());

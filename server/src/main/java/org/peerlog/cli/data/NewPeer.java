@@ -1,9 +1,14 @@
 package org.peerlog.cli.data;
 
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+
 import java.io.IOException;
 import java.util.Collection;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.cli.output.Failure;
 import org.peerlog.cli.output.Screen;
 import org.peerlog.client.PeerClient;
+import org.peerlog.client.RefusedException;
 import org.peerlog.client.StandardRules;
 import org.peerlog.language.Program;
 
@@ -16,11 +21,24 @@ final class NewPeer {
    * such a peer the facts would otherwise be refused.
    */
   static void prepare(PeerClient peer, Collection<String> relations) throws IOException {
-    if (StandardRules.RELATIONS.containsAll(relations) && isNew(peer)) {
-      long version = peer.installRules(StandardRules.text());
+    if (!StandardRules.RELATIONS.containsAll(relations) || !isNew(peer)) {
+      return;
+    }
+    try {
+      long version = peer.installRules(StandardRules.text(), /* ifVersion= */ 0);
       Screen.say(
           "Installed the standard rules at %s, which had none, now at version %d."
               .formatted(peer.peer(), version));
+    } catch (RefusedException e) {
+      if (e.status() != HTTP_CONFLICT) {
+        throw e;
+      }
+      if (!peer.rules().equals(StandardRules.text())) {
+        throw new Failure(
+            Exit.FAILED,
+            "%s was given other rules meanwhile, so nothing was saved; run this again"
+                .formatted(peer.peer()));
+      }
     }
   }
 

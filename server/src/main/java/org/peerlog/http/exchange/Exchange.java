@@ -93,6 +93,11 @@ public final class Exchange {
     return loop;
   }
 
+  public String pathAndQuery() {
+    String query = request().query();
+    return request().path() + (query == null ? "" : "?" + query);
+  }
+
   public String pathParameter(String name) {
     return requireNonNull(routing.pathParam(name));
   }

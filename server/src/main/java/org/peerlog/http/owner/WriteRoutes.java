@@ -1,7 +1,9 @@
 package org.peerlog.http.owner;
 
 import io.vertx.core.Future;
+import java.util.OptionalLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.http.exchange.Bodies;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
@@ -26,13 +28,25 @@ public final class WriteRoutes {
   }
 
   public Future<?> putRules(Call call) {
+    OptionalLong ifVersion = condition(call.exchange().request().query());
     return bodies.read(
         call.exchange(),
         Utf8::decode,
         rules ->
             call.exchange()
                 .compute(() -> RulesRoutes.parse(rules))
-                .compose(_ -> save(call, new Write.Rules(rules))));
+                .compose(_ -> save(call, new Write.Rules(rules, ifVersion))));
+  }
+
+  /** A misspelt condition must not turn into a write with none. */
+  private static OptionalLong condition(@Nullable String query) {
+    if (query == null || query.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    if (!query.matches("if_version=[0-9]{1,18}")) {
+      throw Refusal.invalid("the only parameter here is a version, as in ?if_version=7");
+    }
+    return OptionalLong.of(Long.parseLong(query.substring(query.indexOf('=') + 1)));
   }
 
   public Future<?> changeFacts(Call call) {

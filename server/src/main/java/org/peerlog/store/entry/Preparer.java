@@ -51,10 +51,13 @@ public final class Preparer {
     Pending last = pending.peekLast();
     long version = last == null ? synced.version() : last.version();
     Program program = last == null ? synced.program() : last.program();
+    if (write.ifVersion().orElse(version) != version) {
+      throw new ConflictException(write.ifVersion().getAsLong(), version);
+    }
     Change change =
         switch (write) {
-          case Write.Rules(var source) -> checkRules(Programs.parse(source), program, synced);
-          case Write.Facts facts -> checkFacts(facts, program, version);
+          case Write.Rules rules -> checkRules(Programs.parse(rules.source()), program, synced);
+          case Write.Facts facts -> checkFacts(facts, program);
         };
     byte[] payload = change.encode();
     if (payload.length > Entry.MAX_PAYLOAD_BYTES) {
@@ -88,10 +91,7 @@ public final class Preparer {
     pending.clear();
   }
 
-  private static Change checkFacts(Write.Facts facts, Program program, long version) {
-    if (facts.ifVersion().isPresent() && facts.ifVersion().getAsLong() != version) {
-      throw new ConflictException(facts.ifVersion().getAsLong(), version);
-    }
+  private static Change checkFacts(Write.Facts facts, Program program) {
     // An estimate first, since defaults can make a small request into a huge entry.
     checkBytesToSave(facts.bytesToSave(program));
     List<FactRows> parts = new ArrayList<>();

@@ -14,7 +14,13 @@ import org.peerlog.cli.output.Failure;
 /** A document becomes exactly the bills that it states, or it is refused. */
 class AmbiguousBillTest {
   private final BillOfMaterials bill =
-      new BillOfMaterials("acme", Map.of(), false, false, Set.of("acme", "sealco")::contains);
+      new BillOfMaterials(
+          "acme",
+          Map.of(),
+          false,
+          false,
+          Set.of("acme", "sealco"),
+          Set.of("acme", "sealco")::contains);
 
   @ParameterizedTest
   @ValueSource(

@@ -24,11 +24,14 @@ class BillOfMaterialsTest {
       """;
 
   private final BillOfMaterials bill =
-      new BillOfMaterials("acme", Map.of("Smelt & Sons", "smelt"), false, false, _ -> true);
+      new BillOfMaterials(
+          "acme", Map.of("Smelt & Sons", "smelt"), false, false, Set.of("acme"), _ -> true);
 
   @Test
   void aNonMembersPartsAndWhatIsInThemAreKeptWithTheirQuantities() {
-    var hardware = new BillOfMaterials("acme", Map.of(), false, false, Set.of("acme")::contains);
+    var hardware =
+        new BillOfMaterials(
+            "acme", Map.of(), false, false, Set.of("acme"), Set.of("acme")::contains);
     String resistor =
         """
         {"type": "device", "name": "R-10K", "supplier": {"name": "3 Ohms Ltd"},

@@ -91,6 +91,13 @@ class RocksStoreTest {
   }
 
   @Test
+  void rulesMayHaveAConditionToo() {
+    var rules = new Write.Rules(".decl other(x: text).", OptionalLong.of(1));
+    store.prepare(rules, 1);
+    assertThatThrownBy(() -> store.prepare(rules, 1)).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
   void retypingIsRefusedAtItsDeclarationWhileAnUnsyncedFactHolds() {
     var retyped = new Write.Rules("\n.decl e(x: text).");
     store.prepare(add("e", row(1, "a")), 1);

@@ -1,0 +1,23 @@
+# B158: `load` replaced rules that had just been installed at a new peer
+
+Status: mended
+
+## How it showed
+
+A tester of the clients found it on real nodes. `peerlog rules install` and `peerlog load` ran at about the same time at a new peer, and both exited with 0. The owner's rules were then gone, and the standard ones stood in their place. With no fault that happened in 1 of 12 starts. This breaks P1 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+`NewPeer` saw version 0, and then sent the standard rules with no condition. `import` did the same.
+
+## Fix
+
+`PUT /rules` takes `?if_version=`, and both commands send it. If the peer has been given other rules meanwhile, they save nothing and fail. A redirect keeps the condition, and rules with a condition never begin an emptied peer afresh.
+
+## Test
+
+`NewPeerTest` fails without the fix. `RoutesTest.theConditionOnRulesIsNeverLost` and `RocksStoreTest.rulesMayHaveAConditionToo` hold the node's part.
+
+## Cost
+
+**API:** one new parameter. Any other parameter of `PUT /rules` now gets 400.

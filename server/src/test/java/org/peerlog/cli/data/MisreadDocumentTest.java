@@ -1,0 +1,133 @@
+package org.peerlog.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A document is read exactly, or refused. */
+class MisreadDocumentTest {
+  private static final Set<String> MEMBERS = Set.of("acme", "rivet-co", "steel");
+
+  private final BillOfMaterials bill =
+      new BillOfMaterials("acme", Map.of(), false, false, MEMBERS, MEMBERS::contains);
+
+  @Test
+  void aNewerVersionsFieldsHideNothingThatFollowsThem() {
+    json(
+        "name: 'P', patentAssertions: [{asserter: {name: 'x'}}], components: [{name: 'a'}]",
+        "components: [{name: 'b', 'bom-ref': 'b'}, {name: 'c', 'bom-ref': 'c'}],"
+            + " citations: [{pointers: ['/x']}], dependencies: [{ref: 'b', dependsOn: ['c']}]");
+    assertThat(lines()).containsOnly("P a acme 1", "P b acme 1", "b c acme 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "components: [{name: 'a', alternates: [{name: 'b'}]}, {name: 'c'}]",
+        "components: [{name: 'a', 'bom-ref': 'a'}], dependencies: [{ref: 'a', depends_on: ['b']}]",
+        "components: [{name: 'a', supplier: {Name: 'Rivet Co.'}}]",
+        "components: [{name: 'a'}], compositions: [{agregate: 'incomplete'}]",
+        "components: [{name: 'a'}], composition: [{aggregate: 'incomplete'}]"
+      })
+  void aFieldThatMayBeAMisspellingIsRefused(String rest) {
+    assertThatThrownBy(() -> json("name: 'P'", rest)).hasMessageContaining("no version up to");
+  }
+
+  @Test
+  void anAggregateThatIsNotKnownIsADoubt() {
+    json("name: 'P'", "components: [{name: 'a'}], compositions: [{aggregate: 'partial'}]");
+    assertThat(bill.partial()).containsOnly("P");
+  }
+
+  @Test
+  void providesBetweenTwoDependenciesHidesNeither() {
+    xml(
+        part("a", "") + part("b", "") + part("c", ""),
+        "<dependencies><dependency ref='a'><dependency ref='b'/><provides ref='P'/>"
+            + "<dependency ref='c'/></dependency></dependencies>");
+    assertThat(lines()).containsOnly("P a acme 1", "a b acme 1", "a c acme 1");
+  }
+
+  @Test
+  void anExtensionIsNotTakenForTheElementOfTheSameName() {
+    xml(
+        part(
+            "a",
+            "<supplier><name>Rivet Co.</name></supplier>"
+                + "<properties><property name='cdx:device:quantity'>40</property></properties>"
+                + "<erp:supplier>4711</erp:supplier><erp:name>b</erp:name>"
+                + "<erp:properties><erp:mass>3</erp:mass></erp:properties>"),
+        "");
+    assertThat(lines()).containsOnly("P a rivet-co 40");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<components><component><name>b</name></component></components>",
+        "<compositions><composition><aggregate>incomplete</aggregate>"
+            + "<aggregate>complete</aggregate></composition></compositions>"
+      })
+  void aRepeatedElementIsRefused(String rest) {
+    assertThatThrownBy(() -> xml(part("a", ""), rest)).hasMessageContaining("twice");
+  }
+
+  @Test
+  void noEntityIsExpanded() {
+    String document = "<!DOCTYPE bom [<!ENTITY e SYSTEM 'file:///etc/passwd'>]><bom>&e;</bom>";
+    assertThatThrownBy(() -> bill.read("p.xml", document)).hasMessageContaining("DOCTYPE");
+  }
+
+  @Test
+  void anotherMembersProductIsRefused() {
+    assertThatThrownBy(() -> json("name: 'P', manufacturer: {name: 'Rivet Co.'}", "components: []"))
+        .hasMessageContaining("describes a product of rivet-co");
+  }
+
+  @Test
+  void oneDocumentsMakerIsNotTheOwnerInAnother() {
+    json("name: 'radio', manufacturer: {name: 'Waves'}", "components: []");
+    json("name: 'P'", "components: [{name: 'a', supplier: {name: 'Waves'}}]");
+    assertThat(lines()).containsOnly("P a Waves 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"東京 Steel", "Завод ACME", "Ésteel"})
+  void aCompanyIsNotTakenForAMemberOnceItsOtherLettersAreLeftOut(String company) {
+    json("name: 'P'", "components: [{name: 'a', supplier: {name: '%s'}}]".formatted(company));
+    assertThat(lines()).containsOnly("P a %s 1".formatted(company));
+  }
+
+  private void json(String product, String rest) {
+    String document =
+        "{bomFormat: 'CycloneDX', specVersion: '1.7', metadata: {component: {%s}}, %s}"
+            .formatted(product, rest);
+    bill.read("p.json", document.replaceAll("(\\w+): ", "'$1': ").replace('\'', '"'));
+  }
+
+  private void xml(String components, String rest) {
+    bill.read(
+        "p.xml",
+        ("<bom xmlns='http://cyclonedx.org/schema/bom/1.6' xmlns:erp='urn:example:erp'>"
+                + "<metadata>%s</metadata><components>%s</components>%s</bom>")
+            .formatted(part("P", ""), components, rest));
+  }
+
+  private static String part(String name, String more) {
+    return "<component type='device' bom-ref='%s'><name>%s</name>%s</component>"
+        .formatted(name, name, more);
+  }
+
+  private List<String> lines() {
+    return bill.bills(_ -> false).values().stream()
+        .flatMap(List::stream)
+        .map(row -> String.join(" ", row))
+        .toList();
+  }
+}
