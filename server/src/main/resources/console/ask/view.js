@@ -82,7 +82,8 @@ export function askView(client, status) {
       h("input", {
         name,
         required: true,
-        value: link.get("ask") === saved.id ? link.get(name) : example,
+        // A field would drop a line break, and so ask about another part.
+        value: link.get("ask") === saved.id ? link.get(name)?.replace(/[\r\n]/g, "\uFFFD") : example,
         placeholder: example,
         // A link that is not in UTF-8 is read with U+FFFD, and would ask about another part.
         pattern: type === "int" ? "-?[0-9]+" : "[^\\uFFFD]*",
@@ -90,8 +91,7 @@ export function askView(client, status) {
         autocapitalize: "off",
       }),
     );
-    const values = () =>
-      Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()]));
+    const values = () => Object.fromEntries(inputs.map((input) => [input.name, input.value]));
     function submit() {
       setAddress({ peer: client.peer, ask: saved.id, ...values() });
       ask(inquiry(saved, values(), client.peer));

@@ -295,6 +295,24 @@ class StandardRulesIT {
     }
   }
 
+  @Test
+  void aMembersOwnRelationsMayHaveTheNamesThatTheFormsUse() throws Exception {
+    var where = rows(form("b", "where-used", "good", "b").expect(0));
+    var totals = rows(form("c", "quantities", "board").expect(3));
+    String rules = cluster.owner("b").rules();
+    String theirs = cluster.owner("c").rules();
+    String own = "\nline(1). reached(1). used_at(1). is_member(1). form_row(1). form_part(1).";
+    cluster.owner("b").installRules(rules + own);
+    cluster.owner("c").installRules(theirs + own);
+    try {
+      assertThat(rows(form("b", "where-used", "good", "b").expect(0))).isEqualTo(where);
+      assertThat(rows(form("c", "quantities", "board").expect(3))).isEqualTo(totals);
+    } finally {
+      cluster.owner("b").installRules(rules);
+      cluster.owner("c").installRules(theirs);
+    }
+  }
+
   private static Launcher.Result form(String peer, String... words)
       throws IOException, InterruptedException {
     Stream<Object> common =

@@ -20,6 +20,7 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.peerlog.replication.RestoredStore;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Installation;
 import org.peerlog.store.Store;
@@ -41,19 +42,24 @@ public final class Backup implements AutoCloseable {
   private static final int LONGEST_LABEL = 200;
   private static final int BUFFER_BYTES = 1 << 20;
 
-  /** Whose backup it is, and of which version. */
+  /**
+   * Whose backup it is, and the last of its versions that was on both disks. It may also hold later
+   * writes, which had not been confirmed.
+   */
   public record Label(String peer, long version) {}
 
   private final String peer;
   private final Checkpoint checkpoint;
+  private final long version;
 
-  Backup(String peer, Checkpoint checkpoint) {
+  Backup(String peer, Checkpoint checkpoint, long version) {
+    this.version = version;
     this.peer = peer;
     this.checkpoint = checkpoint;
   }
 
   public Label label() {
-    return new Label(peer, checkpoint.version());
+    return new Label(peer, version);
   }
 
   /**
@@ -65,7 +71,7 @@ public final class Backup implements AutoCloseable {
     var zip = new ZipOutputStream(out);
     zip.setLevel(Deflater.NO_COMPRESSION); // The store's files are compressed already.
     zip.putNextEntry(new ZipEntry(LABEL));
-    zip.write("peer %s\nversion %d\n".formatted(peer, checkpoint.version()).getBytes(UTF_8));
+    zip.write("peer %s\nversion %d\n".formatted(peer, version).getBytes(UTF_8));
     zip.putNextEntry(new ZipEntry(EPOCHS));
     Files.copy(checkpoint.epochs(), zip);
     for (Path file : checkpoint.files()) {
@@ -178,6 +184,7 @@ public final class Backup implements AutoCloseable {
    * @throws MalformedException if the file is damaged; the store is then unchanged
    */
   public static void restore(Path file, Store store) throws IOException {
+    Label label = inspect(file);
     try (var zip =
             new ZipInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES));
         Installation installation = store.install()) {
@@ -193,5 +200,6 @@ public final class Backup implements AutoCloseable {
     } catch (ZipException | EOFException | IllegalArgumentException e) {
       throw new MalformedException("it is damaged (" + e.getMessage() + ")");
     }
+    RestoredStore.mark(store, label.version());
   }
 }

@@ -3,11 +3,13 @@ package org.peerlog.copy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
@@ -24,6 +26,7 @@ import org.peerlog.replication.SendWindow;
 import org.peerlog.replication.Status;
 import org.peerlog.replication.Transfer;
 import org.peerlog.replication.UnavailableException;
+import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
@@ -43,6 +46,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HostedCopy implements Copy, Mailbox.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(HostedCopy.class);
+  private static final Duration CONFIRMATION_WAIT = Duration.ofSeconds(5);
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Reading UNAVAILABLE = new Reading.Unavailable();
 
@@ -158,7 +162,24 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     if (open == null || !status().serving()) {
       throw new UnavailableException("this copy is not serving; back up the other");
     }
-    return new Backup(nameOf(peer), open.checkpoint());
+    Checkpoint checkpoint = open.checkpoint();
+    return new Backup(nameOf(peer), checkpoint, onBothDisks(checkpoint.version()));
+  }
+
+  /** How much of this copy's log up to a version is on both disks, after any write under way. */
+  private long onBothDisks(long version) {
+    if (role() == CopyRole.REPLICA) {
+      return version;
+    }
+    long began = System.nanoTime();
+    Status now = status();
+    while (now.safeVersion() < version
+        && now.paired()
+        && System.nanoTime() - began < CONFIRMATION_WAIT.toNanos()) {
+      LockSupport.parkNanos(CONFIRMATION_WAIT.toNanos() / 1000);
+      now = status();
+    }
+    return Math.min(version, now.safeVersion());
   }
 
   /**

@@ -4,9 +4,12 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,11 @@ public final class Form {
 
   private static final Pattern STRING_COMMENT_BRACE_OR_VARIABLE =
       Pattern.compile("(?d)\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|[{}]|\\b([A-Z]\\w*)");
+
+  /** A string, a comment, a local relation's name, another word or number, or one other sign. */
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "(?d)\"(?:[^\"\\\\]|\\\\.)*+\"|%.*|([a-z]\\w*+)(?=\\s*\\()|\\d+\\.\\d+|@?\\w+|\\S");
 
   private final String name;
   private final JsonNode saved;
@@ -72,6 +80,28 @@ public final class Form {
   /** What the engine is asked. */
   public String query() {
     return query;
+  }
+
+  /**
+   * Renames those of a form's rules whose names are taken at the peer, since its asker did not
+   * choose them.
+   */
+  public static String withFreeNames(String query, Predicate<String> isTaken) {
+    Set<String> clashing = new HashSet<>();
+    boolean beginsClause = true;
+    for (Matcher found = TOKEN.matcher(query); found.find(); ) {
+      if (beginsClause && found.group(1) instanceof String head && isTaken.test(head)) {
+        clashing.add(head);
+      }
+      beginsClause = found.group().equals(".") || (beginsClause && found.group().startsWith("%"));
+    }
+    return TOKEN
+        .matcher(query)
+        .replaceAll(
+            found ->
+                clashing.contains(found.group(1))
+                    ? "form__own_$0"
+                    : Matcher.quoteReplacement(found.group()));
   }
 
   /** Null if the form's rows are those of its query. */

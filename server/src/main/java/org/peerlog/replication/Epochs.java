@@ -47,11 +47,10 @@ final class Epochs {
     this.store = store;
     boolean wasEmpty = standing == Standing.UNWRITTEN && store.lostVersion() == 1;
     long lost = wasEmpty ? 0 : store.lostVersion();
-    var saved = new ByteReader(store.metadata());
+    var saved = new ByteReader(RestoredStore.hasNoPast(store) ? new byte[0] : store.metadata());
     var note = new ByteReader(store.noteAtOpening());
     if (saved.remaining() == 0) {
-      // Any entry of a restored backup may have been read.
-      adopted = Math.max(store.lastVersion(), lost);
+      adopted = Math.max(RestoredStore.lastConfirmed(store), lost);
     } else {
       adopted = Math.max(saved.getLong(), lost);
     }

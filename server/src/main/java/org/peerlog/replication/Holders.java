@@ -53,7 +53,7 @@ final class Holders {
    * copy has stopped.
    */
   private static CopyRecord inferred(Assignment now, String key, Store store) {
-    if (store.metadata().length == 0) {
+    if (RestoredStore.hasNoPast(store)) {
       return new CopyRecord(key, Standing.FOUNDING, List.of(), 0);
     }
     var others = new ArrayList<Machine>();

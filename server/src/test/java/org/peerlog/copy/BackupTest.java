@@ -12,6 +12,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.directory.Peer;
+import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
@@ -74,6 +76,28 @@ class BackupTest {
     rack.start(0, folder.resolve("restored"));
     rack.awaitPaired();
     assertThat(facts(rack.copy(0, ACME), new Pin.Latest())).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void aWriteThatWasNeverConfirmedMakesNoOtherHistoryOfABackup() throws IOException {
+    rack.cutOff.add(1);
+    var unconfirmed = rack.copy(0, ACME).write(add(20, 21));
+    Rack.await(() -> rack.copy(0, ACME).status().storedVersion() == 4);
+    Files.move(backUp("cut.zip"), file, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(Backup.inspect(file).version()).isEqualTo(3);
+    rack.stop(0);
+    assertThatThrownBy(unconfirmed::join).hasCauseInstanceOf(UnavailableException.class);
+    rack.cutOff.clear();
+    rack.start(0, folder.resolve("empty"));
+    rack.awaitPaired();
+    assertThat(rack.copy(0, ACME).write(add(7, 8)).join()).isEqualTo(4);
+    assertThat(lossByReplacing(file, backUp("next.zip"))).isEmpty();
+
+    rack.stop(0);
+    restoreInto(folder.resolve("restored"));
+    rack.start(0, folder.resolve("restored"));
+    rack.awaitPaired();
+    assertThat(facts(rack.copy(0, ACME), new Pin.Latest())).containsExactly(0L, 1L, 2L, 7L);
   }
 
   @Test

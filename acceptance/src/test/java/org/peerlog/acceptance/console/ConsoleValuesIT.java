@@ -46,6 +46,15 @@ class ConsoleValuesIT extends ConsoleFixture {
   }
 
   @Test
+  void aLinkAsksAboutExactlyThePartThatItNames() {
+    console.open(asAuditor() + AUDIT_LINK + "%20");
+    console.awaitVerdict(FINDINGS);
+    assertThat(console.rows()).hasCount(1);
+    console.open("ask=upstream&part=K-7731%0A");
+    assertThat(console.find("form.question input:invalid")).hasCount(1);
+  }
+
+  @Test
   void aRecordIsAskedAgainWithAnAuditorsRights() {
     console.open(asOwner());
     console.ask("?- part(P).");

@@ -9,6 +9,7 @@ import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.peerlog.cli.output.Exit;
@@ -91,6 +92,9 @@ final class RecordJson {
       throw new Failure(
           Exit.DIFFERENT,
           name + " does not match its digest: it has been changed since it was made");
+    }
+    if (Set.copyOf(record.rows()).size() < record.rows().size()) {
+      throw new Failure(Exit.DIFFERENT, name + " has one row twice, which no answer does");
     }
     return record;
   }

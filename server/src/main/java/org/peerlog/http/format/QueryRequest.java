@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.form.Form;
+import org.peerlog.language.Program;
 import org.peerlog.value.Date;
 import org.peerlog.value.Value;
 
@@ -37,6 +38,11 @@ public record QueryRequest(
   private static final Duration MAX_DEADLINE = Duration.ofDays(1);
   private static final String EXAMPLE =
       "{\"query\": \"?- part(P).\", \"deadline_ms\": 10000, \"as_of\": {\"acme\": 7}}";
+
+  /** The text to ask at a peer with these rules. */
+  public String queryFor(Program program) {
+    return form == null ? query : Form.withFreeNames(query, name -> program.relation(name) != null);
+  }
 
   public static QueryRequest read(byte[] body, BiFunction<String, Map<String, Value>, Form> forms) {
     return JsonInput.read(body, EXAMPLE, in -> read(in, forms));

@@ -20,12 +20,14 @@ import org.peerlog.engine.api.Missing;
 import org.peerlog.engine.api.Queries;
 import org.peerlog.engine.api.Question;
 import org.peerlog.engine.api.Verdict;
+import org.peerlog.form.Form;
 import org.peerlog.form.Judgement;
 import org.peerlog.form.Summary;
 import org.peerlog.http.exchange.Call;
 import org.peerlog.http.exchange.Exchange;
 import org.peerlog.http.exchange.Refusal;
 import org.peerlog.http.format.ProofJson;
+import org.peerlog.language.Program;
 import org.peerlog.language.Query;
 import org.peerlog.language.ast.Literal;
 import org.peerlog.language.ast.Ordering;
@@ -102,7 +104,9 @@ final class Prover {
   private Query grounds(Judgement judgement, Value[] row, Found found) {
     Verdict verdict = requireNonNull(found.verdict);
     if (judgement.grounds(row, verdict.missing()) instanceof String text) {
-      return Query.parse(text, checked.program(), call.isOwner());
+      Program program = checked.program();
+      String free = Form.withFreeNames(text, name -> program.relation(name) != null);
+      return Query.parse(free, program, call.isOwner());
     }
     throw refusal(verdict);
   }

@@ -75,7 +75,7 @@ public final class QueryChecker {
   /** A form's asker has not seen its text, so a place in that would tell them nothing. */
   private static Query parse(Call call, QueryRequest request, Program program) {
     try {
-      return Query.parse(request.query(), program, call.isOwner(), request.parameters());
+      return Query.parse(request.queryFor(program), program, call.isOwner(), request.parameters());
     } catch (InvalidException e) {
       if (request.form() instanceof Form form) {
         throw Refusal.invalid(

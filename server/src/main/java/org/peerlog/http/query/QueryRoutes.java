@@ -128,7 +128,7 @@ public final class QueryRoutes {
             explanation -> {
               ObjectNode reply = Json.object().put("plan", explanation.plan());
               if (checked.request().form() != null) {
-                reply.put("query", checked.request().query());
+                reply.put("query", checked.request().queryFor(checked.program()));
               }
               explanation.warnings().forEach(reply.putArray("warnings")::add);
               return call.exchange().reply(reply);

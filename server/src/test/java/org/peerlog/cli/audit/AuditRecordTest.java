@@ -91,6 +91,26 @@ class AuditRecordTest {
   }
 
   @Test
+  void aRecordWithOneRowTwiceIsRefusedWhateverItsDigest() throws Exception {
+    var doubled =
+        new AuditRecord(
+            "a",
+            RECORD.query(),
+            null,
+            Map.of(),
+            RECORD.askedAt(),
+            RECORD.today(),
+            "complete",
+            List.of(),
+            RECORD.versions(),
+            Map.of(),
+            RECORD.columns(),
+            List.of(RECORD.rows().getFirst(), RECORD.rows().getFirst()));
+    String printed = RecordJson.print(doubled);
+    assertThatThrownBy(() -> RecordJson.parse("r.json", printed)).hasMessageContaining("twice");
+  }
+
+  @Test
   void theDigestIsOverTheDocumentedLines() throws Exception {
     String lines =
         """

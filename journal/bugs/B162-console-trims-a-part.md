@@ -1,0 +1,23 @@
+# B162: the console audited another part than its link named
+
+Status: mended
+
+## How it showed
+
+A tester of the clients found it on real nodes. A link to the uncertified part `W `, with a space, showed the green audit of `W`. This breaks P71, P102 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+The console trimmed each value. A field also drops the line breaks in its value.
+
+## Fix
+
+Values are asked as they are. A link with a line break in a value is not asked, like one that is not UTF-8.
+
+## Test
+
+`ConsoleValuesIT.aLinkAsksAboutExactlyThePartThatItNames`.
+
+## Cost
+
+A number that is pasted with a space after it is now reported as a part that is not listed.

@@ -1,0 +1,23 @@
+# B163: `verify` passed a record with a repeated row
+
+Status: mended
+
+## How it showed
+
+A tester of the clients found it on real nodes. The one row of `quantities` was doubled, and the digest computed again. `verify` exited with 0, and said that the peers give exactly those two rows. This breaks P98 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+The rows were compared as sets.
+
+## Fix
+
+A record with one row twice is refused when it is read.
+
+## Test
+
+`AuditRecordTest.aRecordWithOneRowTwiceIsRefusedWhateverItsDigest` fails without the fix.
+
+## Cost
+
+None.
