@@ -23,3 +23,7 @@ The three earlier tests there now give their rules all the plans that they may h
 ## Cost
 
 None was measured.
+
+## Attempts to break it
+
+A tester who did not write the fix replaced the standard rules 379 times at two peers, on real nodes with 256 MiB of heap, while 200 queries that had reached those peers waited for a paused one. No query was refused or ended with `limit`, and 200 light queries beside them were complete.

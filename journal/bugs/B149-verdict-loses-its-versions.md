@@ -22,3 +22,7 @@ If the answer is cut short before the engine has given any verdict, there are st
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester who did not write the fix had five clients on real nodes read nothing of a 40 MB answer until 3 s after its deadline, with one peer dead. One got 429. The other four got a verdict with the versions, the dead peer as `unreachable`, and the origin as `deadline`.

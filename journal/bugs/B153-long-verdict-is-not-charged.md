@@ -22,3 +22,8 @@ A verdict with over 1,000 entries is charged to its request. If there is no room
 ## Cost
 
 A verdict that is cut short, for want of memory or because its client fell behind, names at most 1,000 other peers.
+
+## Attempts to break it
+
+A tester who did not write the fix sent 24 queries that each name 50,001 missing peers to a real node with 256 MiB of heap, from clients that waited 5 to 26 s before reading. Three got the whole list with the dead member in it, and the others got 429, as did a small query of the same token meanwhile.
+The node lived, and answered afterwards. No verdict was cut to 1,000 entries, so that branch was not reached.

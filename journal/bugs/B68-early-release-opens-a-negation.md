@@ -47,3 +47,6 @@ With a message on its way counted as taken, the same attacks read the secret.
 No answer was wrong. Each waiting node finds the nodes below it one round trip at a time, and shares nothing with the others. Naming those nodes in the release, so that all are asked at once, should make the steps linear again. That was not tried.
 
 `as_of` can read a guard's callee at an older version. That is the answer which the interface defines for the exported relation, in which each peer is read at the version asked for, so it is a limit and breaks no promise.
+
+Later, a tester who did not write the fix ran honest queries on five real nodes, with nested negations, counts and sums over loops, learnt paths, and answers of several batches. Facts and rules were written meanwhile, and nodes were paused, killed and cut off 20 times.
+All 11,137 complete answers matched the tester's own evaluation at their versions, and the 39 incomplete ones, which met a withdrawn export, had only true rows. A negation and a count over a chain of 6,000 hops were right too. No hostile origin was tried.

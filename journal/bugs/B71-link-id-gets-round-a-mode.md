@@ -31,3 +31,6 @@ That is mended. Without its owner's consent, a goal is a link only if its relati
 `PathPrivacyTest.aRelationThatPassesOnItsCallersKeyLendsNoIdToGetRoundTheNextPeersMode` read the fact in all four of its forms before the change: directly, through `=`, through a private helper, and beside a rule that does look its key up.
 
 It costs speed where a recursion carries a given column along unchanged, as in `risk@b(0, recalled)`. Such a call is now followed hop by hop, even if no peer has a mode, unless the peers opt in.
+
+Later, a tester who did not write the fix **broke it again** on real nodes. Beside its recursive rule, `risk` ended in a call to a private helper, which passed the key to a supplier's relation with a mode and computed with the answer.
+A member kept the chain's ids, and after the chain's facts were removed it read the supplier's later fact, 2 of 2 times. With the helper's body written in `risk` itself, no ids were given out.

@@ -38,3 +38,5 @@ A directory that changed at each of the first 14 steps of three queries with neg
 
 One attack worked in the engine's harness, and was not tried on real nodes. A site skipped the comparison whenever the copy's latest version was below its own, which is also so after the peer has gone back to a backup.
 It now reopens its own version then, and gives up if that is gone. `aPeerThatGoesBackToAnEarlierVersionHasThatVersionsExports` got a complete answer without this.
+
+Later, a tester who did not write the fix changed an export on real nodes between a query's first and second calls to it. Withdrawing it, limiting it with `to` and giving it a mode each ended the query with `denied` and no row. An unrelated new rule left it complete.

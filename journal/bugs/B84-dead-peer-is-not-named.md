@@ -45,3 +45,8 @@ A report has about 5 more bytes for each further peer of a batch. An absent peer
 | A query that is passed to the partner can be run twice | No query is passed on any more (B25). |
 | A node that answers pings but not queries is not failed over | One whose worker is stuck now is. One that ignores queries on purpose is not, as [the limits](../../docs/limits.md) say, and the verdict names each peer that was called there: `BlameTest.everyPeerThatAMessageWasForIsNamed`. |
 | An origin that lacks a new peer drops its `as_of` | Mended as B21: the query ends with `unknown_peer` (`AsOfTest`). |
+
+## Attempts to break it
+
+A tester who did not write the fix paused, and then killed, both nodes of one peer among five real nodes. That peer alone was named as a plain callee, behind a guard and in an ordered answer, and it was also named beside a slow peer and beside 60,000 unknown names.
+Its reason was `unreachable`, but for `deadline` in the first query after the pause, which had 0.5 s. A query that another peer ended early with `limit` named only that other peer.

@@ -21,3 +21,8 @@ One peer's rule ran away, and 4 of 4 verdicts named only its neighbour, which ha
 ## Cost
 
 Each task has one more field. Fuel only stands in for memory: if one peer computes for long while its neighbour fills the memory, `limit` names the first.
+
+## Attempts to break it
+
+A tester who did not write the fix **broke it** on real nodes, in the way that the cost above foresees. One peer finished a long count, and its neighbour then filled the memory. `limit` named only the first, 3 of 3 times on each of two clusters. Asked alone, the first was complete and the second was named.
+`deadline` named only the slow peer in four other queries, with that peer on the origin's node, on another, and under a negation.

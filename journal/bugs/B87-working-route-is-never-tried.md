@@ -21,3 +21,8 @@ With several failed links, `CutCover` looks for a set of nodes to avoid that has
 ## Cost
 
 None that was seen. A route avoids whole nodes, so one that needs a node for one peer, and must avoid it for another that has both copies on avoided nodes, may still be missed.
+
+## Attempts to break it
+
+A tester who did not write the fix cut two to six, or in one run one to four, random links among six real nodes, and asked about 650 queries along chains of two to six peers. For 160 of them, chains were chosen that had one working route, or only routes with a cut between two of their nodes.
+Each query that had a working route was complete and exact. The others ended with `unreachable`.

@@ -28,3 +28,5 @@ What one step makes must still fit in the query's memory. One step that calls ma
 
 A reviewer who did not write the fix put negations and counts behind an answer of three batches, delivered those in random orders, and lost each in turn while the origin released at every step.
 No answer was wrong, and no guard opened. `SplitBatchTest` holds these.
+
+Later, a tester who did not write the fix joined two rows of 4 kB with 20,000 matches each on real nodes, and got all 40,000 rows. Counts over answers of 5 MB from one step were exact in the runs that [B68](B68-early-release-opens-a-negation.md#attempts-to-break-it) describes.

@@ -26,3 +26,6 @@ That work is done out of turn, about one frame's worth at a time, and the sender
 
 A reviewer who did not write the fix suspected that a member could let rows pile up while the origin's site is held back, and then hold the worker for all of them with one small report.
 In the engine's harness 25 MB did pile up, within the query's account, but no report then worked them off at once. So nothing was changed.
+
+Later, a tester who did not write the fix used real nodes with 768 MiB of heap. A million rows of 75 bytes from another node were complete when asked directly, through a tail call, and in order, and a peer in between could filter or count them.
+A peer in between that joined and passed on all of them ended with `limit`, also when the rows were its own. So did a query that made a further remote call for each row.

@@ -21,3 +21,8 @@ A check has a small allowance of its own (`CheckFuel`). If it passes that, it ge
 ## Cost
 
 A peer with very large rules is not checked until a call has had them planned. Each check may still take 1 MiB of the site's memory.
+
+## Attempts to break it
+
+A tester who did not write the fix had a loop learnt on real nodes, cut it, and gave a peer that was no longer reached ten kinds of costly rule in turn. They included cross products, large counts, wide rows, a division by zero and a hub.
+Its node was still checked, and all 20 queries were complete within 0.2 s, with the right number of rows.

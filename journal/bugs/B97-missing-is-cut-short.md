@@ -21,3 +21,7 @@ Every name is kept once for each of its reasons, and is charged to the query's m
 ## Cost
 
 A verdict can be long. A query that calls more unknown names than its memory can list, at about 400 bytes each, ends with `limit`.
+
+## Attempts to break it
+
+A tester who did not write the fix had a peer call 60,000 unknown names on real nodes. The verdict had 60,000 entries, and one more, as `unreachable`, when a member's two nodes were paused or killed.
