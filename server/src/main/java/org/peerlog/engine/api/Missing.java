@@ -1,13 +1,20 @@
 package org.peerlog.engine.api;
 
+import java.util.Comparator;
 import java.util.Locale;
 import org.peerlog.directory.Peer;
 
 /**
  * A peer that was called and could not answer. Long texts are cut short, since any value may be
  * used as a peer's name.
+ *
+ * <p>Those names can be chosen to have one hash code, and a {@link java.util.HashSet} stays fast
+ * then only if its keys are comparable.
  */
-public record Missing(String peer, Reason reason, String detail) {
+public record Missing(String peer, Reason reason, String detail) implements Comparable<Missing> {
+  private static final Comparator<Missing> ORDER =
+      Comparator.comparing(Missing::cause).thenComparing(Missing::detail);
+
   private static final int LONGEST_NAME = 128;
   private static final int LONGEST_DETAIL = 1000;
 
@@ -30,7 +37,20 @@ public record Missing(String peer, Reason reason, String detail) {
   }
 
   /** The same for entries that differ only in their detail. */
-  public record Cause(String peer, Reason reason) {}
+  public record Cause(String peer, Reason reason) implements Comparable<Cause> {
+    private static final Comparator<Cause> ORDER =
+        Comparator.comparing(Cause::peer).thenComparing(Cause::reason);
+
+    @Override
+    public int compareTo(Cause other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  @Override
+  public int compareTo(Missing other) {
+    return ORDER.compare(this, other);
+  }
 
   public Cause cause() {
     return new Cause(peer, reason);

@@ -1,5 +1,6 @@
 package org.peerlog.engine.wire;
 
+import java.util.Comparator;
 import java.util.List;
 import org.peerlog.engine.api.Missing;
 import org.peerlog.value.ByteWriter;
@@ -309,6 +310,14 @@ public sealed interface Message {
    */
   record PeerWork(int peer, long version, long epoch, long factsRead, long tuplesShipped) {}
 
-  /** Something at this level can never be complete. */
-  record Failure(int level, Missing missing) {}
+  /** Something at this level can never be complete. Comparable for the same reason as {@link Missing}. */
+  record Failure(int level, Missing missing) implements Comparable<Failure> {
+    private static final Comparator<Failure> ORDER =
+        Comparator.comparingInt(Failure::level).thenComparing(Failure::missing);
+
+    @Override
+    public int compareTo(Failure other) {
+      return ORDER.compare(this, other);
+    }
+  }
 }
