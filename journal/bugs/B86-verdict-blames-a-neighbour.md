@@ -12,7 +12,7 @@ One peer's rule ran away, and 4 of 4 verdicts named only its neighbour, which ha
 
 ## Fix
 
-`Agenda` puts each task and all fuel down to a peer. For `deadline` a site names each peer that has tasks left, and for `limit` the one that has spent the most fuel. A loop that has had all the fuel between two reports gives way to other peers' tasks.
+`Agenda` puts each task and all fuel down to a peer. For `deadline` a site names each peer that has tasks left, and for `limit` the one for which it holds the most memory. A loop that has had all the fuel between two reports gives way to other peers' tasks.
 
 ## Test
 
@@ -20,9 +20,10 @@ One peer's rule ran away, and 4 of 4 verdicts named only its neighbour, which ha
 
 ## Cost
 
-Each task has one more field. Fuel only stands in for memory: if one peer computes for long while its neighbour fills the memory, `limit` names the first.
+Each task has one more field.
 
 ## Attempts to break it
 
-A tester who did not write the fix **broke it** on real nodes, in the way that the cost above foresees. One peer finished a long count, and its neighbour then filled the memory. `limit` named only the first, 3 of 3 times on each of two clusters. Asked alone, the first was complete and the second was named.
+A tester who did not write the fix **broke it** on real nodes, while fuel still stood in for memory. One peer finished a long count, and its neighbour then filled the memory. `limit` named only the first, 3 of 3 times on each of two clusters. Asked alone, the first was complete and the second was named.
 `deadline` named only the slow peer in four other queries, with that peer on the origin's node, on another, and under a negation.
+That is mended: `Agenda` puts the growth of the site's account down to the peer that it is working for. `BlameTest.aNeighbourThatHasOnlyComputedForLongIsNotNamedForTheMemory` failed first.

@@ -28,3 +28,4 @@ None.
 
 A tester who did not write the fix **broke it** on real nodes. While a query waited for a paused peer, a peer that had answered was removed, was admitted again on the same nodes, and replaced its one fact.
 The answer was complete with both the old row and the new, and gave only the later version, 2 of 2 times. Without the removal, the same write left the answer with the old row and its version.
+That is [B171](B171-returning-peer-is-read-twice.md).

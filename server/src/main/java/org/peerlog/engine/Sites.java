@@ -589,7 +589,7 @@ final class Sites {
 
   private void outOfMemory(SiteSlot slot, MemoryLimitException loss) {
     if (slot.site != null) {
-      giveUp(slot, causeOf(loss), slot.site.busiestPeer());
+      giveUp(slot, causeOf(loss), slot.site.largestPeer());
     }
   }
 

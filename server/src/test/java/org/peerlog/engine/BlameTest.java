@@ -9,7 +9,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.Directory;
+import org.peerlog.directory.Peer;
 import org.peerlog.engine.wire.Message;
+import org.peerlog.value.Value;
 
 /**
  * At the deadline, a verdict names each peer that was called and still owes an answer, with its
@@ -171,6 +173,41 @@ class BlameTest {
         node -> node == 0, old -> new Directory(2, old.nodes(), old.peers().subList(0, 2)));
     peers.release();
     assertThat(peers.finish(answer).verdict().versions()).containsOnlyKeys("a", "b", "c");
+  }
+
+  @Test
+  void aPeerThatIsRemovedAndAdmittedAgainIsNotReadTwice() {
+    var peers = new Peers("", ".export p. p(old).", ONE, ".export p. p(new).");
+    peers.useDirectoryAt(
+        _ -> true, all -> new Directory(2, all.nodes(), all.peers().subList(0, 3)));
+    peers.hold((_, to) -> to / 2 == 2);
+    var answer = peers.start("r(X) :- p@b(X). r(X) :- p@c(X). ?- r(X).", false, false);
+    peers.pass(20);
+    var returned = new Peer(3, Value.of("b"), 6, 7);
+    peers.useDirectoryAt(
+        _ -> true,
+        all ->
+            new Directory(
+                3, all.nodes(), List.of(all.peers().get(0), all.peers().get(2), returned)));
+    peers.loseWhatIsHeld();
+    peers.release();
+    peers.origin().lost(4);
+    peers.origin().lost(5);
+
+    assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
+    assertThat(answer.rows()).contains("old").doesNotContain("new");
+  }
+
+  @Test
+  void aNeighbourThatHasOnlyComputedForLongIsNotNamedForTheMemory() {
+    String numbers = "n(0). n(Y) :- n(X), X < 700, Y = X + 1. ";
+    String slow = ".export p. p(N) :- N = count { X : n(X), n(Y), X + Y < 0 }. " + numbers;
+    String wide =
+        ".export p. p(N) :- N = count { X, T : n(X), w(W), T = concat(W, text(X)) }. %s w(\"%s\")."
+            .formatted(numbers, "w".repeat(8000));
+    var peers = new Peers(4 << 20, "", slow, wide).onSharedNodes();
+    assertThat(peers.asOwner("?- p@b(N).").missing()).isEmpty();
+    assertThat(peers.asOwner("?- p@b(N), N = 0, p@c(M).").missing()).containsExactly("c limit");
   }
 
   private static List<String> atDeadline(Peers peers, Peers.Answer answer) {

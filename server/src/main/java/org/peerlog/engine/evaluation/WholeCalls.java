@@ -40,7 +40,9 @@ public final class WholeCalls {
       return true;
     }
     // Any member may ask for the plans as written, and they leave no value out of a call.
+    // Only tail calls are compared, so a helper that makes any other call is not covered.
     if (!(peer.planner.plan(goal) instanceof Plan plan
+        && !plan.joinsCalls()
         && peer.planner.asWritten().plan(wider) instanceof Plan widerPlan)) {
       return false;
     }

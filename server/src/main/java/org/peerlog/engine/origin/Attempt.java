@@ -179,7 +179,8 @@ final class Attempt {
   void relayBatches(long now) {
     if (paths.hasNews() && batchRelay.roundEndsAt() <= now) {
       paths
-          .takeStarts(checked -> results.adopt(nodeOf(checked.link()), checked))
+          .takeStarts(
+              checked -> results.adopt(nodeOf(checked.link()), checked, context.directory()))
           .forEach((caller, links) -> start(caller, links, now));
     }
     for (BatchRelay.Outgoing each : batchRelay.takeDue(now, context.links()::isCongested)) {

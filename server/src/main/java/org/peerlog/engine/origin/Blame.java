@@ -156,7 +156,7 @@ final class Blame {
     return new Missing(
         nameOf(peer),
         Missing.Reason.VERSION_GONE,
-        "it went back to an older history while the query ran; ask again");
+        "it went back to an older history, or left and came back, while the query ran; ask again");
   }
 
   Missing outOfMemory(int peer, boolean isTooLargeAlone) {

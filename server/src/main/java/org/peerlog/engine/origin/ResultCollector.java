@@ -1,11 +1,14 @@
 package org.peerlog.engine.origin;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.AnswerListener;
@@ -15,6 +18,7 @@ import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.value.Row;
+import org.peerlog.value.Text;
 
 /** What a query has come to so far, over all its attempts: rows, versions and costs. */
 final class ResultCollector {
@@ -26,6 +30,8 @@ final class ResultCollector {
 
   /** By peer. This kind of map stays fast if a member reports numbers that collide. */
   private final Map<Integer, Share> shares = new LinkedHashMap<>();
+
+  private final Set<Text> names = new HashSet<>();
 
   private long rowsDelivered;
   private long messages;
@@ -42,6 +48,9 @@ final class ResultCollector {
 
     /** Whether a node that is known to have a copy of the peer has given the version. */
     boolean isConfirmed;
+
+    /** Null while the origin's directory lacks the peer. */
+    @Nullable Text name;
 
     long factsRead;
     long tuplesShipped;
@@ -65,7 +74,7 @@ final class ResultCollector {
   boolean add(int node, Message.Report report, Directory directory) {
     for (Message.PeerWork work : report.peers()) {
       Share share = shareOf(work.peer(), work.version(), work.epoch(), node);
-      if (share.version != work.version()) {
+      if (hasReturned(work.peer(), share, directory) || share.version != work.version()) {
         return false;
       }
       if (work.epoch() != 0 && share.epoch != work.epoch()) {
@@ -83,11 +92,30 @@ final class ResultCollector {
   }
 
   /** Makes the version of a check one of the query's. Returns false if it has another already. */
-  boolean adopt(int node, Message.Checked checked) {
+  boolean adopt(int node, Message.Checked checked, Directory directory) {
     Share share = shareOf(checked.link().peer(), checked.version(), checked.epoch(), node);
+    if (hasReturned(checked.link().peer(), share, directory)) {
+      return false;
+    }
     boolean agrees = share.version == checked.version() && share.epoch == checked.epoch();
     share.isConfirmed |= agrees; // A check's reply is taken only from the copy that was checked.
     return agrees;
+  }
+
+  /**
+   * A peer that is removed and admitted again has a new number, so no pin reaches it. If it has
+   * answered under the old one, its new share is dropped, and the query can't go on.
+   */
+  private boolean hasReturned(int peer, Share share, Directory directory) {
+    if (share.name == null && directory.peer(peer) instanceof Peer known) {
+      if (!names.add(known.name())) {
+        shares.remove(peer);
+        restoredPeer = OptionalInt.of(peer);
+        return true;
+      }
+      share.name = known.name();
+    }
+    return false;
   }
 
   private static boolean hosts(int node, int peer, Directory directory) {
@@ -150,8 +178,8 @@ final class ResultCollector {
     long factsRead = 0;
     long tuplesShipped = 0;
     for (Map.Entry<Integer, Share> entry : shares.entrySet()) {
-      String name = nameOf.apply(entry.getKey());
       Share share = entry.getValue();
+      String name = share.name == null ? nameOf.apply(entry.getKey()) : share.name.toString();
       versions.put(name, share.version);
       work.put(name, new Verdict.Work(share.factsRead, share.tuplesShipped));
       factsRead += share.factsRead;

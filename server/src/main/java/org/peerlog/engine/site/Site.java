@@ -118,7 +118,7 @@ public final class Site {
     Peer origin = requireNonNull(directory.peer(route.originPeer()));
     boolean mayRelay = terms.mayRelay() && directory.nodes().size() > limits.fewNodes();
     evaluation = new QueryContext(directory, origin, terms.today(), limits, memory, workspace);
-    agenda = new Agenda(workspace, memory);
+    agenda = new Agenda(workspace, memory, this::unreadBytes);
     outbox = new Outbox(memory, limits.batchBytes(), this::endSlice);
     reporter = new Reporter(first, node, route.originNode(), id, limits, mayRelay);
     peers = new LocalPeers(context, directory, opening, evaluation, outbox);
@@ -275,6 +275,11 @@ public final class Site {
   /** The peer to name if this site is too big or broken. */
   public int busiestPeer() {
     return agenda.busiestPeer(router.lastCallee());
+  }
+
+  /** The peer to name if memory runs out. */
+  public int largestPeer() {
+    return agenda.largestPeer(busiestPeer());
   }
 
   /** Tells each peer's owner what this attempt has taken since the last time. */

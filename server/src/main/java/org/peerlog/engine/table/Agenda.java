@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.peerlog.engine.collection.LevelCounts;
 import org.peerlog.engine.evaluation.Workspace;
@@ -15,8 +17,8 @@ import org.peerlog.memory.MemoryAccount;
  * counted in fuel. Every task stops when the fuel runs out and leaves its rest here, so no query
  * holds a worker for long.
  *
- * <p>Fuel and new tasks are put down to the peer that is being worked for, so that a verdict can
- * name the peers that are late, and not their neighbours.
+ * <p>Fuel, memory and new tasks are put down to the peer that is being worked for, so that a
+ * verdict can name the peers that are late, and not their neighbours.
  */
 public final class Agenda {
   private static final long TASK_BYTES = 96;
@@ -25,6 +27,7 @@ public final class Agenda {
 
   private final Workspace workspace;
   private final MemoryAccount memory;
+  private final LongSupplier unreadBytes;
   private final ArrayDeque<Task> waiting = new ArrayDeque<>();
 
   /** The next few tasks, whose expansions have been prefetched together. */
@@ -41,6 +44,7 @@ public final class Agenda {
   private final Share nobody = new Share(NOBODY);
   private Share current = nobody;
   private long spentAtSwitch;
+  private long bytesAtSwitch;
 
   /** Whether any task has had its first turn since {@link #giveWay}. */
   private boolean hasAdvanced;
@@ -50,6 +54,7 @@ public final class Agenda {
     private final int peer;
     private int tasks;
     private long fuel;
+    private long bytes;
 
     private Share(int peer) {
       this.peer = peer;
@@ -60,7 +65,11 @@ public final class Agenda {
     }
   }
 
-  public Agenda(Workspace workspace, MemoryAccount memory) {
+  /**
+   * @param unreadBytes what the site holds for batches whose peers are not known yet
+   */
+  public Agenda(Workspace workspace, MemoryAccount memory, LongSupplier unreadBytes) {
+    this.unreadBytes = unreadBytes;
     this.workspace = workspace;
     this.memory = memory;
   }
@@ -94,22 +103,43 @@ public final class Agenda {
     Share previous = current;
     previous.fuel += spent - spentAtSwitch;
     spentAtSwitch = spent;
+    if (!share.equals(previous)) {
+      countBytes();
+    }
     current = share;
     return previous;
+  }
+
+  private void countBytes() {
+    long held = memory.reservedBytes() - unreadBytes.getAsLong();
+    if (held > 0) { // A closed account has forgotten what it held.
+      current.bytes += held - bytesAtSwitch;
+      bytesAtSwitch = held;
+    }
+  }
+
+  /** The peer for which the most memory is held, or the given one if none is. */
+  public int largestPeer(int otherwise) {
+    countBytes();
+    return peerWithMost(share -> share.bytes, otherwise);
   }
 
   /** The peer that has spent the most fuel, or the given one if none has spent any. */
   public int busiestPeer(int otherwise) {
     workFor(current);
-    int busiest = otherwise;
+    return peerWithMost(share -> share.fuel, otherwise);
+  }
+
+  private int peerWithMost(ToLongFunction<Share> measure, int otherwise) {
+    int found = otherwise;
     long most = 0;
     for (Share share : shares.values()) {
-      if (share.fuel > most) {
-        busiest = share.peer;
-        most = share.fuel;
+      if (measure.applyAsLong(share) > most) {
+        found = share.peer;
+        most = measure.applyAsLong(share);
       }
     }
-    return busiest;
+    return found;
   }
 
   public List<Integer> peersWithTasks() {

@@ -28,7 +28,8 @@ class CallGraphTest {
   private static final long MATERIAL = -2;
 
   private final MemoryAccount memory = new MemoryBudget(16 << 20).open(new Asker(0, "tester"));
-  private final Agenda agenda = new Agenda(new Workspace(new ExpansionCache(0, 0)), memory);
+  private final Agenda agenda =
+      new Agenda(new Workspace(new ExpansionCache(0, 0)), memory, () -> 0);
   private final Set<String> found = new HashSet<>();
   private final CallGraph graph =
       new CallGraph(
