@@ -32,6 +32,7 @@ import org.peerlog.replication.Handover;
 import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.Standing;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.StoreFailedException;
@@ -222,13 +223,13 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   }
 
   @Override
-  public Pin addReader(Peer peer, long query) {
+  public Pin addReader(Peer peer, OpenQuery query) {
     HostedCopy copy = hosted.get(peer.id());
     return copy == null ? new Pin.Latest() : copy.readers().add(query);
   }
 
   @Override
-  public void removeReader(Peer peer, long query) {
+  public void removeReader(Peer peer, OpenQuery query) {
     if (hosted.get(peer.id()) instanceof HostedCopy copy) {
       copy.readers().remove(query);
     }

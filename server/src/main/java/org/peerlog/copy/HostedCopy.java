@@ -24,6 +24,7 @@ import org.peerlog.replication.SendWindow;
 import org.peerlog.replication.Status;
 import org.peerlog.replication.Transfer;
 import org.peerlog.replication.UnavailableException;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
@@ -397,9 +398,6 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private void publish(Status next) {
     Status previous = status;
     status = next;
-    if (previous.serving() && !next.serving()) {
-      readers.forgetVersions();
-    }
     if (next.paired() && !previous.paired()) {
       node.meters().reconciliations.increment();
       LOG.info("{}: in step with the other copy, at version {}", nameOf(peer), next.version());
@@ -494,17 +492,25 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     }
 
     @Override
-    public List<Long> readers() {
+    public List<OpenQuery> readers() {
       return readers.list();
     }
 
     @Override
-    public void keepVersionFor(List<Long> queries, long version) {
-      readers.keep(queries, version);
+    public void keepVersionFor(List<OpenQuery> queries, long version) {
+      Readers.Changes changes = readers.keep(queries, version);
+      if (!changes.added().isEmpty()) {
+        disk.saveKeptVersions(changes.added(), changes.dropped());
+      }
     }
 
     @Override
-    public Map<Long, Long> keptVersions() {
+    public void recallKeptVersions() {
+      readers.replaceVersions(disk.keptVersions());
+    }
+
+    @Override
+    public Map<OpenQuery, Long> keptVersions() {
       return readers.versions();
     }
 

@@ -9,6 +9,7 @@ import org.peerlog.engine.site.FirstVersions;
 import org.peerlog.fairness.Asker;
 import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryLimitException;
+import org.peerlog.store.OpenQuery;
 
 /**
  * Carries each query's {@link FirstVersions} from one attempt's site to the next.
@@ -54,9 +55,10 @@ final class KeptVersions {
     private @Nullable MemoryAccount memory;
     private TimerQueue.@Nullable Timer expiry;
 
-    private Entry(Key key, Snapshots snapshots) {
+    private Entry(Key key, int firstSender, Snapshots snapshots) {
       this.key = key;
-      this.versions = new FirstVersions(snapshots, key.query);
+      this.versions =
+          new FirstVersions(snapshots, new OpenQuery(key.query, key.originNode, firstSender));
     }
   }
 
@@ -67,9 +69,10 @@ final class KeptVersions {
   }
 
   /** For a site that is opening, and that pays for the versions until it {@link #leave}s. */
-  Entry join(long query, int originNode) {
+  Entry join(long query, int originNode, int sender) {
     Entry entry =
-        entries.computeIfAbsent(new Key(query, originNode), key -> new Entry(key, snapshots));
+        entries.computeIfAbsent(
+            new Key(query, originNode), key -> new Entry(key, sender, snapshots));
     entry.sites++;
 
     stopWaiting(entry);

@@ -453,7 +453,7 @@ final class Sites {
         throw MemoryLimitException.nodeIsFull();
       }
       slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
-      slot.kept = keptVersions.join(slot.query, slot.originNode);
+      slot.kept = keptVersions.join(slot.query, slot.originNode, sender);
       if (sender != context.node()) {
         slot.kept.sender = sender;
       }

@@ -80,6 +80,10 @@ final class CatchUpReceiver implements AutoCloseable {
     taken++;
   }
 
+  boolean hasEntries() {
+    return !unsynced.isEmpty();
+  }
+
   /** Syncs what has arrived. Null if nothing has since the last call. */
   @Nullable Confirm sync() {
     if (!unsynced.isEmpty()) {

@@ -185,6 +185,7 @@ final class Primary extends Replicator {
     if (current != null && current.phase == Phase.MATCHING) {
       openIfMatched(current);
     } else if (current != null && hasBacklog()) {
+      keepReadersVersions();
       List<Entry> group = pipeline.commitGroup(current.id);
       if (!group.isEmpty()) {
         send(new ReplicationMessage.Entries(group));

@@ -111,6 +111,9 @@ final class Replica extends Replicator {
   @Override
   void sync() {
     Reconciliation current = reconciliation;
+    if (current != null && current.catchUpReceiver.hasEntries()) {
+      keepReadersVersions();
+    }
     Confirm confirm = current == null ? null : current.catchUpReceiver.sync();
     if (current == null || confirm == null) {
       return;

@@ -26,6 +26,7 @@ import org.peerlog.replication.ReplicationMessage.Vacate;
 import org.peerlog.replication.ReplicationMessage.Vacated;
 import org.peerlog.replication.ReplicationMessage.Welcome;
 import org.peerlog.store.Entry;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
 import org.peerlog.value.MalformedException;
@@ -84,8 +85,9 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
                   from.others());
           case Show(long version) -> out.putByte(SHOW).putVarint(version);
           case Shown(long version) -> out.putByte(SHOWN).putVarint(version);
-          case Readers(List<Long> queries) -> putQueries(out.putByte(READERS), queries);
-          case KeptVersions(Map<Long, Long> versions) -> put(out.putByte(KEPT_VERSIONS), versions);
+          case Readers(List<OpenQuery> queries) -> putQueries(out.putByte(READERS), queries);
+          case KeptVersions(Map<OpenQuery, Long> versions) ->
+              put(out.putByte(KEPT_VERSIONS), versions);
           case Vacate(long serial) -> out.putByte(VACATE).putVarint(serial);
           case Vacated(Machine machine, List<Machine> others) ->
               put(out.putByte(VACATED), machine, others);
@@ -226,30 +228,38 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
     return new Entries(entries, times);
   }
 
-  private static ByteWriter putQueries(ByteWriter out, List<Long> queries) {
+  private static ByteWriter put(ByteWriter out, OpenQuery query) {
+    return out.putLong(query.id()).putVarint(query.originNode()).putVarint(query.senderNode());
+  }
+
+  private static OpenQuery query(ByteReader in) {
+    return new OpenQuery(in.getLong(), in.getInt(), in.getInt());
+  }
+
+  private static ByteWriter putQueries(ByteWriter out, List<OpenQuery> queries) {
     out.putVarint(queries.size());
-    queries.forEach(out::putLong);
+    queries.forEach(query -> put(out, query));
     return out;
   }
 
-  private static List<Long> queries(ByteReader in) {
-    var queries = new ArrayList<Long>();
+  private static List<OpenQuery> queries(ByteReader in) {
+    var queries = new ArrayList<OpenQuery>();
     for (int left = in.getInt(ReplicationLimits.MOST_READERS); left > 0; left--) {
-      queries.add(in.getLong());
+      queries.add(query(in));
     }
     return queries;
   }
 
-  private static ByteWriter put(ByteWriter out, Map<Long, Long> versions) {
+  private static ByteWriter put(ByteWriter out, Map<OpenQuery, Long> versions) {
     out.putVarint(versions.size());
-    versions.forEach((query, version) -> out.putLong(query).putVarint(version));
+    versions.forEach((query, version) -> put(out, query).putVarint(version));
     return out;
   }
 
-  private static Map<Long, Long> versions(ByteReader in) {
-    var versions = new LinkedHashMap<Long, Long>();
-    for (int left = in.getInt(ReplicationLimits.MOST_READERS); left > 0; left--) {
-      versions.put(in.getLong(), number(in));
+  private static Map<OpenQuery, Long> versions(ByteReader in) {
+    var versions = new LinkedHashMap<OpenQuery, Long>();
+    for (int left = in.getInt(ReplicationLimits.MOST_KEPT_VERSIONS); left > 0; left--) {
+      versions.put(query(in), number(in));
     }
     return versions;
   }

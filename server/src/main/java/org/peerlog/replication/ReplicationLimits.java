@@ -21,8 +21,11 @@ public record ReplicationLimits(
   /** How often the shell calls {@link Replicator#tick}. */
   public static final int TICK_MILLIS = 100;
 
-  /** How many of its partner's queries a copy keeps a version for. */
+  /** How many of its open queries a copy tells its partner of. */
   public static final int MOST_READERS = 3000;
+
+  /** Beyond this many kept versions, a copy gives up all but {@link #MOST_READERS}. */
+  public static final int MOST_KEPT_VERSIONS = MOST_READERS + 500;
 
   public static final ReplicationLimits DEFAULTS =
       new ReplicationLimits(1 << 20, 8, 16 << 20, 10_000, 5, 300);

@@ -3,6 +3,7 @@ package org.peerlog.replication;
 import java.util.List;
 import java.util.Map;
 import org.peerlog.store.Entry;
+import org.peerlog.store.OpenQuery;
 
 /**
  * What two copies say to each other. Each message belongs to a reconciliation, and one from any
@@ -96,11 +97,11 @@ sealed interface ReplicationMessage {
 
   record Shown(long version) implements ReplicationMessage {}
 
-  /** The ids of queries that have read the sender's latest version, and are not over. */
-  record Readers(List<Long> queries) implements ReplicationMessage {}
+  /** The queries that have read the sender's latest version, and are not over. */
+  record Readers(List<OpenQuery> queries) implements ReplicationMessage {}
 
-  /** By query. They are for a copy that has not been serving, and so has forgotten its own. */
-  record KeptVersions(Map<Long, Long> versions) implements ReplicationMessage {}
+  /** By query. They are for a copy that has not been serving, and so may lack some. */
+  record KeptVersions(Map<OpenQuery, Long> versions) implements ReplicationMessage {}
 
   /** Asks a former holder whether it has stopped serving, as of the directory with this serial. */
   record Vacate(long serial) implements ReplicationMessage {}

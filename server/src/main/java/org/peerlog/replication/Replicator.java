@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.Reconciliation.Phase;
 import org.peerlog.replication.ReplicationMessage.Leave;
 import org.peerlog.replication.ReplicationMessage.Vacated;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Write;
@@ -82,6 +83,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   public static Replicator start(
       Text peer, CopyRole role, Store store, ReplicatorHost host, ReplicationLimits limits) {
     Replicator copy = create(peer, role, store, host, limits);
+    copy.guard(host::recallKeptVersions);
     copy.directoryChanged();
     copy.restored();
     return copy;
@@ -147,16 +149,19 @@ public abstract sealed class Replicator permits Primary, Replica {
       } else {
         receivedFromFormer(host.assignment().partnerNode(), bytes);
       }
-    } else if (message instanceof ReplicationMessage.Readers(List<Long> queries)) {
+    } else if (message instanceof ReplicationMessage.Readers(List<OpenQuery> queries)) {
       if (serving && isCurrent(frame)) {
-        host.keepVersionFor(queries, readable);
+        guard(() -> host.keepVersionFor(queries, readable));
       }
-    } else if (message instanceof ReplicationMessage.KeptVersions(Map<Long, Long> versions)) {
-      // Only a partner that has been answering alone may say which version a query reads here.
+    } else if (message instanceof ReplicationMessage.KeptVersions(Map<OpenQuery, Long> versions)) {
+      // A copy that has been serving has missed none, and its partner must not choose for it.
       if (!serving && isCurrent(frame)) {
         versions.forEach(
             (query, version) ->
-                host.keepVersionFor(List.of(query), Math.min(version, store.lastVersion())));
+                guard(
+                    () ->
+                        host.keepVersionFor(
+                            List.of(query), Math.min(version, store.lastVersion()))));
       }
     } else if (!(message instanceof ReplicationMessage.Vacate)) {
       guard(() -> handle(frame.reconciliation(), message));
@@ -380,11 +385,17 @@ public abstract sealed class Replicator permits Primary, Replica {
     filledUnderMillis = host.assignment().moves().placedAtMillis();
   }
 
+  /** Goes before a write is logged, whose sync then makes the readers' versions durable too. */
+  final List<OpenQuery> keepReadersVersions() {
+    List<OpenQuery> queries = serving ? host.readers() : List.of();
+    host.keepVersionFor(queries, readable);
+    return queries;
+  }
+
   /** Goes before either copy shows a new version. */
   final void sendReaders() {
-    List<Long> queries = host.readers();
-    if (serving && !queries.isEmpty()) {
-      host.keepVersionFor(queries, readable);
+    List<OpenQuery> queries = keepReadersVersions();
+    if (!queries.isEmpty()) {
       send(new ReplicationMessage.Readers(queries));
     }
   }
@@ -392,8 +403,8 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** Goes once the logs match, and before the partner can begin to serve. */
   final void sendKeptVersions() {
     sendReaders();
-    Map<Long, Long> versions = host.keptVersions();
-    if (serving && !versions.isEmpty()) {
+    Map<OpenQuery, Long> versions = host.keptVersions();
+    if (!versions.isEmpty()) {
       send(new ReplicationMessage.KeptVersions(versions));
     }
   }
@@ -448,8 +459,10 @@ public abstract sealed class Replicator permits Primary, Replica {
           current.catchUpReceiver.take(entries.entries(), entries.servedTimes());
       case ReplicationMessage.Piece piece when current.isReceiving() ->
           current.catchUpReceiver.take(piece);
-      case ReplicationMessage.Install(long pieces) when current.isReceiving() ->
-          current.catchUpReceiver.install(pieces, this::withdraw);
+      case ReplicationMessage.Install(long pieces) when current.isReceiving() -> {
+        current.catchUpReceiver.install(pieces, this::withdraw);
+        host.recallKeptVersions();
+      }
       case ReplicationMessage.Confirm(long taken, Position end) when current.feed != null -> {
         current.feed.confirm(taken);
         current.partnersEnd = end;

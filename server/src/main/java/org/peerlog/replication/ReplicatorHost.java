@@ -3,6 +3,7 @@ package org.peerlog.replication;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.store.OpenQuery;
 
 /** All that a {@link Replicator} asks of the world, besides its store. */
 public interface ReplicatorHost {
@@ -44,16 +45,20 @@ public interface ReplicatorHost {
   /** Queries must see this status before this call returns. */
   void publish(Status status);
 
-  /** The ids of the queries that have read this copy's latest version, and are not over. */
-  List<Long> readers();
+  /** The queries that have read this copy's latest version, and are not over. */
+  List<OpenQuery> readers();
 
   /**
    * If these queries come here, they must get this version, unless one is kept for them already.
+   * That is {@linkplain org.peerlog.store.Store#saveKeptVersions saved}.
    */
-  void keepVersionFor(List<Long> queries, long version);
+  void keepVersionFor(List<OpenQuery> queries, long version);
 
   /** What {@link #keepVersionFor} has kept, by query, with the one to give up first in front. */
-  Map<Long, Long> keptVersions();
+  Map<OpenQuery, Long> keptVersions();
+
+  /** The store has just been opened or replaced. Only the versions that it has saved count. */
+  void recallKeptVersions();
 
   /** Takes a checkpoint of the store. */
   Transfer checkpoint();

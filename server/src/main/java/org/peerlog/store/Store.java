@@ -1,5 +1,6 @@
 package org.peerlog.store;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -86,6 +87,15 @@ public interface Store extends AutoCloseable {
 
   /** Takes another copy's {@link #servedTimes}, for entries that have just come from it. */
   void addServedTimes(Map<Long, Long> times);
+
+  /** What {@link #saveKeptVersions} has saved since the state was last replaced. */
+  Map<OpenQuery, Long> keptVersions();
+
+  /**
+   * Saves the versions that some queries must read, and then forgets those of others. The change
+   * outlives the process at once, and a power cut after the next {@link #append}.
+   */
+  void saveKeptVersions(Map<OpenQuery, Long> added, Collection<OpenQuery> dropped);
 
   /** What {@link #saveMetadata} last saved; empty at first, and if that was damaged. */
   byte[] metadata();

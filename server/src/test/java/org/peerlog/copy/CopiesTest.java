@@ -31,6 +31,7 @@ import org.peerlog.directory.Peer;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.replication.CopyState;
 import org.peerlog.replication.UnavailableException;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.StoreFailedException;
@@ -75,32 +76,74 @@ class CopiesTest {
   @ValueSource(ints = {0, 1})
   void aQueryThatHasReadOneCopyGetsTheSameVersionAtTheOther(int first) {
     save(add(0, 1));
-    assertThat(rack.node(first).addReader(ACME, 7)).isEqualTo(LATEST);
-    var _ = rack.node(first).addReader(ACME, 8);
-    rack.node(first).removeReader(ACME, 8);
+    assertThat(rack.node(first).addReader(ACME, query(7))).isEqualTo(LATEST);
+    var _ = rack.node(first).addReader(ACME, query(8));
+    rack.node(first).removeReader(ACME, query(8));
     save(add(1, 2));
     save(add(2, 3));
     rack.stop(first);
 
     Copies other = rack.node(1 - first);
-    assertThat(facts(rack.copy(1 - first, ACME), other.addReader(ACME, 7))).containsExactly(0L);
-    assertThat(other.addReader(ACME, 8)).isEqualTo(LATEST);
+    assertThat(facts(rack.copy(1 - first, ACME), other.addReader(ACME, query(7))))
+        .containsExactly(0L);
+    assertThat(other.addReader(ACME, query(8))).isEqualTo(LATEST);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aQueryKeepsItsVersionThoughTheCopiesRestartInTurnAfterAWrite(int first) {
     save(add(0, 1));
-    var _ = rack.node(first).addReader(ACME, 7);
+    var _ = rack.node(first).addReader(ACME, query(7));
     save(add(1, 2));
 
     for (int node : List.of(1 - first, first, 1 - first)) {
       rack.stop(node);
       rack.start(node, folder.resolve("n" + node));
       rack.awaitPaired();
-      assertThat(facts(rack.copy(node, ACME), rack.node(node).addReader(ACME, 7)))
+      assertThat(facts(rack.copy(node, ACME), rack.node(node).addReader(ACME, query(7))))
           .containsExactly(0L);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aQueryKeepsItsVersionThoughBothCopiesAreDownAtOnceAfterAWrite(int first) {
+    save(add(0, 1));
+    var _ = rack.node(first).addReader(ACME, query(7));
+
+    for (int round = 1; round <= 2; round++) {
+      save(add(round, round + 1));
+      rack.stop(0);
+      rack.stop(1);
+      rack.start(0, folder.resolve("n0"));
+      rack.start(1, folder.resolve("n1"));
+      rack.awaitPaired();
+    }
+
+    for (int node = 0; node < 2; node++) {
+      assertThat(facts(rack.copy(node, ACME), rack.node(node).addReader(ACME, query(7))))
+          .containsExactly(0L);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "1, 0", "1, 1"})
+  void andThoughOneOfThemComesBackOnAnEmptyDisk(int first, int wiped) {
+    save(add(0, 1));
+    var _ = rack.node(first).addReader(ACME, query(7));
+    save(add(1, 2));
+    rack.stop(0);
+    rack.stop(1);
+    rack.start(wiped, folder.resolve("empty"));
+    rack.start(1 - wiped, folder.resolve("n" + (1 - wiped)));
+    rack.awaitPaired();
+
+    assertThat(facts(rack.copy(wiped, ACME), rack.node(wiped).addReader(ACME, query(7))))
+        .containsExactly(0L);
+  }
+
+  private static OpenQuery query(long id) {
+    return new OpenQuery(id, 5, 5);
   }
 
   @ParameterizedTest

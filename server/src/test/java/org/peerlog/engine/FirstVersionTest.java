@@ -13,6 +13,7 @@ import org.peerlog.engine.wire.CriticalPath;
 import org.peerlog.engine.wire.Message;
 import org.peerlog.engine.wire.Terms;
 import org.peerlog.replication.ReplicationLimits;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 
 /**
@@ -185,7 +186,7 @@ class FirstVersionTest {
   @Test
   void aQueryThatIsOverIsNoLongerAmongACopysReaders() {
     Peers.Answer answer = askUnheard();
-    assertThat(peers.readers(2).list()).containsExactly(answer.query);
+    assertThat(peers.readers(2).list()).extracting(OpenQuery::id).containsExactly(answer.query);
     peers.origin().suspected(2);
     peers.release();
     peers.finish(answer);
@@ -210,11 +211,12 @@ class FirstVersionTest {
     assertThat(peers.finish(answer).verdict().versions()).containsEntry("b", 1L);
   }
 
-  @Test
-  @KnownBug(id = "B22", cause = "A copy tells its partner of only its 3,000 oldest readers.")
-  void aMembersLeftoverQueriesDoNotKeepAVersionFromTheOtherCopy() {
+  @ParameterizedTest(name = "node 4 names node {0} as their origin")
+  @ValueSource(ints = {4, 0})
+  void aMembersLeftoverQueriesDoNotKeepAVersionFromTheOtherCopy(int origin) {
     for (int query = 0; query < ReplicationLimits.MOST_READERS; query++) {
-      peers.readers(2).add(query); // As an attempt does that ends with a day left to retry in.
+      // As an attempt does that ends with a day left to retry in.
+      peers.readers(2).add(new OpenQuery(query, origin, 4));
     }
     Peers.Answer answer = askUnheard();
     peers.write();

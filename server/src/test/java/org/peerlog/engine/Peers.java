@@ -47,6 +47,7 @@ import org.peerlog.memory.MemoryAccount;
 import org.peerlog.memory.MemoryBudget;
 import org.peerlog.plan.compiler.Planner;
 import org.peerlog.store.Generations;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Page;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
@@ -479,12 +480,12 @@ final class Peers {
     }
 
     @Override
-    public Pin addReader(Peer peer, long query) {
+    public Pin addReader(Peer peer, OpenQuery query) {
       return readers(node).add(query);
     }
 
     @Override
-    public void removeReader(Peer peer, long query) {
+    public void removeReader(Peer peer, OpenQuery query) {
       readers(node).remove(query);
     }
   }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.store.OpenQuery;
 
 class ReconciliationTest {
   private final Pair pair = new Pair();
@@ -103,22 +104,35 @@ class ReconciliationTest {
   @Test
   void aQueryThatHasReadOneCopyGetsItsVersionAtTheOtherThoughAWriteIsAdopted() {
     var _ = pair.strand("a");
-    pair.primary.readers = List.of(7L);
-    pair.replica.readers = List.of(8L);
+    pair.primary.readers = List.of(query(7));
+    pair.replica.readers = List.of(query(8));
     pair.primary.event(Replicator::lost);
     pair.primary.event(Replicator::restored);
     pair.primary.flush();
     pair.settle();
 
     assertThat(latest(pair.replica)).containsExactly("a");
-    assertThat(pair.replica.keptVersions).containsEntry(7L, 0L);
-    assertThat(pair.primary.keptVersions).containsEntry(8L, 0L);
+    assertThat(pair.replica.keptVersions).containsEntry(query(7), 0L);
+    assertThat(pair.primary.keptVersions).containsEntry(query(8), 0L);
+  }
+
+  /** So the sync that saves the write saves them too. */
+  @Test
+  void aReadersVersionIsKeptByTheTimeThatAWriteIsLogged() {
+    pair.primary.readers = List.of(query(7));
+    var _ = pair.strand("a");
+
+    assertThat(pair.primary.keptVersions).containsEntry(query(7), 0L);
+  }
+
+  private static OpenQuery query(long id) {
+    return new OpenQuery(id, 5, 5);
   }
 
   @Test
   void aReplicaCannotChooseWhichVersionAServingPrimaryReads() {
     pair.save("a");
-    pair.replica.keptVersions.put(7L, 0L);
+    pair.replica.keptVersions.put(query(7), 0L);
     pair.primary.event(Replicator::lost);
     pair.primary.event(Replicator::restored);
     pair.primary.flush();

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.peerlog.store.Entry;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.value.MalformedException;
 
 class ReplicationFrameTest {
@@ -36,8 +37,9 @@ class ReplicationFrameTest {
           new ReplicationMessage.Shown(300),
           new ReplicationMessage.Adopt(new Position(300, 7)),
           new ReplicationMessage.Adopted(),
-          new ReplicationMessage.KeptVersions(Map.of(-7L, 300L)),
-          new ReplicationMessage.Readers(List.of(7L, Long.MIN_VALUE)),
+          new ReplicationMessage.KeptVersions(Map.of(new OpenQuery(-7L, 0, 1), 300L)),
+          new ReplicationMessage.Readers(
+              List.of(new OpenQuery(7, 0, 1), new OpenQuery(Long.MIN_VALUE, 300, 2))),
           new ReplicationMessage.Vacate(7),
           new ReplicationMessage.Vacated(MACHINE, List.of(MACHINE)),
           new ReplicationMessage.Conflict(),

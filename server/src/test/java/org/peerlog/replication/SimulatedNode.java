@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Moves;
 import org.peerlog.replication.SimulatedStore.Image;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.value.Text;
@@ -44,8 +45,8 @@ final class SimulatedNode implements ReplicatorHost {
 
   CopyRole role;
   boolean congested;
-  List<Long> readers = List.of();
-  final Map<Long, Long> keptVersions = new HashMap<>();
+  List<OpenQuery> readers = List.of();
+  final Map<OpenQuery, Long> keptVersions = new HashMap<>();
   long windowBytes = Long.MAX_VALUE / 2;
 
   /** A frame of this process was lost, and it has yet to hear so. */
@@ -210,17 +211,20 @@ final class SimulatedNode implements ReplicatorHost {
   }
 
   @Override
-  public List<Long> readers() {
+  public List<OpenQuery> readers() {
     return readers;
   }
 
   @Override
-  public void keepVersionFor(List<Long> queries, long version) {
+  public void keepVersionFor(List<OpenQuery> queries, long version) {
     queries.forEach(query -> keptVersions.putIfAbsent(query, version));
   }
 
   @Override
-  public Map<Long, Long> keptVersions() {
+  public void recallKeptVersions() {}
+
+  @Override
+  public Map<OpenQuery, Long> keptVersions() {
     return Map.copyOf(keptVersions);
   }
 

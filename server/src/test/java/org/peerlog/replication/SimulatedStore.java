@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -18,6 +19,7 @@ import org.peerlog.store.ConflictException;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Generations;
 import org.peerlog.store.Installation;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
@@ -317,6 +319,14 @@ final class SimulatedStore implements Store {
   }
 
   // The protocol uses nothing below.
+
+  @Override
+  public Map<OpenQuery, Long> keptVersions() {
+    return Map.of();
+  }
+
+  @Override
+  public void saveKeptVersions(Map<OpenQuery, Long> added, Collection<OpenQuery> dropped) {}
 
   /** Only noted, so that the protocol is also tried with a serving copy that needs a checkpoint. */
   @Override

@@ -1,6 +1,7 @@
 package org.peerlog.engine.api;
 
 import org.peerlog.directory.Peer;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 
@@ -14,9 +15,9 @@ public interface Snapshots {
    *
    * @return the latest version, unless the query has reached the other copy before a write
    */
-  default Pin addReader(Peer peer, long query) {
+  default Pin addReader(Peer peer, OpenQuery query) {
     return new Pin.Latest();
   }
 
-  default void removeReader(Peer peer, long query) {}
+  default void removeReader(Peer peer, OpenQuery query) {}
 }

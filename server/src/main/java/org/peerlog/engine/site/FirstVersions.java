@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.peerlog.directory.Peer;
 import org.peerlog.engine.api.Snapshots;
 import org.peerlog.memory.MemoryAccount;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
@@ -21,12 +22,12 @@ public final class FirstVersions {
   private static final int VERSION_BYTES = 64;
 
   private final Snapshots snapshots;
-  private final long query;
+  private final OpenQuery query;
   private final Int2ObjectMap<First> byPeer = new Int2ObjectOpenHashMap<>(4);
 
   private record First(Peer peer, long version, long epoch) {}
 
-  public FirstVersions(Snapshots snapshots, long query) {
+  public FirstVersions(Snapshots snapshots, OpenQuery query) {
     this.snapshots = snapshots;
     this.query = query;
   }

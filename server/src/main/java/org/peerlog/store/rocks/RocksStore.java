@@ -4,6 +4,7 @@ import static org.peerlog.value.Invariants.check;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
@@ -12,6 +13,7 @@ import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Installation;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
@@ -213,6 +215,16 @@ final class RocksStore implements Store {
   @Override
   public void addServedTimes(Map<Long, Long> times) {
     inTurn(() -> state.servedTimes().addAll(times));
+  }
+
+  @Override
+  public Map<OpenQuery, Long> keptVersions() {
+    return SavedReaders.read(state.database());
+  }
+
+  @Override
+  public void saveKeptVersions(Map<OpenQuery, Long> added, Collection<OpenQuery> dropped) {
+    inTurn(() -> SavedReaders.save(state.database(), added, dropped));
   }
 
   @Override

@@ -20,6 +20,8 @@ public enum MetadataKeys {
   CLOCK('c'),
   /** By a time on the wall clock: a version that both copies were serving by then. */
   SERVED('t'),
+  /** By query: the version that is kept for it. */
+  READER('r'),
   /** The one list of hash index files. */
   HASH_INDEXES('h'),
   /** By version and MAC: an entry. These alone are in the log's column family. */
