@@ -327,6 +327,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   private void read(int from, byte[] frame) {
     KeyringMessage message;
     try {
+      if (Revocations.isIn(frame)) {
+        read(from, Revocations.decode(frame));
+        return;
+      }
       message = KeyringMessage.decode(frame);
     } catch (MalformedException e) {
       LOG.warn("node {} sent malformed tokens: {}", from, e.getMessage());
@@ -340,6 +344,70 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     }
     if (exchange.term.isPrimary == (peer.primary() == node)) {
       take(exchange, peer, message);
+    }
+  }
+
+  private void read(int from, Revocations message) {
+    Directory now = directory.get();
+    Peer peer = now.peer(message.peer());
+    if (peer == null) {
+      return;
+    }
+    try {
+      if (message.hashes() == null) {
+        // Until this node knows of the move, it may take further revocations.
+        if (peer.primary() == from) {
+          links.send(
+              from, new Revocations(peer.name(), message.question(), revokedOf(peer)).encode());
+          links.flush();
+        }
+      } else if (byPeer.get(peer.name()) instanceof Exchange exchange
+          && exchange.takeover != null
+          && exchange.takeover.takeAnswer(now.keyOf(from), message.question(), message.hashes())) {
+        offerAfresh(exchange);
+        List<Token> own = exchange.keyring.tokens();
+        if (!own.isEmpty()) { // Even an empty file may pass for the mark of a takeover.
+          exchange.keyring.merge(exchange.takeover.withRevocations(own));
+        }
+      }
+    } catch (IOException e) {
+      LOG.error("can't read or save the tokens of {}: {}", peer.name(), e.toString());
+    }
+  }
+
+  /** This node may have restarted since the peer left it. */
+  private List<String> revokedOf(Peer peer) throws IOException {
+    Placement placement = signers.placements().apply(peer);
+    long droppedAtMillis = placement.history().tokensDroppedAtMillis();
+    Keyring keyring =
+        byPeer.get(peer.name()) instanceof Exchange last
+                && last.term.droppedAtMillis == droppedAtMillis
+            ? last.keyring
+            : new Keyring(
+                TokenFile.of(nodeFolder, placement.peer()).since(droppedAtMillis),
+                TokenFile.of(data, placement.peer()).since(droppedAtMillis));
+    return keyring.tokens().stream().filter(Token::revoked).map(Token::sha256).toList();
+  }
+
+  /** Whether this is a new primary that has yet to hear which tokens the former one revoked. */
+  public boolean awaitsFormerPrimary(Peer peer) {
+    return !awaitedNodes(exchange(peer), peer).isEmpty();
+  }
+
+  /** A machine that the directory no longer lists can't be asked, and counts as lost. */
+  private List<Integer> awaitedNodes(Exchange exchange, Peer peer) {
+    if (exchange.takeover == null || exchange.takeover.formerPrimaries().isEmpty()) {
+      return List.of();
+    }
+    return exchange.takeover.awaited(signers.placements().apply(peer)).stream()
+        .flatMap(key -> directory.get().nodeWithKey(key).stream().boxed())
+        .toList();
+  }
+
+  private void askFormerPrimaries(Exchange exchange, Peer peer) {
+    if (exchange.takeover != null && peer.primary() == node) {
+      byte[] question = new Revocations(exchange.peer, exchange.takeover.question(), null).encode();
+      awaitedNodes(exchange, peer).forEach(former -> links.send(former, question));
     }
   }
 
@@ -359,6 +427,10 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       if (exchange.takeover != null) {
         if (message.isFromPrimary()) {
           return; // A reply would tell it that its revocation is safe here.
+        }
+        if (!awaitedNodes(exchange, peer).isEmpty()
+            && !isInDoubt(exchange, exchange.takeover, list)) {
+          return; // The replica's list may lack a revocation. It will be offered again.
         }
         takeBack(exchange, exchange.takeover, list);
       } else if (list != null && !message.isReply() && !exchange.heardFromPartner) {
@@ -392,9 +464,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       throws IOException {
     List<Token> before = exchange.keyring.tokens();
     boolean isFirst = !exchange.heardFromPartner;
-    if (list != null
-        && (before.isEmpty() || !exchange.isCurrent)
-        && takeover.isInDoubt(list, exchange.keyring.primarysList(), exchange.subject())) {
+    if (isInDoubt(exchange, takeover, list)) {
       awaitOwnersWord(exchange);
       return;
     }
@@ -402,7 +472,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
       var trusted = new ArrayList<>(takeover.formerPrimaries());
       trusted.add(exchange.term.primaryKey);
       if (list.isSignedByOneOf(trusted, exchange.subject())) {
-        exchange.keyring.merge(list.tokens());
+        exchange.keyring.merge(takeover.withRevocations(list.tokens()));
       } else {
         LOG.warn(
             "{}: ignoring the replica's tokens, which no trusted primary signed", exchange.peer);
@@ -422,6 +492,13 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
     if (isFirst || !before.equals(exchange.keyring.tokens())) {
       offerAfresh(exchange);
     }
+  }
+
+  private static boolean isInDoubt(
+      Exchange exchange, Takeover takeover, @Nullable SignedTokens list) {
+    return list != null
+        && (exchange.keyring.tokens().isEmpty() || !exchange.isCurrent)
+        && takeover.isInDoubt(list, exchange.keyring.primarysList(), exchange.subject());
   }
 
   /**
@@ -472,6 +549,7 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
           new KeyringMessage(
               exchange.peer, isReply, exchange.term.isPrimary, offer, listOf(exchange));
       links.send(peer.partnerOf(node), message.encode());
+      askFormerPrimaries(exchange, peer);
       links.flush();
     }
   }

@@ -1,8 +1,13 @@
 package org.peerlog.access;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.peerlog.directory.Moves;
 import org.peerlog.trust.History;
 import org.peerlog.trust.Placement;
 
@@ -18,12 +23,18 @@ import org.peerlog.trust.Placement;
  * <p>Only the primary that was last in force is believed. If that one never took over, the replica
  * has an earlier one's list. But a replica's host that kept an earlier key could say the same, so
  * such a list waits for the owner's word.
+ *
+ * <p>Nothing in a list shows that it is the latest. So none is taken until each former primary that
+ * is believed, and may be running, has itself said which tokens are revoked.
  */
 final class Takeover {
   private final TokenFile inData;
   private final TokenFile inNodeFolder;
   private final long placementMillis;
-  private List<String> formerPrimaries;
+  private final long question = ThreadLocalRandom.current().nextLong();
+  private final Set<String> answered = ConcurrentHashMap.newKeySet();
+  private final Set<String> revoked = new HashSet<>();
+  private volatile List<String> formerPrimaries;
   private final List<String> earlierPrimaries;
   private boolean isMarked;
   private boolean isMarkedInNodeFolder;
@@ -71,6 +82,44 @@ final class Takeover {
   /** The keys that are believed just now, besides this node's own. */
   List<String> formerPrimaries() {
     return formerPrimaries;
+  }
+
+  /**
+   * The keys of the former primaries whose {@link Revocations} are still to come. One that is now
+   * the replica gives its own list. From any thread.
+   *
+   * @param placement the one in force, which may be later than this term's first
+   */
+  List<String> awaited(Placement placement) {
+    Moves moves = placement.moves();
+    return formerPrimaries.stream()
+        .filter(key -> !answered.contains(key) && !placement.names(key) && !isOff(key, moves))
+        .toList();
+  }
+
+  private static boolean isOff(String key, Moves moves) {
+    return moves.areAllOthersOff()
+        || moves.formerCopies().stream().anyMatch(copy -> copy.isOff() && copy.key().equals(key));
+  }
+
+  long question() {
+    return question;
+  }
+
+  /** Returns whether it is that former primary's first answer to this term's question. */
+  boolean takeAnswer(String key, long toQuestion, List<String> hashes) {
+    boolean counts = toQuestion == question && formerPrimaries.contains(key) && answered.add(key);
+    if (counts) {
+      revoked.addAll(hashes);
+    }
+    return counts;
+  }
+
+  /** The same tokens, with those revoked that a former primary has said are so. */
+  List<Token> withRevocations(List<Token> tokens) {
+    return tokens.stream()
+        .map(token -> revoked.contains(token.sha256()) ? token.revoke() : token)
+        .toList();
   }
 
   /** The replica's list has been seen, and what was taken from it is on disk. */

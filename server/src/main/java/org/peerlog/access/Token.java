@@ -19,6 +19,8 @@ import org.peerlog.client.Tokens;
 public record Token(String sha256, String name, Role role, long expiresAtMillis, boolean revoked) {
   public static final long NEVER = Long.MAX_VALUE;
 
+  static final int HASH_DIGITS = 64;
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.peerlog.KnownBug;
 import org.peerlog.directory.Peer;
 import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
@@ -27,6 +26,7 @@ import org.peerlog.trust.Placement;
 
 class KeyringsTest {
   private static final long NOW = 1_000_000;
+  private static final OwnerChoices FORMER_IS_OFF = new OwnerChoices(false, true, List.of());
 
   private final Token.Minted dana = Token.mint("dana", Role.AUDITOR, Instant.ofEpochMilli(NOW + 1));
   private Path folder;
@@ -290,7 +290,8 @@ class KeyringsTest {
     var _ = owner.place("acme", copies.requestOf(1), copies.requestOf(0), true);
     var _ = owner.place("acme", copies.requestOf(0), copies.requestOf(1), true);
     copies.cut(true);
-    copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), true), 2, 1);
+    copies.follow(
+        owner.place("acme", copies.requestOf(2), copies.requestOf(1), FORMER_IS_OFF), 2, 1);
     assertPlantsNoToken(2, "data", 1);
   }
 
@@ -301,7 +302,8 @@ class KeyringsTest {
     var _ = owner.place("acme", copies.requestOf(1), copies.requestOf(2), true);
     copies.cut(true);
     copies.predecessor = Keys.fingerprint(copies.keysOf(0).getPublic());
-    copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), true), 2, 1);
+    copies.follow(
+        owner.place("acme", copies.requestOf(2), copies.requestOf(1), FORMER_IS_OFF), 2, 1);
     assertPlantsNoToken(2, "data", 1);
 
     copies.cut(false);
@@ -330,7 +332,7 @@ class KeyringsTest {
     assertThat(keyring(2).tokens()).isEmpty();
     assertThat(keyring(1).tokens()).contains(dana.token());
 
-    var vouching = new OwnerChoices(false, false, false, true, List.of());
+    var vouching = new OwnerChoices(false, true, false, true, List.of());
     copies.follow(owner.place("acme", copies.requestOf(2), copies.requestOf(1), vouching), 2, 1);
     awaitComplete(2);
     assertThat(keyring(2).tokens()).contains(dana.token());
@@ -363,7 +365,6 @@ class KeyringsTest {
 
   /** The former primary is still running, and has the revocation. */
   @Test
-  @KnownBug(id = "B146", cause = "A new primary takes any list that the last one ever signed.")
   void aReplicaCannotHideARevocationFromANewPrimary() throws IOException {
     SignedTokens older = SignedTokens.sign("acme", keyring(0).tokens(), copies.keysOf(0));
     assertThat(copies.at(0).revoke(ACME, dana.token()).join()).isTrue();
@@ -373,6 +374,40 @@ class KeyringsTest {
     copies.at(2).received(1, offer(older));
     copies.restart(2, "data"); // It finishes with that list first.
     assertThat(keyring(2).tokens()).doesNotContain(dana.token());
+  }
+
+  @ParameterizedTest(name = "the former primary has restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNewPrimaryLearnsFromTheFormerOneWhatTheReplicasListLacks(boolean hasRestarted)
+      throws IOException {
+    copies.cut(true);
+    var _ = copies.at(0).revoke(ACME, dana.token());
+    TwoCopies.eventually(() -> isRevokedAt(0));
+    copies.movePrimary(2, 1, false);
+    if (hasRestarted) {
+      copies.restart(0, "data");
+    }
+    copies.restart(2, "data");
+    copies.cut(false);
+
+    awaitComplete(2);
+    assertThat(isRevokedAt(2)).isTrue();
+    assertThat(isRevokedAt(1)).isTrue();
+    assertThat(keyring(2).identify(copies.owner, NOW).role()).isEqualTo(Role.OWNER);
+  }
+
+  @Test
+  void aNewPrimaryWaitsForAFormerOneThatIsDownUntilTheOwnerSignsThatItIsOff() throws IOException {
+    assertThat(copies.at(0).add(ACME, dana.token()).join()).isTrue();
+    copies.stop(0);
+    copies.movePrimary(2, 1, false);
+    copies.restart(2, "data");
+    assertThat(copies.at(2).awaitsFormerPrimary(new Peer(ACME.id(), ACME.name(), 2, 1))).isTrue();
+    assertThat(copies.at(2).isCurrent(ACME)).isFalse();
+
+    copies.signOff();
+    awaitComplete(2);
+    assertThat(keyring(2).tokens()).contains(dana.token());
   }
 
   @Test

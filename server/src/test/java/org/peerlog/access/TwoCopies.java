@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -75,6 +76,10 @@ public final class TwoCopies implements AutoCloseable {
     running.forEach((node, keyrings) -> keyrings.restored(1 - node));
   }
 
+  void stop(int node) {
+    requireNonNull(running.remove(node)).close();
+  }
+
   /** With another name for its data folder, it starts on an empty disk. */
   public void restart(int node, String data) throws IOException {
     Keyrings old = running.remove(node);
@@ -113,6 +118,23 @@ public final class TwoCopies implements AutoCloseable {
         new History(now, trusted, droppedAtMillis, List.of(), List.of(), 0).text());
   }
 
+  /** The owner signs again for the same two nodes, and vouches that all others are off. */
+  void signOff() throws IOException {
+    Peer acme = requireNonNull(directory.peer(ACME.name()));
+    History last = placementOf(acme).history();
+    long now = placedAtMillis + 1;
+    placedAtMillis = now;
+    var signed =
+        new History(
+            last.primarySinceMillis(),
+            last.formerPrimaries(),
+            droppedAtMillis,
+            List.of(),
+            List.of(),
+            now);
+    place(acme.primary(), acme.replica(), signed.text());
+  }
+
   /** The owner has signed for that node as the primary in between, but it was never placed. */
   void placeAgainAfterSigningFor(int node) throws IOException {
     Peer acme = requireNonNull(directory.peer(ACME.name()));
@@ -138,7 +160,10 @@ public final class TwoCopies implements AutoCloseable {
   }
 
   void list(Peer... peers) throws IOException {
-    directory = new Directory(directory.serial() + 1, directory.nodes(), List.of(peers));
+    Map<Integer, String> listed = new HashMap<>();
+    keys.keySet().forEach(node -> listed.put(node, host(node).key()));
+    directory =
+        new Directory(directory.serial() + 1, directory.nodes(), List.of(peers), listed, Map.of());
     for (Keyrings keyrings : running.values()) {
       keyrings.follow(directory);
     }

@@ -1,0 +1,51 @@
+package org.peerlog.access;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.value.ByteReader;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Text;
+
+/**
+ * A new primary's question to a former one, or its answer. The answer says nothing of live tokens,
+ * since a node can't check the placement of a peer that has left it, and so who is asking.
+ *
+ * @param question a random number, which the answer repeats
+ * @param hashes of the tokens that have been revoked; null in the question
+ */
+record Revocations(Text peer, long question, @Nullable List<String> hashes) {
+  /** In the place of a {@link KeyringMessage}'s format. */
+  private static final int KIND = 'R';
+
+  static boolean isIn(byte[] frame) {
+    return frame.length > 0 && frame[0] == KIND;
+  }
+
+  byte[] encode() {
+    var out = new ByteWriter(256).putByte(KIND).putBytes(peer.utf8()).putLong(question);
+    if (hashes != null) {
+      out.putVarint(hashes.size());
+      hashes.forEach(out::putString);
+    }
+    return out.toArray();
+  }
+
+  /**
+   * @throws MalformedException if the bytes are anything else
+   */
+  static Revocations decode(byte[] frame) {
+    var in = new ByteReader(frame, 1, frame.length);
+    var peer = new Text(in.getBytes());
+    long question = in.getLong();
+    if (in.remaining() == 0) {
+      return new Revocations(peer, question, null);
+    }
+    var hashes = new ArrayList<String>();
+    for (int left = in.getInt(Keyring.MOST_KEPT); left > 0; left--) {
+      hashes.add(in.getString(Token.HASH_DIGITS));
+    }
+    return new Revocations(peer, question, hashes);
+  }
+}
