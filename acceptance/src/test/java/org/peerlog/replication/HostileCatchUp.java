@@ -13,7 +13,9 @@ import java.util.stream.LongStream;
 import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.store.Entry;
+import org.peerlog.store.rocks.database.MetadataKeys;
 import org.peerlog.transport.FrameQuota;
+import org.peerlog.value.ByteWriter;
 
 /**
  * A hostile primary that meets its replica properly, so that what it sends next is acted on. Each
@@ -22,6 +24,7 @@ import org.peerlog.transport.FrameQuota;
 public final class HostileCatchUp {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final int AHEAD_BYTES = 16 << 20;
+  private static final int EPOCH_BYTES = 24;
 
   /** By reconciliation, the version at which the replica has said that its log ends. */
   private final Map<Long, Long> ends = new ConcurrentHashMap<>();
@@ -59,17 +62,27 @@ public final class HostileCatchUp {
         });
   }
 
-  /** A checkpoint of so many pieces, which are all of one file or each of its own. */
-  public Supplier<byte[]> checkpoint(long id, int pieces, int bytesEach, boolean isOneFile) {
-    var bytes = new byte[bytesEach];
+  /** A checkpoint of so many pieces of about that size, full of epochs that are well formed. */
+  public Supplier<byte[]> checkpoint(long id, int pieces, int bytesEach) {
+    int epochs = Math.ceilDiv(bytesEach, EPOCH_BYTES);
     return meeting(
         id,
-        AHEAD_BYTES / (bytesEach + FrameQuota.OVERHEAD_BYTES),
+        AHEAD_BYTES / (epochs * EPOCH_BYTES + FrameQuota.OVERHEAD_BYTES),
         frame ->
             frame >= pieces
                 ? new ReplicationMessage.Install(pieces)
-                : new ReplicationMessage.Piece(
-                    frame, new Transfer.Part(isOneFile ? "CONTENTS" : frame + ".sst", bytes)));
+                : new ReplicationMessage.Piece(frame, epochs(frame * epochs, epochs)));
+  }
+
+  private static byte[] epochs(long first, int count) {
+    var out = new ByteWriter(count * EPOCH_BYTES);
+    if (first == 0) {
+      out.putBytes(new byte[5 + Long.BYTES]); // The progress of an empty store.
+    }
+    for (long version = first; version < first + count; version++) {
+      out.putVarint(0).putBytes(MetadataKeys.EPOCH.at(version)).putBytes(new byte[Long.BYTES]);
+    }
+    return out.toArray();
   }
 
   /** Asks for all that the replica has, and confirms frames without reading them. */

@@ -23,8 +23,8 @@ public final class HostileReplicationFrames {
         .encode();
   }
 
-  public static byte[] piece(Text peer, long reconciliation, String file, int bytes) {
-    var piece = new ReplicationMessage.Piece(0, new Transfer.Part(file, new byte[bytes]));
+  public static byte[] piece(Text peer, long reconciliation, int bytes) {
+    var piece = new ReplicationMessage.Piece(0, new byte[bytes]);
     return new ReplicationFrame(peer, reconciliation, piece).encode();
   }
 

@@ -22,7 +22,6 @@ import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
 import org.peerlog.replication.SendWindow;
 import org.peerlog.replication.Status;
-import org.peerlog.replication.Transfer;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
@@ -30,6 +29,7 @@ import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.Transfer;
 import org.peerlog.store.Write;
 import org.peerlog.transport.LinkNews;
 import org.peerlog.value.MalformedException;
@@ -518,7 +518,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     public Transfer checkpoint() {
       node.meters().checkpoints.increment();
       LOG.info("{}: sending a checkpoint of version {}", nameOf(peer), disk.lastVersion());
-      return new CheckpointReader(disk.checkpoint());
+      return disk.transfer();
     }
 
     @Override

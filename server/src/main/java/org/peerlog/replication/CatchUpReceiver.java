@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.ReplicationMessage.Confirm;
 import org.peerlog.replication.ReplicationMessage.Piece;
 import org.peerlog.store.Entry;
-import org.peerlog.store.Installation;
+import org.peerlog.store.Reception;
 import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
 
@@ -28,7 +28,7 @@ final class CatchUpReceiver implements AutoCloseable {
   /** They are saved after their entries, lest they come to date another history's. */
   private final Map<Long, Long> unsyncedTimes = new LinkedHashMap<>();
 
-  private @Nullable Installation installation;
+  private @Nullable Reception reception;
   private long pieces;
   private long pieceBytes;
   private long taken;
@@ -41,7 +41,7 @@ final class CatchUpReceiver implements AutoCloseable {
   void take(List<Entry> entries, Map<Long, Long> servedTimes) {
     for (Entry entry : entries) {
       long expected = store.lastVersion() + unsynced.size() + 1;
-      if (entry.version() != expected || installation != null) {
+      if (entry.version() != expected || reception != null) {
         throw new MalformedException(
             "version %d arrived in place of %d".formatted(entry.version(), expected));
       }
@@ -56,11 +56,11 @@ final class CatchUpReceiver implements AutoCloseable {
       throw new MalformedException(
           "piece %d of a checkpoint arrived in place of %d".formatted(piece.index(), pieces));
     }
-    if (installation == null) {
-      installation = store.install();
+    if (reception == null) {
+      reception = store.receive();
     }
-    byte[] bytes = piece.part().bytes();
-    installation.write(piece.part().file(), bytes, 0, bytes.length);
+    byte[] bytes = piece.bytes();
+    reception.take(bytes);
     pieceBytes += bytes.length;
     pieces++;
     taken++;
@@ -70,12 +70,12 @@ final class CatchUpReceiver implements AutoCloseable {
    * @param beforeReplacing runs once the checkpoint is known to have arrived whole
    */
   void install(long piecesSent, Runnable beforeReplacing) {
-    if (installation == null || piecesSent != pieces) {
+    if (reception == null || piecesSent != pieces) {
       throw new MalformedException(
           "%d of a checkpoint's %d pieces arrived".formatted(pieces, piecesSent));
     }
     beforeReplacing.run();
-    installation.commit();
+    reception.commit();
     close();
     taken++;
   }
@@ -102,15 +102,15 @@ final class CatchUpReceiver implements AutoCloseable {
   }
 
   String describe() {
-    return installation == null
+    return reception == null
         ? "matching its log with its partner's"
         : "receiving a checkpoint from its partner, %d MiB so far".formatted(pieceBytes / MIB);
   }
 
   @Override
   public void close() {
-    Installation closing = installation;
-    installation = null;
+    Reception closing = reception;
+    reception = null;
     if (closing != null) {
       closing.close();
     }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Store;
+import org.peerlog.store.Transfer;
 import org.peerlog.value.MalformedException;
 
 /**
@@ -110,7 +111,7 @@ final class CatchUpSender implements AutoCloseable {
   }
 
   private ReplicationMessage nextPiece(Transfer from) {
-    Transfer.Part part = from.next(limits.frameBytes());
+    byte[] part = from.next(limits.frameBytes());
     finished = part == null;
     return part == null
         ? new ReplicationMessage.Install(sent)

@@ -97,8 +97,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
               times.isEmpty()
                   ? put(out.putByte(ENTRIES), entries)
                   : putTimes(put(out.putByte(DATED_ENTRIES), entries), entries, times);
-          case Piece(long index, Transfer.Part part) ->
-              out.putByte(PIECE).putVarint(index).putString(part.file()).putBytes(part.bytes());
+          case Piece(long index, byte[] bytes) ->
+              out.putByte(PIECE).putVarint(index).putBytes(bytes);
           case Install(long pieces) -> out.putByte(INSTALL).putVarint(pieces);
           case Confirm(long taken, Position end) -> put(out.putByte(CONFIRM).putVarint(taken), end);
           case Adopt(Position end) -> put(out.putByte(ADOPT), end);
@@ -150,7 +150,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case FETCH -> new Fetch(position(in));
       case ENTRIES -> new Entries(entries(in));
       case DATED_ENTRIES -> withTimes(entries(in), in);
-      case PIECE -> new Piece(number(in), new Transfer.Part(in.getString(), in.getBytes()));
+      case PIECE -> new Piece(number(in), in.getBytes());
       case INSTALL -> new Install(number(in));
       case CONFIRM -> new Confirm(number(in), position(in));
       case ADOPT -> new Adopt(position(in));

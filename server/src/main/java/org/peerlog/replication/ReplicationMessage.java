@@ -69,7 +69,8 @@ sealed interface ReplicationMessage {
   }
 
   /** The next bytes of a checkpoint; {@code index} counts from 0, so that a gap shows. */
-  record Piece(long index, Transfer.Part part) implements ReplicationMessage {}
+  @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
+  record Piece(long index, byte[] bytes) implements ReplicationMessage {}
 
   /** The checkpoint is whole, after this many pieces. */
   record Install(long pieces) implements ReplicationMessage {}

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.store.OpenQuery;
+import org.peerlog.store.Transfer;
 
 /** All that a {@link Replicator} asks of the world, besides its store. */
 public interface ReplicatorHost {

@@ -1,8 +1,9 @@
 package org.peerlog.store;
 
 /**
- * Another copy's {@link Checkpoint}, arriving. The store keeps its old state until {@link #commit},
- * and after a crash has either the old state or the new. Used by one thread at a time.
+ * A backup's {@link Checkpoint}, being restored. Its files are checked only for damage, so none may
+ * come from another node; see {@link Reception}. The store keeps its old state until {@link
+ * #commit}, and after a crash has either the old state or the new. Used by one thread at a time.
  */
 public interface Installation extends AutoCloseable {
   /**

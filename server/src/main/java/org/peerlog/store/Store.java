@@ -125,11 +125,17 @@ public interface Store extends AutoCloseable {
    */
   long lostVersion();
 
-  /** The state at {@link #lastVersion}. Writes may go on while it is read. */
+  /** The state at {@link #lastVersion}, for a backup. Writes may go on while it is read. */
   Checkpoint checkpoint();
 
-  /** Starts to receive a checkpoint. An earlier installation must have been closed. */
+  /** Starts to restore a backup. An earlier installation must have been closed. */
   Installation install();
+
+  /** The state at {@link #lastVersion}, for the other copy. Writes may go on while it is read. */
+  Transfer transfer();
+
+  /** Starts to receive the other copy's state. */
+  Reception receive();
 
   /**
    * {@code Ready}; {@code VersionGone} below {@link #oldestVersion}; or {@code Unavailable} if the

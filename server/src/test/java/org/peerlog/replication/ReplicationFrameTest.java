@@ -45,7 +45,7 @@ class ReplicationFrameTest {
           new ReplicationMessage.Conflict(),
           new ReplicationMessage.Fetch(END),
           new ReplicationMessage.Entries(List.of(new Entry(301, 8L << 24, new byte[] {1, 2}, -5))),
-          new ReplicationMessage.Piece(3, new Transfer.Part("state", new byte[] {9})),
+          new ReplicationMessage.Piece(3, new byte[] {9}),
           new ReplicationMessage.Install(4),
           new ReplicationMessage.Confirm(2, END),
           new ReplicationMessage.Open(END),

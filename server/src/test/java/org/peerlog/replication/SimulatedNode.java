@@ -14,6 +14,7 @@ import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.store.Transfer;
 import org.peerlog.value.Text;
 import org.peerlog.value.Value;
 

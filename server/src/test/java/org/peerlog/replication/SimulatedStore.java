@@ -22,13 +22,14 @@ import org.peerlog.store.Installation;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
+import org.peerlog.store.Reception;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.Transfer;
 import org.peerlog.store.Write;
 import org.peerlog.value.ByteReader;
 import org.peerlog.value.ByteWriter;
-import org.peerlog.value.MalformedException;
 import org.peerlog.value.Value;
 
 /** A store in memory, whose writes are just names, and which can fail in the middle of any sync. */
@@ -251,9 +252,10 @@ final class SimulatedStore implements Store {
     return image.lostVersion;
   }
 
-  /** A checkpoint as one file, which is cut into a few parts whatever its size. */
-  Transfer transfer() {
-    var out = new ByteWriter(64).putVarint(image.firstLogged).putVarint(lastVersion());
+  /** A checkpoint that is cut into a few pieces whatever its size. */
+  @Override
+  public Transfer transfer() {
+    var out = new ByteWriter(64).putVarint(lastVersion());
     image.entries.forEach(
         entry -> out.putVarint(entry.epoch()).putBytes(entry.payload()).putLong(entry.mac()));
     byte[] file = out.toArray();
@@ -262,10 +264,10 @@ final class SimulatedStore implements Store {
       private int offset;
 
       @Override
-      public @Nullable Part next(int maxBytes) {
+      public byte @Nullable [] next(int maxBytes) {
         int from = offset;
         offset = Math.min(file.length, from + 1 + file.length / 3);
-        return from == offset ? null : new Part("state", Arrays.copyOfRange(file, from, offset));
+        return from == offset ? null : Arrays.copyOfRange(file, from, offset);
       }
 
       @Override
@@ -276,27 +278,23 @@ final class SimulatedStore implements Store {
   }
 
   @Override
-  public Installation install() {
+  public Reception receive() {
     var file = new ByteArrayOutputStream();
     openFiles++;
-    return new Installation() {
+    return new Reception() {
       @Override
-      public void write(String name, byte[] bytes, int offset, int length) {
-        if (!name.equals("state")) {
-          throw new MalformedException("no such file");
-        }
-        file.write(bytes, offset, length);
+      public void take(byte[] piece) {
+        file.writeBytes(piece);
       }
 
       @Override
       public void commit() {
         var in = new ByteReader(file.toByteArray());
-        long firstLogged = in.getVarint();
         var entries = new ArrayList<Entry>();
         for (int left = in.getCount(); left > 0; left--) {
           entries.add(new Entry(entries.size() + 1, in.getVarint(), in.getBytes(), in.getLong()));
         }
-        sync(new Image(entries, firstLogged, image.metadata, image.lostVersion));
+        sync(new Image(entries, entries.size() + 1, image.metadata, image.lostVersion));
       }
 
       @Override
@@ -319,6 +317,11 @@ final class SimulatedStore implements Store {
   }
 
   // The protocol uses nothing below.
+
+  @Override
+  public Installation install() {
+    throw new UnsupportedOperationException();
+  }
 
   @Override
   public Map<OpenQuery, Long> keptVersions() {

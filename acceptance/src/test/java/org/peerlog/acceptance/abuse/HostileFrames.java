@@ -267,8 +267,8 @@ final class HostileFrames {
         switch (random.nextInt(5)) {
           case 0 -> HostileReplicationFrames.knock(shared.name(), id);
           case 1 -> HostileReplicationFrames.entries(shared.name(), id, count, bytes / count - 16);
-          case 2 -> HostileReplicationFrames.piece(shared.name(), id, "000001.sst", bytes);
-          case 3 -> HostileReplicationFrames.piece(shared.name(), id, "x".repeat(bytes), 1);
+          case 2 -> HostileReplicationFrames.piece(shared.name(), id, bytes);
+          case 3 -> HostileReplicationFrames.piece(shared.name(), id, 1);
           default -> HostileReplicationFrames.leave(shared.name(), id, "x".repeat(bytes));
         };
     return new Volley(Lane.REPLICATION, node, repeat(frame));
@@ -365,8 +365,8 @@ final class HostileFrames {
   private Volley checkpoint() {
     return catchingUp(
         random.nextBoolean()
-            ? catchUp.checkpoint(reconciliationId(), sizes.size(1, 600), 1 << 20, true)
-            : catchUp.checkpoint(reconciliationId(), sizes.size(1, 200_000), 1, false));
+            ? catchUp.checkpoint(reconciliationId(), sizes.size(1, 600), 1 << 20)
+            : catchUp.checkpoint(reconciliationId(), sizes.size(1, 200_000), 1));
   }
 
   private Volley confirmations() {

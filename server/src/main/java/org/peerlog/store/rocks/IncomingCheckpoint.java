@@ -19,7 +19,7 @@ import org.peerlog.store.rocks.database.StoreHealth;
 import org.peerlog.store.rocks.database.Tuning;
 import org.peerlog.value.MalformedException;
 
-/** Gathers a checkpoint in a scratch folder, and hands it over only if it proves sound. */
+/** Gathers a backup's checkpoint in a scratch folder, and hands it over only if it proves sound. */
 final class IncomingCheckpoint implements Installation {
   private static final Pattern FILE_NAME =
       Pattern.compile("CONTENTS|CURRENT|(MANIFEST|OPTIONS)-\\d{1,20}|\\d{1,20}\\.(sst|log)");

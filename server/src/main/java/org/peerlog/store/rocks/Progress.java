@@ -24,9 +24,10 @@ record Progress(
     long lastMac) {
   static Progress read(Database database) {
     byte[] bytes = database.get(MetadataKeys.PROGRESS.prefix());
-    if (bytes == null) {
-      return new Progress(0, 0, 1, 1, 0, 0);
-    }
+    return bytes == null ? new Progress(0, 0, 1, 1, 0, 0) : decode(bytes);
+  }
+
+  static Progress decode(byte[] bytes) {
     var in = new ByteReader(bytes);
     return new Progress(
         in.getVarint(),

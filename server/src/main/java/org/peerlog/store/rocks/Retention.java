@@ -2,7 +2,6 @@ package org.peerlog.store.rocks;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -177,19 +176,19 @@ final class Retention {
   private static int sweepSpilledFact(Cursor cursor, AtomicWrite batch, long oldest)
       throws RocksDBException {
     byte[] fact = cursor.key();
-    List<byte[]> expired = new ArrayList<>();
+    byte[] lastExpired = null;
     int events = 0;
     for (; cursor.isValid() && Events.sameFact(cursor.key(), fact); cursor.next()) {
       events++;
       if (Events.version(Events.stamp(cursor.key())) <= oldest) {
-        expired.add(cursor.key());
+        if (lastExpired != null) {
+          batch.delete(lastExpired);
+        }
+        lastExpired = cursor.key();
       }
     }
-    if (!expired.isEmpty() && Events.added(Events.stamp(expired.getLast()))) {
-      expired.removeLast();
-    }
-    for (byte[] event : expired) {
-      batch.delete(event);
+    if (lastExpired != null && !Events.added(Events.stamp(lastExpired))) {
+      batch.delete(lastExpired);
     }
     return events;
   }

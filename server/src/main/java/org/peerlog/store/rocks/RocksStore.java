@@ -15,10 +15,12 @@ import org.peerlog.store.Entry;
 import org.peerlog.store.Installation;
 import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Reading;
+import org.peerlog.store.Reception;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Transfer;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Preparer;
@@ -290,6 +292,29 @@ final class RocksStore implements Store {
     state.database().checkOpen();
     try {
       return new IncomingCheckpoint(
+          folder.newScratch(), tuning, health, arrived -> inTurn(() -> replaceState(arrived)));
+    } catch (IOException e) {
+      throw health.stop(e);
+    }
+  }
+
+  @Override
+  public Transfer transfer() {
+    var made = new Transfer[1];
+    inTurn(
+        () -> {
+          mendManifest(); // This may be the only copy until the other has been filled.
+          state.database().writeUnsynced(state.servedTimes()::writeTo); // No entry has the last.
+          made[0] = new OutgoingRecords(state.database().hold(), state.progress());
+        });
+    return made[0];
+  }
+
+  @Override
+  public Reception receive() {
+    state.database().checkOpen();
+    try {
+      return new IncomingRecords(
           folder.newScratch(), tuning, health, arrived -> inTurn(() -> replaceState(arrived)));
     } catch (IOException e) {
       throw health.stop(e);

@@ -3,12 +3,15 @@ package org.peerlog.store.rocks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.peerlog.language.Program;
 import org.peerlog.language.ast.Index;
+import org.peerlog.language.error.InvalidException;
 import org.peerlog.memory.SharedMemory;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.store.entry.Programs;
@@ -84,6 +87,33 @@ final class Schema {
               .orElseGet(() -> stored(program, index, id)));
     }
     return new Schema(version, program, indexes, nextId);
+  }
+
+  /** Null if this release refuses its rules. */
+  static @Nullable Schema decodeIfReadable(long version, byte[] bytes) {
+    try {
+      return decode(version, bytes);
+    } catch (InvalidException _) {
+      return null;
+    }
+  }
+
+  /**
+   * Whether {@link #followedBy} could have led from that schema to this, in any number of steps.
+   */
+  boolean mayFollow(Schema earlier) {
+    Map<Integer, StoredIndex> kept = new HashMap<>();
+    earlier.distinct.forEach(index -> kept.put(index.id(), index));
+    for (int i = 0; i < byOrdinal.length; i++) {
+      StoredIndex index = byOrdinal[i];
+      StoredIndex before = index.id() < earlier.nextId ? kept.get(index.id()) : index;
+      if (index.id() >= nextId
+          || before == null
+          || !before.sameShape(stored(program, program.indexes().get(i), index.id()))) {
+        return false;
+      }
+    }
+    return nextId >= earlier.nextId;
   }
 
   byte[] encode() {

@@ -90,7 +90,9 @@ final class ServedTimes {
             if (version > throughVersion) {
               break;
             }
-            times.putIfAbsent(version, MetadataKeys.version(iterator.key()));
+            if (version >= fromVersion) {
+              times.putIfAbsent(version, MetadataKeys.version(iterator.key()));
+            }
           }
           return times;
         });

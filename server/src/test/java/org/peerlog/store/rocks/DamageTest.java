@@ -209,6 +209,24 @@ class DamageTest {
   }
 
   @Test
+  void aDamagedTableEndsATransferAndLeavesBothStoresAsTheyWere() throws IOException {
+    source.checkpoint().close();
+    for (var table : ((RocksStore) source).database().call(db -> db.getLiveFilesMetaData())) {
+      Path file = Path.of(table.path(), table.fileName());
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 3] ^= 1;
+      Files.write(file, bytes, StandardOpenOption.WRITE);
+    }
+    Store partner = other();
+
+    assertThatThrownBy(() -> Fixtures.replace(partner, source))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining("the checkpoint can't be read");
+    assertThat(source.snapshot(2, 2)).isInstanceOf(Reading.Ready.class);
+    assertThat(write(partner, add("e", row(1)))).isEqualTo(2);
+  }
+
+  @Test
   void aCheckpointCannotWriteOutsideItsFolder() {
     try (Installation installation = source.install()) {
       assertThatThrownBy(() -> installation.write("../../FORMAT", new byte[1], 0, 1))
@@ -275,6 +293,8 @@ class DamageTest {
 
     damageTablesOfTheLog();
     Store partner = other();
+    Fixtures.restore(partner, source);
+    assertThat(read(latest(partner), "e")).hasSize(FACTS + 1);
     Fixtures.replace(partner, source);
     assertThat(read(latest(partner), "e")).hasSize(FACTS + 1);
 

@@ -16,9 +16,11 @@ import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Installation;
 import org.peerlog.store.Page;
 import org.peerlog.store.Reading;
+import org.peerlog.store.Reception;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Transfer;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.Value;
@@ -105,7 +107,26 @@ final class Fixtures {
     return rows;
   }
 
-  static void replace(Store store, Store source) throws IOException {
+  static void replace(Store store, Store source) {
+    replace(store, source, 1000);
+  }
+
+  static void replace(Store store, Store source, int pieceBytes) {
+    try (Transfer transfer = source.transfer();
+        Reception reception = store.receive()) {
+      send(transfer, reception, pieceBytes);
+      reception.commit();
+    }
+  }
+
+  static void send(Transfer transfer, Reception reception, int pieceBytes) {
+    for (byte[] piece; (piece = transfer.next(pieceBytes)) != null; ) {
+      reception.take(piece);
+    }
+  }
+
+  /** As from a backup. */
+  static void restore(Store store, Store source) throws IOException {
     try (Checkpoint checkpoint = source.checkpoint();
         Installation installation = store.install()) {
       send(checkpoint, installation);

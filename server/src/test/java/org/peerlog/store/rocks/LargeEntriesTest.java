@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -14,12 +13,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.peerlog.KnownBug;
 import org.peerlog.language.Program;
 import org.peerlog.language.error.InvalidException;
-import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Installation;
+import org.peerlog.store.Reception;
 import org.peerlog.store.Store;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Change;
@@ -138,21 +136,13 @@ class LargeEntriesTest {
   }
 
   @Test
-  @KnownBug(id = "B143", cause = "A checkpoint's values are read whole, whatever their size.")
   void aCheckpointWithOneHugeValueFillsNoHeap() throws Exception {
-    try (var stores = new RocksStores(Fixtures.SMALL);
-        Store forger = stores.open(folder.resolve("forger"))) {
-      ((RocksStore) forger)
-          .database()
-          .write(batch -> batch.put(MetadataKeys.SCHEMA.at(1), new byte[100 << 20]));
-      try (Checkpoint checkpoint = forger.checkpoint()) {
-        Path sent = Files.createDirectory(folder.resolve("sent"));
-        for (Path file : checkpoint.files()) {
-          Files.copy(file, sent.resolve(file.getFileName()));
-        }
-      }
-    }
-    runInSmallHeap(ForgedCheckpoint.class, 1);
+    runInSmallHeap(ForgedCheckpoint.class, 100);
+  }
+
+  @Test
+  void aCheckpointWhoseFactsAreAllInOneBucketFillsNoHeapWhenItIsRead() throws Exception {
+    runInSmallHeap(CrowdedBucket.class, 3_000_000);
   }
 
   private void runInSmallHeap(int copies, int rows) throws Exception {
@@ -223,22 +213,44 @@ class LargeEntriesTest {
     }
   }
 
+  /** Rules of so many MiB, in pieces of one. */
   static final class ForgedCheckpoint {
     private ForgedCheckpoint() {}
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) {
+      int mebibytes = Integer.parseInt(arguments[1]);
+      ByteWriter start = new Forgery(1).key(MetadataKeys.SCHEMA.at(1)).out;
       try (var stores = new RocksStores(Fixtures.SMALL);
           Store store = stores.open(Path.of(arguments[0], "copy0"));
-          Installation installation = store.install()) {
-        for (Path file : CheckpointFiles.list(Path.of(arguments[0], "sent"))) {
-          try (InputStream in = Files.newInputStream(file)) {
-            while (in.available() > 0) {
-              byte[] piece = in.readNBytes(1 << 20);
-              installation.write(file.getFileName().toString(), piece, 0, piece.length);
-            }
+          Reception reception = store.receive()) {
+        assertThatThrownBy(
+                () -> {
+                  reception.take(start.putVarint(mebibytes << 20).toArray());
+                  IntStream.range(0, mebibytes).forEach(_ -> reception.take(new byte[1 << 20]));
+                  reception.commit();
+                })
+            .isInstanceOf(MalformedException.class);
+      }
+    }
+  }
+
+  /** So many facts with one leading value, in pieces that are each small enough to be packed. */
+  static final class CrowdedBucket {
+    private CrowdedBucket() {}
+
+    public static void main(String[] arguments) {
+      var forgery = new Forgery(1).rules(1, ".decl e(a: int, b: text).");
+      try (var stores = new RocksStores(Fixtures.SMALL);
+          Store store = stores.open(Path.of(arguments[0], "copy0"));
+          Reception reception = store.receive()) {
+        for (int n = 0; n < Integer.parseInt(arguments[1]); n++) {
+          forgery.event(1, 1, Fixtures.row(7, String.valueOf(10_000_000 + n)));
+          if (n % 100 == 99) {
+            reception.take(forgery.piece());
           }
         }
-        assertThatThrownBy(installation::commit).isInstanceOf(MalformedException.class);
+        reception.commit();
+        assertThat(Fixtures.read(Fixtures.latest(store), "e", 7, "10000007")).hasSize(1);
       }
     }
   }

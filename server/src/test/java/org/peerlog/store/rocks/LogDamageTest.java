@@ -347,10 +347,12 @@ class LogDamageTest {
     Files.write(manifest, flipped(bytes, bytes.length / 2, 1), StandardOpenOption.WRITE);
     Store other = stores.open(folder.resolveSibling("b"));
     Fixtures.replace(other, store);
+    Fixtures.restore(other, store);
     assertThat(read(latest(other), "e")).hasSize(3);
 
     Files.delete(newest("MANIFEST"));
     Fixtures.replace(other, store);
+    Fixtures.restore(other, store);
     store.close();
     assertOpensAt(4);
   }

@@ -24,9 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.peerlog.language.ast.Index;
 import org.peerlog.language.error.InvalidException;
-import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
-import org.peerlog.store.Installation;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
@@ -160,10 +158,10 @@ class ModelTest {
 
     private void moveByCheckpoint(Path other) throws IOException {
       Store receiver = stores.open(other);
-      try (Checkpoint checkpoint = store.checkpoint();
-          Installation installation = receiver.install()) {
-        Fixtures.send(checkpoint, installation);
-        installation.commit();
+      if (versions.size() % 4 == 0) {
+        Fixtures.restore(receiver, store);
+      } else {
+        Fixtures.replace(receiver, store, 1 << versions.size() % 16);
       }
       store.close();
       store = receiver;

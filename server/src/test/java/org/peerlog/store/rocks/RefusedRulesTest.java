@@ -63,6 +63,9 @@ class RefusedRulesTest {
     assertThatThrownBy(() -> Fixtures.replace(other, store))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("rules");
+    assertThatThrownBy(() -> Fixtures.restore(other, store))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining("rules");
     assertThat(install(other, RULES)).isEqualTo(1);
   }
 
@@ -73,5 +76,10 @@ class RefusedRulesTest {
     Store reopened = stores.open(folder);
     assertThat(read(latest(reopened), "e")).hasSize(1);
     assertThat(reopened.snapshot(2, 3)).isInstanceOf(Reading.VersionGone.class);
+
+    Store other = stores.open(folder.resolveSibling("b"));
+    Fixtures.replace(other, reopened);
+    assertThat(read(latest(other), "e")).hasSize(1);
+    assertThat(other.snapshot(2, 3)).isInstanceOf(Reading.VersionGone.class);
   }
 }

@@ -89,7 +89,7 @@ class RetentionTest {
   void aForgedCheckpointInOneStoreKeepsNoOtherFromBeingSwept() throws IOException {
     var forger = (RocksStore) stores.open(root.resolve("forger"));
     forger.database().write(batch -> batch.put(MetadataKeys.MARK.at(1), new byte[1]));
-    Fixtures.replace(stores.open(root.resolve("hosted")), forger);
+    Fixtures.restore(stores.open(root.resolve("hosted")), forger);
     forger.close();
     write(store, add("e", List.<Value[]>of(row("x", "y"))));
 

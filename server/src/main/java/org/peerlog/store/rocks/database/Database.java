@@ -65,6 +65,7 @@ public final class Database implements AutoCloseable {
   private final List<ColumnFamilyHandle> droppedFamilies = new CopyOnWriteArrayList<>();
 
   private final Set<Integer> spacesWithLongKeys = ConcurrentHashMap.newKeySet();
+  private final Set<Moment> moments = ConcurrentHashMap.newKeySet();
   private final Compactions compactions;
   private final StampedLock inUse = new StampedLock();
   private final AtomicLong bufferedBytes = new AtomicLong();
@@ -279,8 +280,7 @@ public final class Database implements AutoCloseable {
     return scan(indexId, tuning.readsOnce(), call);
   }
 
-  private <R extends @Nullable Object> R scan(
-      int indexId, ReadOptions options, Call<Cursor, R> call) {
+  <R extends @Nullable Object> R scan(int indexId, ReadOptions options, Call<Cursor, R> call) {
     // Asked once the iterator is open, since a space is listed before its first long key is
     // written.
     return iterate(
@@ -301,13 +301,35 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  private <R extends @Nullable Object> R iterate(ReadOptions options, Call<RocksIterator, R> call) {
+  <R extends @Nullable Object> R iterate(ReadOptions options, Call<RocksIterator, R> call) {
     return call(
         db -> {
           try (RocksIterator iterator = db.newIterator(options)) {
             return call.on(iterator);
           }
         });
+  }
+
+  /** Keeps what the database holds now, until the moment or the database is closed. */
+  public Moment hold() {
+    return call(
+        db -> {
+          var moment = new Moment(this, db.getSnapshot());
+          moments.add(moment);
+          return moment;
+        });
+  }
+
+  /** Unlike a {@link #call}, this works when the store has stopped. */
+  void release(Moment moment) {
+    long stamp = inUse.readLock();
+    try {
+      if (moments.remove(moment)) {
+        moment.free(db);
+      }
+    } finally {
+      inUse.unlockRead(stamp);
+    }
   }
 
   private void findLongKeys() throws RocksDBException {
@@ -476,6 +498,8 @@ public final class Database implements AutoCloseable {
     long stamp = inUse.writeLock();
     try {
       if (db.isOwningHandle()) {
+        moments.forEach(moment -> moment.free(db));
+        moments.clear();
         families.forEach(ColumnFamilyHandle::close);
         droppedFamilies.forEach(ColumnFamilyHandle::close);
         db.close();

@@ -43,6 +43,13 @@ public enum MetadataKeys {
     return ByteBuffer.allocate(SPACE_BYTES + 1 + Long.BYTES).put(prefix()).putLong(version).array();
   }
 
+  /** Whether a key, which may be any bytes, is one that {@link #at} gives for this kind. */
+  public boolean isKindOf(byte[] key) {
+    return key.length == SPACE_BYTES + 1 + Long.BYTES
+        && startsWith(key, prefix())
+        && version(key) >= 0;
+  }
+
   public static long version(byte[] key) {
     return ByteBuffer.wrap(key).getLong(SPACE_BYTES + 1);
   }

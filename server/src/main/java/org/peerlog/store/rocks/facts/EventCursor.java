@@ -9,7 +9,7 @@ import org.peerlog.store.rocks.database.MetadataKeys;
 import org.rocksdb.RocksDBException;
 
 /** The events with some prefix, in order, whether they are packed in buckets or have spilled. */
-final class EventCursor {
+public final class EventCursor {
   private final Cursor cursor;
   private final StoredIndex index;
   private final byte[] prefix;
@@ -20,7 +20,7 @@ final class EventCursor {
   /**
    * @param from the prefix itself, or some bytes that start with it
    */
-  EventCursor(Cursor cursor, StoredIndex index, byte[] prefix, byte[] from)
+  public EventCursor(Cursor cursor, StoredIndex index, byte[] prefix, byte[] from)
       throws RocksDBException {
     this.cursor = cursor;
     this.index = index;
@@ -41,7 +41,7 @@ final class EventCursor {
   }
 
   /** Null after the last. */
-  byte @Nullable [] next() throws RocksDBException {
+  public byte @Nullable [] next() throws RocksDBException {
     while (key != null && (unpacked.isEmpty() || Events.ORDER.compare(key, unpacked.peek()) < 0)) {
       byte[] taken = key;
       boolean isBucket = Events.bucketLength(taken) == taken.length;

@@ -195,6 +195,11 @@ public final class Events {
     }
   }
 
+  public static boolean sameBucket(byte[] a, byte[] b) {
+    int length = bucketLength(a);
+    return length <= b.length && Arrays.equals(a, 0, length, b, 0, length);
+  }
+
   /** Whether an event starts with a prefix, and is not before {@code from}. */
   static boolean isInRange(byte[] event, byte[] prefix, byte[] from) {
     return MetadataKeys.startsWith(event, prefix) && ORDER.compare(event, from) >= 0;

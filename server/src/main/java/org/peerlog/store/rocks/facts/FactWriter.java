@@ -23,7 +23,7 @@ import org.peerlog.value.ByteWriter;
  */
 public final class FactWriter {
   /** A slot with more bytes than this spills. */
-  private static final int SLOT_BYTES = 2048;
+  static final int SLOT_BYTES = 2048;
 
   /** On average, a bucket is rewritten once for this many bytes appended to it. */
   private static final int SAMPLE_BYTES = 4096;
@@ -169,7 +169,7 @@ public final class FactWriter {
   }
 
   /** About what an event adds to its bucket: its rest, and a share of a run's header. */
-  private static int packedBytes(byte[] event, byte[] key) {
+  static int packedBytes(byte[] event, byte[] key) {
     return Events.factLength(event) - key.length + 2;
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.peerlog.store.KeyHashes;
 import org.peerlog.store.entry.FactRows;
 import org.peerlog.value.ByteReader;
+import org.peerlog.value.SizeLimits;
 import org.peerlog.value.Type;
 import org.peerlog.value.Value;
 
@@ -87,6 +88,30 @@ public final class StoredIndex {
     var key = new Value[width];
     Arrays.setAll(key, i -> cells[row * columns.length + columns[i]]);
     return key;
+  }
+
+  /**
+   * Whether the bytes are an event that {@link #addEvents} could have made.
+   *
+   * @throws org.peerlog.value.MalformedException for some that are not
+   */
+  public boolean admits(byte[] event) {
+    int factLength = Events.factLength(event);
+    int rest = Events.bucketLength(event) + 1;
+    if (rest <= 0 || rest > factLength) {
+      return false;
+    }
+    var rests = new ByteReader(event, rest, factLength);
+    var key = new Value[Math.max(1, columns.length)];
+    key[0] = Events.NO_LEAD;
+    for (int i = 0; i < columns.length; i++) {
+      key[i] = i == 0 ? Events.lead(event) : rests.getValue();
+      if (!types.get(columns[i]).admits(key[i]) || !SizeLimits.fits(key[i])) {
+        return false;
+      }
+    }
+    byte[] fact = Events.prefix(id, key);
+    return Arrays.equals(fact, 0, fact.length, event, 0, factLength);
   }
 
   void skipRest(ByteReader rests) {

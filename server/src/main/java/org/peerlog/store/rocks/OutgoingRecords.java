@@ -1,0 +1,118 @@
+package org.peerlog.store.rocks;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.peerlog.store.Transfer;
+import org.peerlog.store.rocks.database.Cursor;
+import org.peerlog.store.rocks.database.Database;
+import org.peerlog.store.rocks.database.MetadataKeys;
+import org.peerlog.store.rocks.database.Moment;
+import org.peerlog.store.rocks.facts.EventCursor;
+import org.peerlog.store.rocks.facts.Events;
+import org.peerlog.store.rocks.facts.StoredIndex;
+import org.peerlog.value.ByteWriter;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/** Reads a database as {@link Records}. It holds no iterator from one piece to the next. */
+final class OutgoingRecords implements Transfer {
+  /**
+   * In place of rules that this release refuses, and whose indexes it therefore can't send. A later
+   * release must refuse these too, or it would take their relations to be empty.
+   */
+  private static final byte[] UNREADABLE = new ByteWriter(8).putString(")").putVarint(0).toArray();
+
+  private final Moment moment;
+  private final Progress progress;
+  private final Queue<MetadataKeys> kinds = new ArrayDeque<>(Records.KINDS);
+  private final IndexWalk indexes;
+  private @Nullable StoredIndex index;
+  private boolean hasBegun;
+  private byte[] lastKey = {};
+
+  /** The first key that the last piece had no room for, unless its kind or index was finished. */
+  private byte @Nullable [] resume;
+
+  OutgoingRecords(Moment moment, Progress progress) {
+    this.moment = moment;
+    this.progress = progress;
+    this.indexes = new IndexWalk(moment);
+  }
+
+  @Override
+  public byte @Nullable [] next(int maxBytes) {
+    var out = new ByteWriter(1024);
+    if (!hasBegun) {
+      hasBegun = true;
+      out.putBytes(progress.encode());
+      index = indexes.next();
+    }
+    while (!kinds.isEmpty()) {
+      resume = moment.<byte @Nullable []>iterate(all -> putKind(all, out, maxBytes));
+      if (resume != null) {
+        return out.toArray();
+      }
+      kinds.remove();
+    }
+    while (index != null) {
+      StoredIndex current = index;
+      resume =
+          moment.<byte @Nullable []>scan(
+              current.id(), cursor -> putEvents(cursor, current, out, maxBytes));
+      if (resume != null) {
+        return out.toArray();
+      }
+      index = indexes.next();
+    }
+    return out.size() == 0 ? null : out.toArray();
+  }
+
+  private byte @Nullable [] putKind(RocksIterator records, ByteWriter out, int maxBytes)
+      throws RocksDBException {
+    MetadataKeys kind = kinds.element();
+    records.seek(resume == null ? kind.prefix() : resume);
+    for (; Database.isAt(records, kind.prefix()); records.next()) {
+      byte[] key = records.key();
+      if (out.size() >= maxBytes) {
+        return key;
+      }
+      byte[] value = records.value();
+      boolean isRefused =
+          kind == MetadataKeys.SCHEMA
+              && Schema.decodeIfReadable(MetadataKeys.version(key), value) == null;
+      putKey(out, key);
+      out.putBytes(isRefused ? UNREADABLE : value);
+    }
+    return null;
+  }
+
+  /** A piece ends between buckets if it can, since the rest of a divided bucket must spill. */
+  private byte @Nullable [] putEvents(
+      Cursor cursor, StoredIndex current, ByteWriter out, int maxBytes) throws RocksDBException {
+    byte[] space = MetadataKeys.space(current.id());
+    var events = new EventCursor(cursor, current, space, resume == null ? space : resume);
+    for (byte[] event = events.next(); event != null; event = events.next()) {
+      if (Arrays.equals(event, lastKey)) {
+        continue; // A large write may have had the same row in two of its slices.
+      }
+      if (out.size() >= maxBytes
+          || (out.size() > maxBytes / 4 * 3 && !Events.sameBucket(event, lastKey))) {
+        return event;
+      }
+      putKey(out, event);
+    }
+    return null;
+  }
+
+  private void putKey(ByteWriter out, byte[] key) {
+    Records.putKey(out, lastKey, key);
+    lastKey = key;
+  }
+
+  @Override
+  public void close() {
+    moment.close();
+  }
+}

@@ -1,0 +1,181 @@
+package org.peerlog.store.rocks;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.peerlog.store.rocks.Fixtures.add;
+import static org.peerlog.store.rocks.Fixtures.at;
+import static org.peerlog.store.rocks.Fixtures.install;
+import static org.peerlog.store.rocks.Fixtures.latest;
+import static org.peerlog.store.rocks.Fixtures.read;
+import static org.peerlog.store.rocks.Fixtures.remove;
+import static org.peerlog.store.rocks.Fixtures.row;
+import static org.peerlog.store.rocks.Fixtures.write;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.store.Reception;
+import org.peerlog.store.Store;
+import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.Transfer;
+import org.peerlog.store.rocks.database.MetadataKeys;
+import org.peerlog.value.ByteWriter;
+import org.peerlog.value.MalformedException;
+import org.peerlog.value.Value;
+
+/** A store's state on its way to the other copy, from an honest sender and from a forger. */
+class TransferTest {
+  private static final String RULES = ".decl e(a: int, b: text).";
+  private static final long DAY = 24 * 3_600_000L;
+
+  private final RocksStores stores = new RocksStores(Fixtures.SMALL);
+  private final Store source;
+  private final Store receiver;
+
+  TransferTest(@TempDir Path folder) {
+    source = stores.open(folder.resolve("a"));
+    receiver = stores.open(folder.resolve("b"));
+  }
+
+  @AfterEach
+  void close() {
+    stores.close();
+  }
+
+  @ParameterizedTest(name = "in pieces of {0} bytes")
+  @ValueSource(ints = {1, 300, 1 << 20})
+  void everyKindOfFactArrivesWithItsHistory(int pieceBytes) {
+    install(
+        source,
+        RULES
+            + " .index e(b). .decl flag(). .decl d(a: date, b: decimal). .index d(b)."
+            + " .decl gone(a: text).");
+    write(source, add("e", rows(3000)));
+    write(source, add("e", row(Long.MIN_VALUE, ""), row(-1, "\u00e9".repeat(4096))));
+    write(source, add("flag", List.<Value[]>of(row())));
+    write(
+        source,
+        add("d", row("2027-01-31", "1.25"), row("1900-01-01", 7), row("2027-02-01", "-0.5")));
+    write(source, add("gone", row("x")));
+    write(source, remove("e", rows(1000)));
+    write(source, remove("gone", row("x")));
+    install(
+        source,
+        ".decl e(a: int, b: text, c: int = 4). .decl flag(). .decl d(a: date, b: decimal).");
+
+    Fixtures.replace(receiver, source, pieceBytes);
+
+    for (long version = 1; version <= source.lastVersion(); version++) {
+      assertThat(receiver.epochAt(version)).isEqualTo(source.epochAt(version));
+      for (var index : at(source, version).program().indexes()) {
+        assertThat(read(at(receiver, version), index, Value.NONE))
+            .isEqualTo(read(at(source, version), index, Value.NONE));
+      }
+      assertThat(read(at(receiver, version), "e", 2)).isEqualTo(read(at(source, version), "e", 2));
+    }
+  }
+
+  @Test
+  void aSweepDuringATransferBringsNoRemovedFactBack() {
+    install(source, RULES);
+    write(source, add("e", rows(3000)));
+    write(source, remove("e", rows(3000)));
+    try (Transfer transfer = source.transfer();
+        Reception reception = receiver.receive()) {
+      for (int pieces = 0; pieces < 100; pieces++) {
+        reception.take(requireNonNull(transfer.next(1)));
+      }
+      Fixtures.sweep(source, 0);
+      Fixtures.sweep(source, 100 * DAY);
+      assertThat(source.oldestVersion()).isEqualTo(3);
+      Fixtures.send(transfer, reception, 1000);
+      reception.commit();
+    }
+    assertThat(read(at(receiver, 2), "e")).hasSize(3000);
+    assertThat(read(latest(receiver), "e")).isEmpty();
+  }
+
+  @Test
+  void aTransferMayOutliveItsStore() {
+    try (Transfer transfer = source.transfer()) {
+      source.close();
+      assertThatThrownBy(() -> transfer.next(1000)).isInstanceOf(StoreFailedException.class);
+    }
+  }
+
+  static Stream<Named<Forgery>> forgeries() {
+    byte[] hugeId =
+        new ByteWriter(8).putString(RULES).putVarint(1 << 30).putVarint(1 << 29).toArray();
+    return Stream.of(
+        Named.of("a negative version", new Forgery(-1)),
+        Named.of("a short mark", new Forgery(1).record(MetadataKeys.MARK.at(1), new byte[1])),
+        Named.of(
+            "hash indexes", new Forgery(1).record(MetadataKeys.HASH_INDEXES.prefix(), new byte[8])),
+        Named.of("a huge id", new Forgery(1).record(MetadataKeys.SCHEMA.at(1), hugeId)),
+        Named.of("later rules", new Forgery(1).rules(2, RULES)),
+        Named.of("an id used twice", withRules().rules(2, ".decl e(a: int).")),
+        Named.of("no such index", withRules().event(2, 2, row(1, "b"))),
+        Named.of("a missing cell", withRules().event(1, 2, row(1))),
+        Named.of("a spare cell", withRules().event(1, 2, row(1, "b", "c"))),
+        Named.of("another type", withRules().event(1, 2, row("a", "b"))),
+        Named.of("a long text", withRules().event(1, 2, row(1, "b".repeat(9000)))),
+        Named.of("a later fact", withRules().event(1, 3, row(1, "b"))),
+        Named.of("disorder", withRules().event(1, 2, row(2, "b")).event(1, 2, row(1, "b"))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("forgeries")
+  void aForgeryIsRefusedAndChangesNothing(Forgery forgery) {
+    assertThatThrownBy(() -> receive(forgery.piece())).isInstanceOf(MalformedException.class);
+    assertThat(install(receiver, RULES)).isEqualTo(1);
+  }
+
+  @Test
+  void aChangedByteIsRefusedOrLeavesAStoreThatCanBeRead() {
+    install(source, RULES + " .index e(b).");
+    write(source, add("e", rows(20)));
+    byte[] honest;
+    try (Transfer transfer = source.transfer()) {
+      honest = requireNonNull(transfer.next(1 << 20));
+    }
+    var random = new Random(1);
+    for (int round = 0; round < Integer.getInteger("seeds", 150); round++) {
+      byte[] changed = honest.clone();
+      changed[random.nextInt(changed.length)] ^= (byte) (1 << random.nextInt(8));
+      try {
+        receive(changed);
+      } catch (MalformedException _) {
+        continue;
+      }
+      for (var index : latest(receiver).program().indexes()) {
+        assertThat(read(latest(receiver), index, Value.NONE)).hasSizeLessThanOrEqualTo(20);
+      }
+    }
+  }
+
+  private void receive(byte[] piece) {
+    try (Reception reception = receiver.receive()) {
+      reception.take(piece);
+      reception.commit();
+    }
+  }
+
+  private static Forgery withRules() {
+    return new Forgery(2).rules(1, RULES);
+  }
+
+  /** Half have one leading value, which spills. */
+  private static List<Value[]> rows(int count) {
+    return IntStream.range(0, count).mapToObj(n -> row(n % 2 == 0 ? 2 : n, "part " + n)).toList();
+  }
+}
