@@ -154,6 +154,6 @@ Stack samples put nearly all of the replication thread's time in the store's `ap
 next step would be to build one batch while RocksDB writes the last. The first run's later steps are left out, because the jar was rebuilt
 under it. Lookups are single-step queries, not whole audits, and 2,000 of them don't fill the caches.
 
-A rebuild is over ten times faster than a load because it copies files and applies nothing. That is why the log may be as small as 64 MiB.
+A rebuild was over ten times faster than a load because it copied files and applied nothing. It now [sends records](bugs/B143-forged-checkpoint-kills-node.md), and is about four times faster. That is why the log may be as small as 64 MiB.
 The price is that the peer takes no writes meanwhile, and an interrupted checkpoint starts over: 1.7 GB is a quarter of a minute on a
 gigabit network, but over two minutes at 100 Mbit/s.

@@ -1,6 +1,6 @@
 # B143: a forged checkpoint kills the node that receives it
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -8,12 +8,27 @@ It was found by listing [what bounds each collection](../../docs/memory-bounds.m
 
 ## Cause
 
-A checkpoint is RocksDB's own files. They are checked for damage, and then believed. By the code, a huge bucket, or a small one that claims very many facts, would do the same to each query that reads it.
+A checkpoint was RocksDB's own files. They were checked for damage, and then believed. By the code, a huge bucket, or a small one that claims very many facts, would have done the same to each query that read it.
 
 ## Fix
 
-None has been made, since limiting this one value would leave the others, and RocksDB unpacks a block of any size outside the heap. The next thing to try is to send a checkpoint as records of bounded size, which the receiver checks and writes itself.
+No file passes between nodes any more. Checking the files first would not be sound, since the check itself has RocksDB parse them, and it unpacks a block of any size outside the heap.
+
+The sender reads its database at one moment, as `Records` in the order of their keys: its progress, its epochs, rules and times, and then each event of each index. `IncomingRecords` checks each, and builds a new database beside the old one.
+An event must fit its index in its types and the length of each text. Rules must keep their indexes' ids as a store would, and an id is at most 1,048,576, since one is an index into an array. The receiver packs the buckets itself (`OrderedWriter`), so none is large.
+The log, and the list of hash index files, are not sent. A sweep no longer gathers all of one fact's old events in the heap.
+
+A sender that meets damage ends the meeting and goes on serving, as before. A backup is still RocksDB's files, which are checked only for damage. An operator chooses to restore one, and no member can bring that about.
 
 ## Test
 
-`LargeEntriesTest.aCheckpointWithOneHugeValueFillsNoHeap`, which is expected to fail.
+`LargeEntriesTest.aCheckpointWithOneHugeValueFillsNoHeap` sent the forged files, which no node takes now. It sends the same value as a record, to the same heap.
+`aCheckpointWhoseFactsAreAllInOneBucketFillsNoHeapWhenItIsRead` ran out of memory when the receiver packed every piece into the bucket. `TransferTest` has thirteen forgeries, changed bits, honest stores in pieces of several sizes, and a sweep during a transfer.
+The store's model tests now move their stores as records, and the replication simulation leaves a copy with an empty log after a checkpoint.
+
+## Cost
+
+**Wire:** a checkpoint's pieces hold records, and name no file.
+A rebuild is slower, and the peer takes no writes meanwhile. In one process on three shared cores, five million facts with two indexes took 4.2 s to read and 5.7 s to save, which two nodes do at the same time. As files they took 1.3 s, and loading them took 23 s.
+They were 282 MiB, against 248 MiB of files. Records are not compressed beyond the start that a key shares with the one before, so long texts that repeat will cost much more than that.
+A copy that has just been rebuilt has no log, so it can fill a partner that is behind only by a checkpoint.

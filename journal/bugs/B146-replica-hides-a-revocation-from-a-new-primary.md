@@ -1,6 +1,6 @@
 # B146: a replica's host can hide a revocation from a new primary
 
-Status: open
+Status: mended
 
 ## How it showed
 
@@ -9,16 +9,24 @@ This breaks P81 and P89 of [the promises](../../docs/promise-list.md).
 
 ## Cause
 
-A new primary takes its tokens from the replica alone, and nothing in a signed list shows that it is the latest.
+A new primary took its tokens from the replica alone, and nothing in a signed list shows that it is the latest.
 
 ## Fix
 
-None was built. While the last primary runs, it could hand over its own list, or `owner place` could sign that list's digest. Either is a new exchange. If the last primary is lost, the replica is the only source.
+A new primary asks the former one which tokens are revoked (`Revocations`), and takes no list from the replica until it has the answer. It applies that answer to the list before it saves it.
+The former primary answers once its own directory shows the move, and so can take no further revocation. It answers from its disk if it has restarted. This also brings over a revocation that an honest replica had missed.
+
+The answer has only the hashes of revoked tokens. So the former host can add no token, and a node that the administrator has falsely named as the primary learns of none.
+
+The new primary does not wait for a machine that the owner has signed off with `--former-is-off`, or that the directory no longer lists, such as one whose node has a new key. Such a primary counts as lost, like one that has lost its disk.
+The replica is then the only source, as SECURITY.md says. An older list can also lack a token that was made later. That token is then refused, which lets nobody in.
 
 ## Test
 
-`KeyringsTest.aReplicaCannotHideARevocationFromANewPrimary` is expected to fail.
+`KeyringsTest.aReplicaCannotHideARevocationFromANewPrimary` failed without the fix, and so did `aNewPrimaryLearnsFromTheFormerOneWhatTheReplicasListLacks` and `aNewPrimaryWaitsForAFormerOneThatIsDownUntilTheOwnerSignsThatItIsOff`.
+In three tests of B73 the last primary is lost, cut off or never ran. Their owner now signs that it is off, and their assertions are unchanged.
 
 ## Cost
 
-None so far.
+**Wire:** one more message about tokens. While a former primary is out of reach and not signed off, a new one answers 503 to all that needs a token, and so does a replica that is new or has restarted. Before, only writes waited.
+A copy that was already serving the peer goes on. Replacing a primary that never ran now needs `--former-is-off`, or the removal of its node.

@@ -2,7 +2,7 @@
 
 Status: open
 
-A query keeps its first version at both copies. What remains is a version that only dead processes knew of.
+A query keeps its first version at both copies, and on their disks. What remains is a version that only a dead process knew of.
 
 ## How it showed
 
@@ -20,6 +20,12 @@ Only a version that was the copy's latest is noted, or a member could plant an o
 A retry may go to the peer's other copy. Every write passes through both, so before either shows a new version each sends the other the ids of its open queries (`Readers`), and both keep their present version for those.
 The partner names no version, so a replica's host can't make the primary read the past. A copy that has restarted is given the kept versions by its partner before it serves. It accepts them only then, when that partner has been answering alone anyway.
 
+Each copy also saves the versions that it keeps, in the database whose versions they are (`SavedReaders`). Its own readers are saved just before a write is logged, so the write's sync makes them durable too. They outlive both processes, and the loss of either disk.
+
+A copy names at most 3,000 readers, and keeps about as many versions. If there are more, each origin's node has an equal share, so a member's leftover queries push out only its own. Anybody can name an origin, so each share is divided again between the nodes that brought its queries.
+
+We also weighed one rule for all cases: a copy that can't know a retried query's first version would say so. A restarted copy can never know it, so every query that a crash and a write both overlap would be incomplete, though a copy is in reach. That gives up failover, as the proof below says.
+
 ## What remains
 
 A copy reads a version, its report never arrives, and it dies before the peer's next write. After that write, the next attempt reads the later version. The answer is right for the `versions` that it gives, and has every write from before the asking.
@@ -28,15 +34,15 @@ A copy reads a version, its report never arrives, and it dies before the peer's 
 In both it restarts with the same disk, a fact is removed, and the query is tried again. Every process then has the same state in both runs, yet the promise asks for the fact in the first and for its absence in the second.
 Writing the version to disk, or to the other copy, before the read only moves the moment at which the two runs part. The one verdict that is right in both is an incomplete one, and that breaks the promise that a query completes while one copy of each peer is in reach.
 
-The same happens if *both* copies' processes die after the write, and are not back in turn, or if more than 3,000 queries are open at the copy, or a full node takes the memory of a query that is between attempts.
-A member can bring the second about. It ends 3,000 attempts that have a day left, and the copy then tells its partner of those alone. A reviewer saw that in the engine's harness, and `aMembersLeftoverQueriesDoNotKeepAVersionFromTheOtherCopy` is expected to fail.
-A share of the readers for each origin's node, at both copies, should mend it, and has not been tried.
-Saving the readers with each write would narrow the first of these, but could not remove the case above, and has not been built.
+The same happens beyond two bounds. A full node may take the memory of a query that is between attempts, before the write. And with over 3,000 readers at one copy, an origin may have more than its share.
+Another member can use up that share only by naming that origin in calls that pass through the same honest node as the origin's own, and the origin ends such queries at their first report, if it is in reach.
 
 ## Test
 
 `FirstVersionTest.aCopyKeepsItsFirstVersionForALaterAttempt` got version 2 for 1 on the old engine. Its other tests cover the memory, a planted version and a restored peer.
 `CopiesTest.aQueryThatHasReadOneCopyGetsTheSameVersionAtTheOther` and a test in `ReconciliationTest` failed when no readers were sent. `engine/other_copy_reads_a_later_version.py` shows the same with real nodes, and failed before the readers were handed over.
+`aMembersLeftoverQueriesDoNotKeepAVersionFromTheOtherCopy` and `ReadersTest.aFloodPushesOutOnlyItsOwnVersionsHereAndOnTheDisk` failed without the shares. A reviewer had found that case in the engine's harness.
+`CopiesTest.aQueryKeepsItsVersionThoughBothCopiesAreDownAtOnceAfterAWrite` and `andThoughOneOfThemComesBackOnAnEmptyDisk` failed when nothing was saved. No test cuts the power between the two; `ReconciliationTest` checks only that a version is kept by the time that the write is logged.
 `aVersionOutlivesACopyThatIsKilledBeforeTheNextWrite` shows what remains, and is expected to fail. `engine/retry_reads_a_later_version.py` passes unchanged.
 A test in `PinningTest` needs a copy that does not know the version, so it now restarts that copy first.
 
@@ -44,7 +50,8 @@ A test in `PinningTest` needs a copy that does not know the version, so it now r
 
 **Wire:** the end of an attempt that may be followed by another is a frame of its own. A query that started over sends one more frame to each node that only its earlier attempts used.
 Such a node holds one small memory account until then.
-**Wire:** two more messages between copies. While queries are open, each group of writes sends one more frame each way, of 8 bytes for each query. A copy keeps at most 3,000 versions, in about 100 KB.
+**Wire:** two more messages between copies. While queries are open, each group of writes sends one more frame each way, of about 10 bytes for each query. A copy keeps at most 3,500 versions, in about 400 KB.
+**Disk:** a record of 29 bytes for each kept version. A group of writes that finds new readers makes up to three small unsynced writes at each copy, and no further sync.
 
 ## Attempts to break it
 

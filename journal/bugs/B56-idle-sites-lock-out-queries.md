@@ -34,4 +34,4 @@ A node on which one other node has caused most of the memory in use goes on admi
 A reviewer who did not write the fix ran the original case and the one that renews its leases, and both passed.
 In the engine's harness, the origin's frames were held for 34 s, in three ways, from each of the first 14 steps of three queries with negations, an aggregate and a loop. All 126 answers were complete and right.
 On real nodes, an answer of a million rows was complete for a client that read slowly for 40 s, and, after a second attempt, also when its origin was stopped for 40 s in the middle.
-The versions that 3,000 ended attempts leave behind keep no query out, but they do fill the list of readers that a copy gives its partner. That is under [B22](B22-retry-reads-a-later-version.md).
+The versions that 3,000 ended attempts leave behind keep no query out, but they did fill the list of readers that a copy gives its partner. That is mended under [B22](B22-retry-reads-a-later-version.md).

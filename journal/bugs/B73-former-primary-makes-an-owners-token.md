@@ -41,4 +41,4 @@ A second reviewer who did not write the fixes found two faults, and mended both.
 - The wait for the owner's word stopped an honest recovery. The primary is lost, its replica is promoted and restarts, and the primary before the lost one becomes the replica. The new primary refused every request, and its log advised dropping all tokens.
   It holds the lost primary's own list, so it now knows that the other is merely old (`aReplicaThatHasTheLastPrimarysListDoesNotWaitOverAnEarlierOne`).
 
-That a replica can hide a revocation at a takeover is [B146](B146-replica-hides-a-revocation-from-a-new-primary.md).
+That a replica could hide a revocation at a takeover is [B146](B146-replica-hides-a-revocation-from-a-new-primary.md).
