@@ -24,7 +24,7 @@ A sender that meets damage ends the meeting and goes on serving, as before. A ba
 
 `LargeEntriesTest.aCheckpointWithOneHugeValueFillsNoHeap` sent the forged files, which no node takes now. It sends the same value as a record, to the same heap.
 `aCheckpointWhoseFactsAreAllInOneBucketFillsNoHeapWhenItIsRead` ran out of memory when the receiver packed every piece into the bucket. `TransferTest` has thirteen forgeries, changed bits, honest stores in pieces of several sizes, and a sweep during a transfer.
-The store's model tests now move their stores as records, and the replication simulation leaves a copy with an empty log after a checkpoint.
+The store's model tests now move their stores as records, and the replication simulation leaves a copy with an empty log after a checkpoint. It passed 10,000 new seeds of each kind, from 77,000,000.
 
 ## Cost
 

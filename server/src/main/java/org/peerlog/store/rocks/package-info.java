@@ -7,6 +7,8 @@
  *       one {@code database}.
  *   <li>{@code RocksSnapshot} reads a version, mostly through {@code read}, and {@code Retention}
  *       forgets old ones.
+ *   <li>A state goes to the other copy as {@code Records}, and into a backup as {@code
+ *       CheckpointFiles}.
  * </ul>
  */
 package org.peerlog.store.rocks;
