@@ -20,6 +20,8 @@ public enum MetadataKeys {
   CLOCK('c'),
   /** By a time on the wall clock: a version that both copies were serving by then. */
   SERVED('t'),
+  /** By query: the version that is kept for it. */
+  READER('r'),
   /** The one list of hash index files. */
   HASH_INDEXES('h'),
   /** By version and MAC: an entry. These alone are in the log's column family. */
@@ -39,6 +41,13 @@ public enum MetadataKeys {
 
   public byte[] at(long version) {
     return ByteBuffer.allocate(SPACE_BYTES + 1 + Long.BYTES).put(prefix()).putLong(version).array();
+  }
+
+  /** Whether a key, which may be any bytes, is one that {@link #at} gives for this kind. */
+  public boolean isKindOf(byte[] key) {
+    return key.length == SPACE_BYTES + 1 + Long.BYTES
+        && startsWith(key, prefix())
+        && version(key) >= 0;
   }
 
   public static long version(byte[] key) {
