@@ -21,3 +21,8 @@ A tester of the clients found it on real nodes. `peerlog rules install` and `pee
 ## Cost
 
 **API:** one new parameter. Any other parameter of `PUT /rules` now gets 400.
+
+## Attempts to break it
+
+A tester who did not write the fix reran the first case, and no rules were lost. On two real nodes, six clients then wrote rules and facts with conditions for 70 s, through six kills. Each of the 724 acknowledged writes got the version after the one that it named, and 200 that were picked at random were read back at their versions.
+Malformed conditions got 400, and a stale one got 409 after a redirect. Three `load` commands at once all succeeded at each of six new peers, with one version of rules.

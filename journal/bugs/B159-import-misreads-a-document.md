@@ -23,3 +23,12 @@ A repeated element is refused. So is a field that CycloneDX does not define, in 
 ## Cost
 
 A document with a vendor's field in one of those objects, which CycloneDX does not allow, must be edited first. So must one with a new field of a version after 1.7. The lists of fields were not checked against the schema of 1.7.
+
+## Attempts to break it
+
+A tester who did not write the fix reran the first case, which passed, and gave over 40 documents to `import --dry-run` before and after the fix. The lists of fields hold all that the schemas up to 1.6 define. These faults remained, each shown with a control on real nodes:
+
+- In XML, `<dependsOn>` inside a `<dependency>` was dropped, and so were the dependencies before it. The assembly became raw, and its audit passed without an expired part. A dependency given as an attribute or as text did the same.
+- `<composition aggregate="incomplete">` was taken for no doubt, and `<supplier name="…"/>` for no supplier. The library had read both. None of these documents is valid.
+- Valid documents that the library had read were refused: one with CycloneDX's extension for vulnerabilities in a component, and ones with a further field in a component of 1.3 or a property of 1.5, whose schemas allow that.
+- Valid XML with over 100,000 escapes such as `&amp;` was refused, as it was before the fix.

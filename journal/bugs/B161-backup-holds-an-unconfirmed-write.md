@@ -23,3 +23,10 @@ Refusing such a backup would have been simpler, but the primary may be the only 
 ## Cost
 
 **Disk:** such a restored store has nine bytes of metadata until it meets its partner. A backup may wait 5 s. If both disks are lost, the unconfirmed write comes back with the backup, as a write that got 503 may.
+
+## Attempts to break it
+
+A tester who did not write the fix reran the first case, which passed. A backup with an unconfirmed write, also one labelled 0, brought back a peer that had lost both disks, at either node or both, with a kill before the copies met. None of 42 backups under load and kills was labelled below a write that had been acknowledged before it. Two variants of the first case failed, twice each:
+
+- If the roles were swapped during the cut, the former primary's backup counted the unconfirmed write. A later backup to that file was refused, and restoring it stopped both copies in `conflict`.
+- If the replica was killed while the write was under way, the label was right, but restoring the backup at one copy still stopped both in `conflict`.

@@ -21,3 +21,7 @@ Values are asked as they are. A link with a line break in a value is not asked, 
 ## Cost
 
 A number that is pasted with a space after it is now reported as a part that is not listed.
+
+## Attempts to break it
+
+A tester who did not write the fix opened 16 links in Chromium against real nodes. Their parts differed from the certified `W` by spaces, a tab, a no-break space, NUL, a byte order mark, `+`, `#`, `&`, line breaks or a byte that is not UTF-8, or were missing. Only the link to `W` itself was green.

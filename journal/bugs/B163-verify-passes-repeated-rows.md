@@ -21,3 +21,7 @@ A record with one row twice is refused when it is read.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A tester who did not write the fix repeated a row in other spellings (`4.0`, `0.4e1` and an escaped letter), and computed the digest again. `verify` and `diff` exited with 5. Nine honest records still passed, among them three forms, projections, and rows with `1`, `1.0` and `"1"`.
