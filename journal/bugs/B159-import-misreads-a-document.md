@@ -22,7 +22,7 @@ A repeated element is refused. So is a field that CycloneDX does not define, in 
 
 ## Cost
 
-A document with a vendor's field in one of those objects, which CycloneDX does not allow, must be edited first. So must one with a new field of a version after 1.7. The lists of fields were not checked against the schema of 1.7.
+A document with a vendor's field in one of those objects must be edited first, although the schemas of 1.2 and 1.3 allow one. So must XML with a DOCTYPE, or with two aggregates in one composition. So must one with a new field of a version after 1.7. The lists of fields were not checked against the schema of 1.7.
 
 ## Attempts to break it
 
@@ -32,3 +32,5 @@ A tester who did not write the fix reran the first case, which passed, and gave 
 - `<composition aggregate="incomplete">` was taken for no doubt, and `<supplier name="…"/>` for no supplier. The library had read both. None of these documents is valid.
 - Valid documents that the library had read were refused: one with CycloneDX's extension for vulnerabilities in a component, and ones with a further field in a component of 1.3 or a property of 1.5, whose schemas allow that.
 - Valid XML with over 100,000 escapes such as `&amp;` was refused, as it was before the fix.
+
+The misreadings are mended. Stray text and `<dependsOn>` are refused, and an attribute counts as a field. The extension for vulnerabilities, further fields of a property and any number of escapes are accepted. `MisreadDocumentTest` has these shapes, which failed first.

@@ -26,3 +26,5 @@ A file that names the importer by its company's name, but not as the maker of it
 
 A tester who did not write the fix reran the first cases, which passed, and tried eight spellings of suppliers with `--dry-run`. "東京 Steel", "Stéel" and "Steel ²" were not members. "Steel®", "Steel+" and "🔩 Steel" were still taken for `steel`.
 A member's own document was refused. One that named the member only in `metadata.supplier` and `metadata.manufacture` was taken for the importer's, as before the fix.
+
+A product with no maker of its own now has the one in `metadata.manufacture` or `metadata.supplier`. `MisreadDocumentTest.theMetadataMayNameTheProductsMaker` failed first.

@@ -30,3 +30,6 @@ A tester who did not write the fix reran the first case, which passed. A backup 
 
 - If the roles were swapped during the cut, the former primary's backup counted the unconfirmed write. A later backup to that file was refused, and restoring it stopped both copies in `conflict`.
 - If the replica was killed while the write was under way, the label was right, but restoring the backup at one copy still stopped both in `conflict`.
+
+The label now rests on the version that is known to be on both disks in either role. `BackupTest.norDoesItCountOnceItsCopyHasBecomeTheReplica` failed first.
+A replica that was killed during the write leaves no proof that it never confirmed it. Such a backup then conflicts just as that old disk would, which is [a limit for which we know no fix](../limits-without-a-fix.md).

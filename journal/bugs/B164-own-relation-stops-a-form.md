@@ -26,3 +26,5 @@ At such a peer, the console shows a proof's step for that rule without its phras
 
 A tester who did not write the fix gave the origin, its supplier, and then both, relations with all eleven names of the forms' rules: private, exported and derived. All 24 questions to the forms gave the same rows as before, also with `as_of` and with parts whose numbers look like rules. `/why` gave a proof for the same questions, and records passed `verify` after such relations came or went.
 `import` has the same fault, which the fix does not reach: it exited with 2 at a peer with a relation called `wanted_key`.
+
+`import` now gives its own relation the reserved prefix too. The tester's script shows that; no test of the project does.

@@ -169,9 +169,6 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   /** How much of this copy's log up to a version is on both disks, after any write under way. */
   private long onBothDisks(long version) {
-    if (role() == CopyRole.REPLICA) {
-      return version;
-    }
     long began = System.nanoTime();
     Status now = status();
     while (now.safeVersion() < version

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.peerlog.directory.Peer;
+import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Store;
@@ -98,6 +99,16 @@ class BackupTest {
     rack.start(0, folder.resolve("restored"));
     rack.awaitPaired();
     assertThat(facts(rack.copy(0, ACME), new Pin.Latest())).containsExactly(0L, 1L, 2L, 7L);
+  }
+
+  @Test
+  void norDoesItCountOnceItsCopyHasBecomeTheReplica() throws IOException {
+    rack.cutOff.add(1);
+    var _ = rack.copy(0, ACME).write(add(20, 21));
+    Rack.await(() -> rack.copy(0, ACME).status().storedVersion() == 4);
+    rack.place(new Peer(ACME.id(), ACME.name(), 1, 0));
+    Rack.await(() -> rack.copy(0, ACME).status().role() == CopyRole.REPLICA);
+    assertThat(Backup.inspect(backUp("swapped.zip")).version()).isEqualTo(3);
   }
 
   @Test

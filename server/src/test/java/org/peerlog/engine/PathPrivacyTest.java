@@ -152,7 +152,8 @@ class PathPrivacyTest {
         "risk(P, R) :- risk@%s(P, R).",
         "supplier(%s). risk(P, R) :- supplier(S), Q = P, risk@S(Q, R).",
         "risk(P, R) :- inner(P, R). inner(P, R) :- risk@%s(P, R).",
-        "next(77, 77). risk(P, R) :- next(P, Q), risk@%s(Q, R). risk(P, R) :- noted(P, R)."
+        "next(77, 78). next(78, 79). next(79, 80)."
+            + " risk(P, R) :- next(P, Q), risk@%s(Q, R). risk(P, R) :- noted(P, R)."
             + " noted(P, R) :- risk@e(P, W), R = concat(\"noted \", W).",
         "next(1, 2). risk(P, R) :- next(P, Q), risk@%1$s(Q, R). risk(P, R) :- risk@%1$s(P, R)."
       })

@@ -58,7 +58,7 @@ final class CycloneDxDocument {
               + " versionRange isExternal description scope hashes licenses copyright"
               + " patentAssertions cpe purl omniborId swhid swid modified pedigree"
               + " externalReferences components evidence releaseNotes modelCard data"
-              + " cryptoProperties properties tags signature");
+              + " cryptoProperties properties tags signature vulnerabilities");
   private static final Set<String> COMPANY_FIELDS = words("bom-ref name address url contact");
   private static final Set<String> PROPERTY_FIELDS = words("name value");
   private static final Set<String> DEPENDENCY_FIELDS = words("ref dependsOn provides");
@@ -116,7 +116,10 @@ final class CycloneDxDocument {
       throw Failure.badInput(
           name + " does not say which product it describes; add metadata.component");
     }
-    return component(metadata.path("component"));
+    // Before 1.6, the product's manufacturer stood beside it.
+    String maker = company(metadata, "manufacture");
+    return component(
+        metadata.path("component"), maker == null ? company(metadata, "supplier") : maker);
   }
 
   /** Those at the top level. */
@@ -174,6 +177,10 @@ final class CycloneDxDocument {
   }
 
   private Component component(JsonNode node) {
+    return component(node, null);
+  }
+
+  private Component component(JsonNode node, @Nullable String usualCompany) {
     checkFields(node, "a component", COMPONENT_FIELDS);
     String manufacturer = company(node, "manufacturer");
     String supplier = company(node, "supplier");
@@ -182,7 +189,7 @@ final class CycloneDxDocument {
         text(node, "group"),
         text(node, "version"),
         text(node, "bom-ref"),
-        manufacturer == null ? supplier : manufacturer,
+        manufacturer != null ? manufacturer : supplier != null ? supplier : usualCompany,
         list(node, "properties")
             .filter(this::isQuantity)
             .map(property -> Objects.toString(text(property, "value"), "").strip())
@@ -191,7 +198,9 @@ final class CycloneDxDocument {
   }
 
   private boolean isQuantity(JsonNode property) {
-    checkFields(property, "a property", PROPERTY_FIELDS);
+    if (!property.hasNonNull("name")) {
+      checkFields(property, "a property", PROPERTY_FIELDS);
+    }
     return QUANTITY.equals(text(property, "name"));
   }
 
@@ -204,10 +213,16 @@ final class CycloneDxDocument {
   }
 
   private Dependency dependency(JsonNode node) {
-    if (!node.isTextual()) {
-      checkFields(node, "a dependency", DEPENDENCY_FIELDS);
-    }
-    return new Dependency(reference(node), list(node, "dependsOn").map(this::dependency).toList());
+    checkFields(node, "a dependency", DEPENDENCY_FIELDS);
+    return new Dependency(
+        reference(node),
+        list(node, "dependsOn")
+            .map(
+                used ->
+                    used.isTextual()
+                        ? new Dependency(reference(used), List.of())
+                        : dependency(used))
+            .toList());
   }
 
   private Composition composition(JsonNode node) {

@@ -15,6 +15,7 @@ import javax.xml.parsers.DocumentBuilder;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
 import org.w3c.dom.Element;
+import org.w3c.dom.NamedNodeMap;
 import org.w3c.dom.Node;
 import org.xml.sax.InputSource;
 import org.xml.sax.SAXException;
@@ -28,8 +29,10 @@ final class CycloneDxXml {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
   private static final int MOST_DEPTH = 1000;
   private static final Set<String> OBJECTS =
-      Set.of("metadata", "component", "supplier", "manufacturer");
+      Set.of("metadata", "component", "supplier", "manufacturer", "manufacture");
   private static final Set<String> TEXTS = Set.of("name", "group", "version", "aggregate");
+
+  private static final Set<String> MAY_HAVE_ANY_ATTRIBUTE = Set.of("bom", "component");
 
   /** Each list, and the name of its elements. */
   private static final Map<String, String> LISTS =
@@ -49,7 +52,7 @@ final class CycloneDxXml {
     if (!root.getLocalName().equals("bom")) {
       throw new SAXException("it begins with <%s>, not with <bom>".formatted(root.getTagName()));
     }
-    return withAttributes(root, object(root), "serialNumber", "version");
+    return object(root);
   }
 
   private static DocumentBuilder parser() {
@@ -57,6 +60,9 @@ final class CycloneDxXml {
       var factory = DocumentBuilderFactory.newDefaultNSInstance();
       factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
       factory.setAttribute("jdk.xml.maxElementDepth", MOST_DEPTH);
+      // With no DOCTYPE, the only entities are escapes such as &amp;.
+      factory.setAttribute("jdk.xml.maxGeneralEntitySizeLimit", 0);
+      factory.setAttribute("jdk.xml.totalEntitySizeLimit", 0);
       DocumentBuilder parser = factory.newDocumentBuilder();
       parser.setErrorHandler(new DefaultHandler()); // The usual one also prints each error.
       return parser;
@@ -71,21 +77,24 @@ final class CycloneDxXml {
       String name = child.getLocalName();
       if (name.equals("dependency") && element.getLocalName().equals(name)) {
         object.withArrayProperty("dependsOn").add(object(child));
-      } else if (!OBJECTS.contains(name) && !TEXTS.contains(name) && !LISTS.containsKey(name)) {
+      } else if (name.equals("dependsOn")) {
+        throw new SAXException("XML has <dependency> where JSON has dependsOn");
+      } else if (!isRead(name)) {
         object.putNull(name); // It is not read, but it may be a misspelling of one that is.
       } else if (object.replace(name, value(child)) != null) {
         throw new SAXException("one <%s> has <%s> twice".formatted(element.getLocalName(), name));
       }
     }
-    return withAttributes(element, object, "bom-ref", "ref");
+    return withAttributes(element, object);
+  }
+
+  private static boolean isRead(String name) {
+    return OBJECTS.contains(name) || TEXTS.contains(name) || LISTS.containsKey(name);
   }
 
   private static JsonNode value(Element element) throws SAXException {
     String name = element.getLocalName();
     if (OBJECTS.contains(name)) {
-      if (children(element).isEmpty() && !textOf(element).isBlank()) {
-        throw new SAXException("<%s> holds text, and needs elements".formatted(name));
-      }
       return object(element);
     }
     if (TEXTS.contains(name)) {
@@ -98,16 +107,25 @@ final class CycloneDxXml {
       }
       list.add(
           name.equals("properties")
-              ? withAttributes(each, JSON.objectNode().put("value", textOf(each)), "name")
+              ? withAttributes(each, JSON.objectNode().put("value", textOf(each)))
               : object(each));
     }
     return list;
   }
 
-  private static ObjectNode withAttributes(Element element, ObjectNode object, String... names) {
-    for (String name : names) {
-      if (element.hasAttribute(name)) {
-        object.put(name, element.getAttribute(name));
+  /** An attribute counts as a field, unless an element has its name. */
+  private static ObjectNode withAttributes(Element element, ObjectNode object) {
+    boolean allowsAny = MAY_HAVE_ANY_ATTRIBUTE.contains(element.getLocalName());
+    NamedNodeMap attributes = element.getAttributes();
+    for (int i = 0; i < attributes.getLength(); i++) {
+      Node attribute = attributes.item(i);
+      String name = attribute.getNodeName();
+      if (attribute.getNamespaceURI() == null
+          && (!allowsAny
+              || isRead(name)
+              || name.equals("bom-ref")
+              || name.equals("serialNumber"))) {
+        object.putIfAbsent(name, JSON.textNode(attribute.getNodeValue()));
       }
     }
     return object;
@@ -124,7 +142,11 @@ final class CycloneDxXml {
   }
 
   /** Early versions of CycloneDX had a namespace of its own for each of several parts. */
-  private static List<Element> children(Element element) {
+  private static List<Element> children(Element element) throws SAXException {
+    if (!textOf(element).isBlank()) {
+      throw new SAXException(
+          "<%s> holds text, and needs elements".formatted(element.getLocalName()));
+    }
     String own = element.getOwnerDocument().getDocumentElement().getNamespaceURI();
     List<Element> children = new ArrayList<>();
     for (Node node = element.getFirstChild(); node != null; node = node.getNextSibling()) {

@@ -54,10 +54,10 @@ final class StoredFacts {
     for (List<String> some : keys.stream().gather(Gatherers.windowFixed(KEYS_PER_QUERY)).toList()) {
       String facts =
           some.stream()
-              .map(key -> "wanted_key(" + TextNode.valueOf(key) + "). ")
+              .map(key -> "form__wanted_key(" + TextNode.valueOf(key) + "). ")
               .collect(joining());
       Query query =
-          Query.of(facts + "?- wanted_key(C%d), %s(%s).".formatted(column, name, columns));
+          Query.of(facts + "?- form__wanted_key(C%d), %s(%s).".formatted(column, name, columns));
       Answer answer = peer.ask(query.asOf(Map.of(peer.peer(), version)));
       answer.requireComplete();
       for (List<Object> keyFirst : answer.rows()) {

@@ -78,6 +78,56 @@ class MisreadDocumentTest {
     assertThatThrownBy(() -> xml(part("a", ""), rest)).hasMessageContaining("twice");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<dependency ref='a'><dependsOn ref='b'/></dependency>",
+        "<dependency ref='a'><dependency ref='b'/><dependsOn ref='b'/></dependency>",
+        "<dependency ref='a' dependsOn='b'/>",
+        "<dependency ref='a' depends-on='b'/>",
+        "<dependency ref='a'>b</dependency>",
+        "<dependency ref='b'/>a"
+      })
+  void aDependencyInAnotherSpellingDoesNotMakeAPartRaw(String entries) {
+    String rest = "<dependencies>" + entries + "</dependencies>";
+    assertThatThrownBy(() -> xml(part("a", "") + part("b", ""), rest))
+        .hasMessageContaining("is not CycloneDX");
+  }
+
+  @Test
+  void norDoesAMereName() {
+    String rest = "components: [{name: 'a', 'bom-ref': 'a'}], dependencies: ['a']";
+    assertThatThrownBy(() -> json("name: 'P'", rest)).hasMessageContaining("is not CycloneDX");
+  }
+
+  @Test
+  void anAttributeMayStandForAnElement() {
+    xml(
+        part("a", "<supplier name='Rivet Co.'/>"),
+        "<compositions><composition aggregate='incomplete'/></compositions>");
+    assertThat(lines()).containsOnly("P a rivet-co 1");
+    assertThat(bill.partial()).containsOnly("P");
+  }
+
+  @Test
+  void validXmlIsNotRefusedForItsEscapesOrItsExtensions() {
+    String vulnerabilities =
+        "<v:vulnerabilities xmlns:v='http://cyclonedx.org/schema/ext/vulnerability/1.0'>"
+            + "<v:vulnerability ref='a'><v:id>1</v:id></v:vulnerability></v:vulnerabilities>";
+    String description = "<description>" + "&amp;".repeat(200_000) + "</description>";
+    xml(part("a", description + vulnerabilities).replace("type=", "plant='4' type="), "");
+    assertThat(lines()).containsOnly("P a acme 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"supplier", "manufacture"})
+  void theMetadataMayNameTheProductsMaker(String field) {
+    String document =
+        "{\"metadata\": {\"component\": {\"name\": \"P\"}, \"%s\": {\"name\": \"Rivet Co.\"}}}";
+    assertThatThrownBy(() -> bill.read("p.json", document.formatted(field)))
+        .hasMessageContaining("describes a product of rivet-co");
+  }
+
   @Test
   void noEntityIsExpanded() {
     String document = "<!DOCTYPE bom [<!ENTITY e SYSTEM 'file:///etc/passwd'>]><bom>&e;</bom>";
