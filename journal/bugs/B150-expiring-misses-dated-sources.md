@@ -27,3 +27,8 @@ Another test holds that the rules of 534a749 are still not asked about each day.
 
 A member with a dated `objection` of its own, or with its own rule for `source` that asks another peer, is now asked about each day. The latter ships all that is inside each of its parts for each day, so a long period over a deep bill can end with `limit`.
 The row that is listed is that member's assembly, even if the part that would fail lies below it.
+
+## Attempts to break it
+
+A tester who did not write the fix gave three peers on real nodes 1,068 random variants of the standard rules, with dated sources, lines, findings, bases and standards. In 470 of them certificates could also run out or be renewed.
+Each `expiring` over four days was compared with the `upstream` of each of those days. All were complete, and none missed a coming finding or gave too late a day.

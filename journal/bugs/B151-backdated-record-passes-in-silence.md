@@ -25,3 +25,8 @@ As with every warning, the exit code stays 0, since the record may be honest.
 ## Cost
 
 `verify` asks four times. An honest record gets the warning if a peer's version was first served over a minute after the query began, or has no known time.
+
+## Attempts to break it
+
+A tester who did not write the fix forged records on real nodes, dated 80 s before a supplier's certificate was written. One got the warning. The other was dated 5 s before the buyer dropped that part from its bill, and got no doubt of its date in either of two runs.
+The probe then reads the buyer's later version, never reaches the supplier, and counts it as confirmed. Once the line was back in the bill, `verify` gave no warning at all.

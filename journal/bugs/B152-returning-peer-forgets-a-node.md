@@ -23,3 +23,8 @@ When a placement forgets a node that may be serving, the authority keeps the pla
 
 The authority is offline, so such a return needs the signature even if the node has long since stopped. That also goes for a peer that has left more than sixteen nodes.
 **Disk:** the authority keeps those placements beside the removed peers', in `PEER.forgotten`. It knows nothing of what was forgotten under 534a749.
+
+## Attempts to break it
+
+A tester who did not write the fix ran the steps with the command line, and no running nodes. The node was left out through `place`, through `admit`, by a new owner's folder, and with a further placement before the removal.
+Each return on two new nodes was refused, and then accepted with `--former-is-off`. With a folder that had forgotten nothing, it was accepted at once.

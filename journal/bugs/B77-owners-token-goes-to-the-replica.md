@@ -43,3 +43,6 @@ A reviewer who did not write the fix reran the original case, which passed, and 
 - `token revoke` reached the copy that was up, and exited with 1, when the primary was paused or dead, and when the replica was paused. With a paused node it took 31 to 38 s.
 - With `localhost` in both addresses and the replica paused, it revoked nothing, and said so after 63 s. That is the cost above, and it falls on any address that differs from the directory's.
 - A lone address that falsely said that it was the primary got the whole token. That reopened this bug, and led to the check of the placement.
+
+A tester who did not write the second fix moved a peer on real nodes, so that its primary became the replica and the replica's host was left. That host then said that it was the primary. Given alone, it got no whole token, and the present replica's address alone led to the new primary.
+But with both earlier addresses, `rules install` sent it the whole of a new token, in both of two runs, and that token then replaced the rules. The true replica's word was taken for agreement, so the placement was never checked.

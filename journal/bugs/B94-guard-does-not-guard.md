@@ -32,3 +32,7 @@ If no guard drops the binding and a guard still waits for a call, that call is m
 
 A reviewer who did not write the first fix ran the random bodies of B93, which found no wrong row, and 15 bodies with guards. That fix planned every order ahead, so it allowed six tries, and none of an aggregate.
 `lot(N), A > 0, B > 0, A = sum { S : S = 10 / N }, B = N * 2` ended with `evaluation_error`, as did a seventh `=`. That reopened the bug, and led to the fix above.
+
+A tester who did not write the fix asked about 8,800 random bodies of real nodes, in queries, rules, negations and braces, and compared them with a separate reference. No row was wrong, no error was hidden, and no guarded division failed.
+But the adding that `sum` itself does is not guarded. `lot(N), G > 0, T = sum { V : big(N, V) }, made@b(N, G)` ended with `evaluation_error` when the sum overflowed for an `N` that the guard drops, and so did a sum of text and a tried sum.
+Forty divisions that failed in a different pattern for each of 2,000 rows ended with `limit` at 512 MiB of heap. So did eight queries at once with sixty, and the nodes stayed up.
