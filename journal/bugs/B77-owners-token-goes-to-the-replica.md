@@ -46,3 +46,5 @@ A reviewer who did not write the fix reran the original case, which passed, and 
 
 A tester who did not write the second fix moved a peer on real nodes, so that its primary became the replica and the replica's host was left. That host then said that it was the primary. Given alone, it got no whole token, and the present replica's address alone led to the new primary.
 But with both earlier addresses, `rules install` sent it the whole of a new token, in both of two runs, and that token then replaced the rules. The true replica's word was taken for agreement, so the placement was never checked.
+That is mended: with a token that names its owner, only its maker or the signed placement decides. `LoneAddressTest.aTrueReplicasWordDoesNotMakeTheOtherAddressThePrimary` failed first.
+So a change to a node that did not make the token goes to the placement's address, whatever addresses were given.

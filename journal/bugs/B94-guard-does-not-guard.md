@@ -36,3 +36,4 @@ A reviewer who did not write the first fix ran the random bodies of B93, which f
 A tester who did not write the fix asked about 8,800 random bodies of real nodes, in queries, rules, negations and braces, and compared them with a separate reference. No row was wrong, no error was hidden, and no guarded division failed.
 But the adding that `sum` itself does is not guarded. `lot(N), G > 0, T = sum { V : big(N, V) }, made@b(N, G)` ended with `evaluation_error` when the sum overflowed for an `N` that the guard drops, and so did a sum of text and a tried sum.
 Forty divisions that failed in a different pattern for each of 2,000 rows ended with `limit` at 512 MiB of heap. So did eight queries at once with sixty, and the nodes stayed up.
+The adding is now guarded too. A sum is held like other arithmetic, and one that must be tried is added up once more for that. `BodyOrderTest.aGuardProtectsTheAddingOfASum` failed first.

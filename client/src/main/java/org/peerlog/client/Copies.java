@@ -185,9 +185,9 @@ final class Copies {
 
   /**
    * Asks the copies for their roles, with the read-only form. A replica's host may lie, so a node's
-   * word that it is the primary counts only if it made the token, or if another address agrees.
-   * Otherwise the owner's signature decides. A token from an earlier release names no owner, so
-   * with it a lone address has to be believed.
+   * word that it is the primary counts only if it made the token. Otherwise the owner's signature
+   * decides. A token from an earlier release names no owner, so with it a claim that no other
+   * address opposes has to be believed.
    *
    * @return null if the only address is the replica's
    */
@@ -214,7 +214,9 @@ final class Copies {
       }
     }
     boolean isUnopposed = claimants.size() == 1 && failures.isEmpty();
-    if (isUnopposed && (addresses.size() > 1 || !Tokens.isMarked(token))) {
+    if (isUnopposed
+        && !Tokens.namesOwner(token)
+        && (addresses.size() > 1 || !Tokens.isMarked(token))) {
       return claimants.getFirst();
     }
     if (claimants.isEmpty() && !failures.isEmpty()) {
@@ -228,7 +230,11 @@ final class Copies {
             ? claimants.size() + " of " + addresses.size() + " claim to be"
             : String.valueOf(failures.getFirst().getMessage());
     if (Tokens.isMarked(token) && !claimants.isEmpty()) {
-      return signedPrimary(claimants, doubt);
+      return signedPrimary(
+          addresses.stream()
+              .sorted(Comparator.comparing(node -> !claimants.contains(node)))
+              .toList(),
+          doubt);
     }
     throw new IOException(
         ("nothing was sent, since the copies do not agree on which is the primary, and a replica's"
@@ -254,8 +260,8 @@ final class Copies {
     }
     throw new IOException(
         ("nothing was sent, since no signature of this token's owner shows which node is the"
-             + " primary, and a replica's host must not see the whole token (%s). Give both copies'"
-             + " addresses while they run, or make a new token with `peerlog owner token`")
+             + " primary, and a replica's host must not see the whole token (%s). Make a new token"
+             + " with `peerlog owner token`")
             .formatted(problems));
   }
 

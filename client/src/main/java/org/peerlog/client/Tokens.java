@@ -54,6 +54,11 @@ public final class Tokens {
     return token.startsWith(PREFIX) && MARKS.matcher(token).find();
   }
 
+  static boolean namesOwner(String token) {
+    Matcher marks = MARKS.matcher(token);
+    return marks.find() && marks.group("owner") != null;
+  }
+
   /** Whether the token names that owner's key, and was made under no later placement than this. */
   static boolean follows(String token, String ownerKey, long signedAtMillis) {
     Matcher marks = MARKS.matcher(token);

@@ -1,5 +1,7 @@
 package org.peerlog.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +12,19 @@ import org.peerlog.value.Value;
 /** The aggregate functions, over the first column of each distinct tuple. */
 public final class Folds {
   private Folds() {}
+
+  /** What an aggregate's step puts in its slot. */
+  public static @Nullable Value apply(Step.Await step, List<Value> values) {
+    try {
+      Value result = apply(requireNonNull(step.fold()), values);
+      return step.isTry() ? Value.of(1) : result;
+    } catch (EvaluationException e) {
+      if (step.isTry()) {
+        return Value.of(0);
+      }
+      throw e;
+    }
+  }
 
   /** Null for the least or the greatest of nothing. */
   public static @Nullable Value apply(Literal.Aggregate.Fold fold, List<Value> values) {

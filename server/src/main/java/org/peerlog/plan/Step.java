@@ -45,8 +45,14 @@ public sealed interface Step {
    *
    * @param fold null for a negation
    * @param slot where the aggregate's value goes
+   * @param isTry whether the slot only gets 1 if the fold can be computed, and otherwise 0
    */
-  record Await(Target target, Literal.Aggregate.@Nullable Fold fold, int slot) implements Step {}
+  record Await(Target target, Literal.Aggregate.@Nullable Fold fold, int slot, boolean isTry)
+      implements Step {
+    public Await(Target target, Literal.Aggregate.@Nullable Fold fold, int slot) {
+      this(target, fold, slot, /* isTry= */ false);
+    }
+  }
 
   /** A tail call, whose answers are the head's: the callee is given our own return address. */
   record Forward(Target target) implements Step {}

@@ -77,6 +77,17 @@ class LoneAddressTest {
   }
 
   @Test
+  void aTrueReplicasWordDoesNotMakeTheOtherAddressThePrimary() throws IOException {
+    var primary = new FakeNode("primary");
+    var replica = new FakeNode("replica");
+    var formerHost = new FakeNode("primary");
+    replica.placement = placement(owner, "acme", 200, primary.url).text();
+    client(token, formerHost.url, replica.url).revokeToken("43c0");
+    assertThat(formerHost.seen).noneMatch(header -> header.contains(token));
+    assertThat(primary.seen).anyMatch(header -> header.contains(token));
+  }
+
+  @Test
   @KnownBug(id = "B77", cause = "A token from 534a749 has nothing to check a node's word against.")
   void norIsItShownATokenFromAnEarlierRelease() throws IOException {
     String earlier = Token.mint("owner", Role.OWNER, null).secret();

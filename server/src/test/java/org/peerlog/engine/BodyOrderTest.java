@@ -59,6 +59,28 @@ class BodyOrderTest {
         "", "?- lot(N), A > 0, B > 0, A = sum { S : S = 10 / N }, B = sum { T : T = N * 2 }.");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "G > 0, T = sum { V : big(N, V) }, made@b(N, G)",
+        "G > 0, T = sum { V : odd(N, V) }, made@b(N, G)",
+        "T > 0, G > 0, T = sum { V : big(N, V) }, G = N * 2",
+        "T > 0, G > 0, T = sum { W : big(N, V), W = V * 1 }, G = N * 2",
+        "T > 0, G > 0, T = sum { V : odd(N, V), made@b(N, _) }, G = N * 2"
+      })
+  void aGuardProtectsTheAddingOfASum(String body) {
+    String facts =
+        "big(0, 9223372036854775807). big(0, 1). big(1, 3). odd(0, text). odd(1, 3). at(0). at(1)."
+            + " ";
+    var peers = new Peers("", MADE);
+    String query = facts + "r(T) :- at(N), " + body + ". ?- r(T).";
+    Peers.Answer guarded = peers.asAuditor(query);
+    assertThat(guarded.missing()).isEmpty();
+    assertThat(guarded.rows()).containsExactly("3");
+    assertThat(peers.asAuditor(query.replace("G > 0", "G >= 0")).missing())
+        .containsExactly("a evaluation_error");
+  }
+
   @Test
   void aGuardProtectsTheSeventhStepTowardsAnotherGuard() {
     checkAgainstTheReference(

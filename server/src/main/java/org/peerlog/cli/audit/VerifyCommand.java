@@ -88,12 +88,10 @@ public final class VerifyCommand implements Callable<Integer> {
     try {
       Answer then = peer.ask(record.probeOfItsDate().within(deadline), Verdicts::reportWaiting);
       Verdict verdict = Verdicts.require(then.outcome());
-      // A later version of one peer may keep a complete query from reaching another.
-      long unread = verdict.isComplete() ? Long.MAX_VALUE : 0;
+      // A later version of one peer may keep the query from reaching another, which stays in doubt.
       doubted
           .entrySet()
-          .removeIf(
-              each -> verdict.versions().getOrDefault(each.getKey(), unread) >= each.getValue());
+          .removeIf(each -> verdict.versions().getOrDefault(each.getKey(), 0L) >= each.getValue());
     } catch (IOException | Failure e) {
       cause = " (" + e.getMessage() + ")";
     }

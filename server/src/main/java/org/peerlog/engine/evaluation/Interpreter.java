@@ -164,7 +164,7 @@ final class Interpreter {
     usage.fuel += answers.rows();
     List<Value> firstColumn =
         IntStream.range(0, answers.rows()).mapToObj(row -> answers.cells()[row * width]).toList();
-    if (!(Folds.apply(await.fold(), firstColumn) instanceof Value result)) {
+    if (!(Folds.apply(await, firstColumn) instanceof Value result)) {
       return Branch.NONE;
     }
     frame[await.slot()] = result;

@@ -38,6 +38,7 @@ final class AwaitTable extends CallTable {
   /** A seed's wait, and its outcome. */
   private static final int SEED_BYTES = 96;
 
+  private final Step.Await step;
   private final Literal.Aggregate.@Nullable Fold fold;
   private final ResumePoint onward;
   private final Outcome holds;
@@ -61,6 +62,7 @@ final class AwaitTable extends CallTable {
         step.target(),
         step.target().callee().goal().adornment().wanted(),
         caller.level() + 1);
+    this.step = step;
     fold = step.fold();
     List<Operand> result = fold == null ? List.of() : List.of(new Operand.Slot(step.slot()));
     var match = new Match(new Operands(result), step.slot());
@@ -134,7 +136,7 @@ final class AwaitTable extends CallTable {
     try {
       if (fold == null) {
         conclude(seed, holds);
-      } else if (Folds.apply(fold, firstColumn(seed)) instanceof Value result) {
+      } else if (Folds.apply(step, firstColumn(seed)) instanceof Value result) {
         context.memory.reserve(result.mostEncodedBytes());
         conclude(seed, new Outcome(onward, Row.of(result)));
       }

@@ -135,6 +135,7 @@ public record Explanation(String plan, List<String> warnings) {
         case Step.Await await
             when await.fold() != null && await.target().callee() instanceof Callee.Named ->
             "count the answers of " + words(await.target()) + ", once it is complete";
+        case Step.Await await when await.isTry() -> "see whether these add up:";
         case Step.Await await when await.fold() != null ->
             await.fold().name().toLowerCase(Locale.ROOT) + ", once these are complete:";
         case Step.Await await ->

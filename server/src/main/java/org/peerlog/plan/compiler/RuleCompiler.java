@@ -184,22 +184,39 @@ final class RuleCompiler {
 
   /** A frame for which the literal's arithmetic fails takes these steps, and not the body's. */
   private void forkIfItFails(Literal literal, List<Step> otherwise) {
-    Step fails;
-    Step succeeds;
-    if (literal instanceof Literal.Aggregate aggregate) {
-      Target failure = failureIn(aggregate);
-      fails = new Step.Call(failure, slots.match(List.of()), 0, null);
-      succeeds = new Step.Await(failure, null, 0);
-    } else {
-      var comparison = (Literal.Comparison) literal;
-      Operand both =
+    if (literal instanceof Literal.Comparison comparison) {
+      forkUnless(
           new Operand.Arithmetic(
               Expression.Operator.MULTIPLY,
               isComputable(comparison.left()),
-              isComputable(comparison.right()));
-      fails = new Step.Test(Literal.Comparison.Operator.NOT_EQUAL, both, YES);
-      succeeds = new Step.Test(Literal.Comparison.Operator.EQUAL, both, YES);
+              isComputable(comparison.right())),
+          otherwise);
+      return;
     }
+    var aggregate = (Literal.Aggregate) literal;
+    if (aggregate.body().stream().anyMatch(WaitingLiteral::hasArithmetic)) {
+      Target failure = failureIn(aggregate);
+      fork(
+          new Step.Call(failure, slots.match(List.of()), 0, null),
+          otherwise,
+          new Step.Await(failure, null, 0));
+    }
+    if (aggregate.fold() == Literal.Aggregate.Fold.SUM) {
+      Target terms = braces(aggregate);
+      Operand.Slot addsUp = slots.allocate(false);
+      add(new Step.Await(terms, aggregate.fold(), addsUp.index(), /* isTry= */ true));
+      forkUnless(addsUp, otherwise);
+    }
+  }
+
+  private void forkUnless(Operand isComputable, List<Step> otherwise) {
+    fork(
+        new Step.Test(Literal.Comparison.Operator.NOT_EQUAL, isComputable, YES),
+        otherwise,
+        new Step.Test(Literal.Comparison.Operator.EQUAL, isComputable, YES));
+  }
+
+  private void fork(Step fails, List<Step> otherwise, Step succeeds) {
     int shared = steps.size();
     int slotsShared = slotsPlaced;
     Fuel.spend(shared / 4, (long) Integer.BYTES * shared);

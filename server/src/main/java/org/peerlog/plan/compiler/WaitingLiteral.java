@@ -78,7 +78,8 @@ final class WaitingLiteral {
       case Literal.Comparison test ->
           !(test.left() instanceof Term && test.right() instanceof Term);
       case Literal.Aggregate aggregate ->
-          aggregate.body().stream().anyMatch(WaitingLiteral::hasArithmetic);
+          aggregate.fold() == Literal.Aggregate.Fold.SUM
+              || aggregate.body().stream().anyMatch(WaitingLiteral::hasArithmetic);
       case Literal.Atom _, Literal.Negation _ -> false;
     };
   }
