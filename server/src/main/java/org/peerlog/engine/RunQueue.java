@@ -20,7 +20,8 @@ import org.peerlog.fairness.Usage;
  *       that was admitted does not wait behind newcomers. The order rests on this node's own clock,
  *       so a member gains nothing by lying about a query's age.
  *   <li><em>Large</em> sites go in the same order, so that of too many some finish. They have as
- *       much time as the small ones, whose sixty hops therefore do not each wait behind them.
+ *       much time as the small ones, whose sixty hops therefore do not each wait behind them. But
+ *       while a few of them cause a backlog, they have only a quarter as much.
  *   <li>The sites of {@linkplain Usage#isHeavy heavy askers} have a quarter as much, however many
  *       they are, and share it as a {@link FairQueue} says.
  * </ul>
@@ -75,6 +76,9 @@ final class RunQueue {
 
   /** Among no more heavy tokens than this, the least served does not wait for long. */
   private static final int FEW_TOKENS = 8;
+
+  /** A longer queue is an overload, whatever the size of its sites. */
+  private static final int MODEST_SITES = 40;
 
   /** A sweep visits every site of a lane, so there is none more often than this. */
   private static final long HEAVY_SWEEP_MILLIS = 25;
@@ -319,8 +323,17 @@ final class RunQueue {
     hasHeavyNews |= usage.isHeavy(slot.asker, heavyMillis, now);
     // A turn that is enough to make its asker heavy is not held against the others in its lane.
     if (slot.lane != null && (slot.lane instanceof Lane.ByAsker || millis < heavyMillis)) {
-      slot.lane.charged += slot.lane.price * millis;
+      boolean standsAside = slot.lane == large && isBacklogDueToAFewLargeSites(now);
+      slot.lane.charged += (standsAside ? HEAVY_PRICE : slot.lane.price) * millis;
     }
+  }
+
+  /**
+   * Such a backlog would get a light load refused, though those sites have seconds to spare. In an
+   * overload they must keep their share, or the worker would only take in more than it can finish.
+   */
+  private boolean isBacklogDueToAFewLargeSites(long now) {
+    return large.size() <= FEW_TOKENS && size() <= MODEST_SITES && backlog.lastedMillis(now) > 0;
   }
 
   boolean hasLightWork() {

@@ -68,6 +68,41 @@ class RunQueueTest {
   }
 
   @Test
+  void butALargeQueryWithTimeToSpareStandsAsideForAShortQueueThatLasts() {
+    assertThat(turnsOfALargeQueryBeside(30)).isBetween(15, 25);
+  }
+
+  @Test
+  void thoughNotInAnOverload() {
+    assertThat(turnsOfALargeQueryBeside(300)).isBetween(45, 55);
+  }
+
+  /** Of a hundred turns, after so many small sites have long been waiting. */
+  private int turnsOfALargeQueryBeside(int waiting) {
+    int query = 1;
+    for (; query <= waiting + 100; query++) {
+      open(query, new Asker(query, "auditor"));
+    }
+    serve(100);
+    assertThat(queue.backlogMillis(now)).isPositive();
+    var large = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
+    queue.countWork(large, 30, now);
+    queue.add(large, now);
+    int turns = 0;
+    for (int i = 0; i < 100; i++, query++) {
+      SiteSlot next = next();
+      queue.countWork(next, 4, now);
+      if (next == large) {
+        turns++;
+        queue.add(large, now);
+      } else {
+        open(query, new Asker(query, "auditor"));
+      }
+    }
+    return turns;
+  }
+
+  @Test
   void aSurgeOfNewcomersLeavesALongQueryThatWasAdmittedMostOfTheWorker() {
     var admitted = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
     queue.open(admitted, now);

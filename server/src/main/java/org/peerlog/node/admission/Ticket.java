@@ -12,7 +12,6 @@ final class Ticket {
   private static final long COSTLY_MILLIS = 100;
 
   private static final long SHORT_TRIAL_MILLIS = 100;
-  private static final long LONG_TRIAL_MILLIS = 1000;
 
   final Asker asker;
   final long toleratedMillis;
@@ -112,7 +111,7 @@ final class Ticket {
     boolean isWorking = load.workedMillis() > ran / 3;
     return (isWorking && isAlone && !isCold)
         ? ran >= SHORT_TRIAL_MILLIS
-        : (isWorking || isAlone) && ran >= LONG_TRIAL_MILLIS;
+        : (isWorking || isAlone) && !isOnTrial(now);
   }
 
   /** The time that it has spent waiting for other queries, before and after its start. */

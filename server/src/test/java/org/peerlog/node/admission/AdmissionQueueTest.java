@@ -294,6 +294,15 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void aLoneQueryThatHearsNothingMaySaySoWithinItsFirstSecond() {
+    Client client = ask("auditor", DEADLINE, 2 * DEADLINE);
+    for (; now < 950; now += 25) {
+      admissionQueue.tick(1, now);
+    }
+    assertThat(client.confirmations).isOne();
+  }
+
+  @Test
   void everyQueryIsDecidedOnceAndInTimeWhateverComesAndGoes() {
     var random = new SplittableRandom(1);
     for (int i = 0; i < 20_000; i++) {
