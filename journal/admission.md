@@ -48,6 +48,35 @@ These were switches in a working copy.
 | Refusing whatever waits for a congested window | A light load beside its own token's large audits was refused. |
 | Keeping whatever waits for a congested window | Audits waited 7 s to start at a small origin, and 10 of 259 missed. |
 
+### A few large queries at a light load
+
+On seed 111, a few very large audits reach the hub together at half load. Each lane that has a site takes its share, so the small lane got a third to a fifth of the worker, and 20 sites in it read as a backlog of 400 ms or more.
+New audits were refused for that, though the large sites had seconds to spare. Now, while a backlog lasts, at most 8 sites are large and at most 40 are queued, the large lane has a quarter of its usual share.
+The cost is that a large query is slower at such times. The two limits were chosen on the seeds below.
+
+The simulation is chaotic, so one run proves little. Each row has six runs of the pause on seed 111, in which all work costs 0% to 1% more. The rows that lost were switches in a working copy.
+
+| the large lane stands aside | refused of 500, in each run | otherwise |
+|---|---|---|
+| never | 2, 8, 3, 0, 13, 0 | |
+| while any site is overdue | 0, 7, 0, 4, 14, 0 | It passes the test as it is written, but only by chance. |
+| while any backlog lasts | none | Three other runs of `LoadTest` failed. In one, no audit of a surge finished. |
+| the same, if it has at most 8 sites | none | No audit of that surge finished. |
+| **the same, if at most 40 are queued** | none | |
+
+## What no design can promise
+
+These are arguments, and not measurements. All rest on one fact: what a query will cost is not known until it has run.
+
+- **Rows in 30 ms (P56), and no miss (P49).** A response that has begun can't become a 429. A hundred queries that each find a row at once, and then need half of a hub's ten seconds, look like a hundred small ones at 30 ms.
+  Either their rows wait, or they are all admitted. The brief promises P49 and says nothing of streaming, so rows wait ([B116](bugs/B116-waiting-line-and-rows-come-late.md)).
+- **Naming a dead peer (P32, P52), and no miss.** In its first second, a query whose peer will never come back looks like one whose peer will come back just too late for all who wait.
+  The first must be admitted, and the second refused ([B85](bugs/B85-returned-peer-is-called-unreachable.md)).
+- **No miss at all.** Many queries may be cheap for a second and costly afterwards. Only refusing a light load avoids that. Holding every answer until its verdict would turn each such `deadline` into a late 429,
+  which keeps P50 but is still a miss, and it would end P46 and P56 for every query ([B110](bugs/B110-load-is-blamed-on-a-query.md)).
+
+So P49 can hold only where queries show their cost in their first second, and the nodes that they need keep their speed. This does not excuse the [known limits](#known-limits), of which a better design might mend several.
+
 ## The origin's own pace
 
 Nine strict tests failed, and on 100 machines a step to 10× gave 0.13% to 0.15% of the admitted a late 429. Most had one cause: **a query was admitted whenever nothing had spoken against it.**

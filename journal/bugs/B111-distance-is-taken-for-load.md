@@ -17,7 +17,11 @@ The delay of a sender that is under 20% busy counts only after 30 late samples i
 
 That mends the longer route. What remains is that a query which lost packets have made late can get 429 at its deadline, in place of a verdict: 11 of about 5,000 in the promise check's `lossy` scenario.
 Ignoring a crowd at a new node whose workers are idle left 3, but three audits of a simulated burst then ended with `deadline`, so that was undone.
-Which sign of load they met has not been traced. The next thing to try is to ignore the delay of a link whose socket is retransmitting, and to route around it.
+
+A later run of that scenario, with each late refusal logged, had five. None had been queued for over 30 ms, or warned by any node. All five were at nodes that had had queries for under a minute,
+where eight open sites count as a crowd, and those sites were probably only waiting for lost packets. One had also met a forecast of load.
+A higher count would give `deadline` to queries that a small crowd at a new node makes late, which is the worse bug ([B110](B110-load-is-blamed-on-a-query.md)), so it was not tried.
+The next thing to try is to leave out the sites that wait for a suspected node, and to ignore the delay of a link whose socket is retransmitting.
 
 ## Test
 

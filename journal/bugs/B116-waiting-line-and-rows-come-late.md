@@ -14,12 +14,14 @@ That was on an idle cluster, with both copies of a supplier silent. This breaks 
 
 The notice has a timer of its own. It is due 0.7 s after the query arrived, or last got further, and what a new attempt only repeats does not count.
 
-The hold of `Ticket` remains, and delays both the first rows and that line until the query is a second old. The next thing to try: confirm a lone query on an idle node at once.
+`Ticket` now lets a lone query begin its response when its trial ends, at 0.85 s, and not a second after its start. Among other queries, one that hears nothing is still held for longer.
+
+The first rows wait as long. Sending them in 30 ms would admit the query before its size is known, and [that can't be had together with P49](../admission.md#what-no-design-can-promise), which is the brief's.
 
 ## Test
 
-`BlameTest.theClientHearsOfASilentPeerWithinASecondHoweverOftenTheQueryStartsOver` fails without the timer. `acceptance/cases/run.py B116` runs `promises/waiting_and_rows_come_late.py`, which CI expects to fail. The `waiting` line now comes after 1.00 to 1.03 s, which the case accepts. The rows come with it, which it does not.
+`BlameTest.theClientHearsOfASilentPeerWithinASecondHoweverOftenTheQueryStartsOver` fails without the timer. `acceptance/cases/run.py B116` runs `promises/waiting_and_rows_come_late.py`, which CI expects to fail. `AdmissionQueueTest.aLoneQueryThatHearsNothingMaySaySoWithinItsFirstSecond` fails with the longer hold. The `waiting` line now comes after WAITED s, which the case accepts. The rows come with it, which it does not.
 
 ## Cost
 
-A query that lasts wakes its coordinator every 0.7 s.
+A query that lasts wakes its coordinator every 0.7 s. Load that comes between 0.85 and 1 s can no longer get a lone query that has rows a 429.

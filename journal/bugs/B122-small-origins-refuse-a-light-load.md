@@ -20,7 +20,15 @@ Two runs remain. On seed 111, four very large audits reach the hub within five s
 With a smaller share for the admitted audits none was, but admitted audits then missed in an overload, which is worse.
 On seed 112, a token's very large audits fill its window at a one-core origin, and 9 of its 54 are refused. That was 2 before a waiting query had to show that its queue moves ([B108](B108-steady-overload-makes-queries-miss.md)).
 
+`LoadTest.nothingIsRefusedBecauseTheBusiestNodePauses` then began to fail on seed 111 as well, for the same reason as the first of those. The hub gave its small sites a third to a fifth of its time,
+beside a few large ones with seconds to spare, and their queue passed for an overload. Those large sites now [stand aside](../admission.md#a-few-large-queries-at-a-light-load), which mends that run.
+
+Two more attempts were undone. A larger share for small sites beside overdue ones left 0 to 5 refused beside the flood, but made an admitted audit miss in two runs of six.
+Letting a token's one costly query fill no place in its window mended seed 112, but 7 of 240 admitted audits then missed in an overload of a small origin.
+
 ## Test
+
+`RunQueueTest.butALargeQueryWithTimeToSpareStandsAsideForAShortQueueThatLasts` fails without the rule for large sites.
 
 The two runs of `LoadTest` that are marked `B122`. They keep their bounds and seeds, and are expected to fail. The other seed of each still passes, and runs unmarked.
 
