@@ -20,7 +20,7 @@ The first rows wait as long. Sending them in 30 ms would admit the query before 
 
 ## Test
 
-`BlameTest.theClientHearsOfASilentPeerWithinASecondHoweverOftenTheQueryStartsOver` fails without the timer. `acceptance/cases/run.py B116` runs `promises/waiting_and_rows_come_late.py`, which CI expects to fail. `AdmissionQueueTest.aLoneQueryThatHearsNothingMaySaySoWithinItsFirstSecond` fails with the longer hold. The `waiting` line now comes after WAITED s, which the case accepts. The rows come with it, which it does not.
+`BlameTest.theClientHearsOfASilentPeerWithinASecondHoweverOftenTheQueryStartsOver` fails without the timer. `acceptance/cases/run.py B116` runs `promises/waiting_and_rows_come_late.py`, which CI expects to fail. `AdmissionQueueTest.aLoneQueryThatHearsNothingMaySaySoWithinItsFirstSecond` fails with the longer hold. The `waiting` line now comes after 0.86 to 0.88 s, which the case accepts. The rows come with it, which it does not.
 
 ## Cost
 

@@ -21,6 +21,8 @@ None has been tried. The next thing to try: repeat it on an idle machine, and wi
 
 `acceptance/cases/run.py B121` runs `promises/recovery_is_slow_on_busy_cores.py`, which CI expects to fail. It depends on the machine, so it does not always show the bug. Its one run at 534a749 did not, and nor did `crash` with seed 6117.
 
+A later run of seed 6101, with the ten nodes on four cores that a simulation also used for part of the time, showed it: nine nodes took over 20 s, and one of them 25.7 s.
+
 ## Cost
 
 None, since nothing has changed.

@@ -86,6 +86,7 @@ class RunQueueTest {
     serve(100);
     assertThat(queue.backlogMillis(now)).isPositive();
     var large = new SiteSlot(0, 0, 0, AUDITOR, now + 10_000);
+    large.openedAt = now;
     queue.countWork(large, 30, now);
     queue.add(large, now);
     int turns = 0;
