@@ -24,14 +24,15 @@ import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
 import org.peerlog.replication.SendWindow;
 import org.peerlog.replication.Status;
-import org.peerlog.replication.Transfer;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Checkpoint;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreDamagedException;
 import org.peerlog.store.StoreFailedException;
+import org.peerlog.store.Transfer;
 import org.peerlog.store.Write;
 import org.peerlog.transport.LinkNews;
 import org.peerlog.value.MalformedException;
@@ -418,9 +419,6 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   private void publish(Status next) {
     Status previous = status;
     status = next;
-    if (previous.serving() && !next.serving()) {
-      readers.forgetVersions();
-    }
     if (next.paired() && !previous.paired()) {
       node.meters().reconciliations.increment();
       LOG.info("{}: in step with the other copy, at version {}", nameOf(peer), next.version());
@@ -515,17 +513,25 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     }
 
     @Override
-    public List<Long> readers() {
+    public List<OpenQuery> readers() {
       return readers.list();
     }
 
     @Override
-    public void keepVersionFor(List<Long> queries, long version) {
-      readers.keep(queries, version);
+    public void keepVersionFor(List<OpenQuery> queries, long version) {
+      Readers.Changes changes = readers.keep(queries, version);
+      if (!changes.added().isEmpty()) {
+        disk.saveKeptVersions(changes.added(), changes.dropped());
+      }
     }
 
     @Override
-    public Map<Long, Long> keptVersions() {
+    public void recallKeptVersions() {
+      readers.replaceVersions(disk.keptVersions());
+    }
+
+    @Override
+    public Map<OpenQuery, Long> keptVersions() {
       return readers.versions();
     }
 
@@ -533,7 +539,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     public Transfer checkpoint() {
       node.meters().checkpoints.increment();
       LOG.info("{}: sending a checkpoint of version {}", nameOf(peer), disk.lastVersion());
-      return new CheckpointReader(disk.checkpoint());
+      return disk.transfer();
     }
 
     @Override

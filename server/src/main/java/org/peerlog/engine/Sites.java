@@ -452,7 +452,7 @@ final class Sites {
         throw MemoryLimitException.nodeIsFull();
       }
       slot.memory.reserve(SITE_BYTES + TERMS_EXPANSION * first.terms().length);
-      slot.kept = keptVersions.join(slot.query, slot.originNode);
+      slot.kept = keptVersions.join(slot.query, slot.originNode, sender);
       if (sender != context.node()) {
         slot.kept.sender = sender;
       }
@@ -589,7 +589,7 @@ final class Sites {
 
   private void outOfMemory(SiteSlot slot, MemoryLimitException loss) {
     if (slot.site != null) {
-      giveUp(slot, causeOf(loss), slot.site.busiestPeer());
+      giveUp(slot, causeOf(loss), slot.site.largestPeer());
     }
   }
 
