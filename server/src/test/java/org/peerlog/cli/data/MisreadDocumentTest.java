@@ -123,8 +123,9 @@ class MisreadDocumentTest {
   @ValueSource(strings = {"supplier", "manufacture"})
   void theMetadataMayNameTheProductsMaker(String field) {
     String document =
-        "{\"metadata\": {\"component\": {\"name\": \"P\"}, \"%s\": {\"name\": \"Rivet Co.\"}}}";
-    assertThatThrownBy(() -> bill.read("p.json", document.formatted(field)))
+        "{\"metadata\": {\"component\": {\"name\": \"P\"}, \"%s\": {\"name\": \"Rivet Co.\"}}}"
+            .formatted(field);
+    assertThatThrownBy(() -> bill.read("p.json", document))
         .hasMessageContaining("describes a product of rivet-co");
   }
 
