@@ -4,6 +4,7 @@ import static org.peerlog.value.Invariants.check;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
@@ -12,11 +13,14 @@ import org.peerlog.language.error.InvalidException;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Entry;
 import org.peerlog.store.Installation;
+import org.peerlog.store.OpenQuery;
 import org.peerlog.store.Reading;
+import org.peerlog.store.Reception;
 import org.peerlog.store.Snapshot;
 import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.StoreSettings;
+import org.peerlog.store.Transfer;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
 import org.peerlog.store.entry.Preparer;
@@ -216,6 +220,16 @@ final class RocksStore implements Store {
   }
 
   @Override
+  public Map<OpenQuery, Long> keptVersions() {
+    return SavedReaders.read(state.database());
+  }
+
+  @Override
+  public void saveKeptVersions(Map<OpenQuery, Long> added, Collection<OpenQuery> dropped) {
+    inTurn(() -> SavedReaders.save(state.database(), added, dropped));
+  }
+
+  @Override
   public byte[] metadata() {
     return metadata.clone();
   }
@@ -278,6 +292,29 @@ final class RocksStore implements Store {
     state.database().checkOpen();
     try {
       return new IncomingCheckpoint(
+          folder.newScratch(), tuning, health, arrived -> inTurn(() -> replaceState(arrived)));
+    } catch (IOException e) {
+      throw health.stop(e);
+    }
+  }
+
+  @Override
+  public Transfer transfer() {
+    var made = new Transfer[1];
+    inTurn(
+        () -> {
+          mendManifest(); // This may be the only copy until the other has been filled.
+          state.database().writeUnsynced(state.servedTimes()::writeTo); // No entry has the last.
+          made[0] = new OutgoingRecords(state.database().hold(), state.progress());
+        });
+    return made[0];
+  }
+
+  @Override
+  public Reception receive() {
+    state.database().checkOpen();
+    try {
+      return new IncomingRecords(
           folder.newScratch(), tuning, health, arrived -> inTurn(() -> replaceState(arrived)));
     } catch (IOException e) {
       throw health.stop(e);
