@@ -310,7 +310,10 @@ public sealed interface Message {
    */
   record PeerWork(int peer, long version, long epoch, long factsRead, long tuplesShipped) {}
 
-  /** Something at this level can never be complete. Comparable for the same reason as {@link Missing}. */
+  /**
+   * Something at this level can never be complete. Comparable for the same reason as {@link
+   * Missing}.
+   */
   record Failure(int level, Missing missing) implements Comparable<Failure> {
     private static final Comparator<Failure> ORDER =
         Comparator.comparingInt(Failure::level).thenComparing(Failure::missing);

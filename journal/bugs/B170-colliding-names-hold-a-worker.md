@@ -1,0 +1,35 @@
+# B170: one client's colliding names held a worker for most of a minute
+
+Status: mended
+
+## How it showed
+
+A reviewer ran `AbuseIT` with everything on two cores. Honest audits hung for 30 s, and then ended with `deadline` or 429. Its workload failed in the same way twice in two more runs.
+This breaks P54 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+Thread dumps showed one worker in `MissingPeers.add` throughout. The attack `versions` had sent 51 queries, each with about 20,000 unknown peers in `as_of`, whose names have one hash code.
+The origin lists each as missing since [B21](B21-as-of-dropped-for-a-newcomer.md), and keeps every name since [B97](B97-missing-is-cut-short.md). The list is a hash set of records. Java's hash tables bear collisions only if
+their keys are comparable, and these were not, so each name was compared with all the others.
+
+A site's `Outbox` keeps the same records, for peers that a query's calls name. An `Asker` is such a key too, and a member chooses the names of its tokens.
+
+## Fix
+
+`Missing`, `Missing.Cause`, `Message.Failure` and `Asker` are comparable, as [the rule for such tables](../../docs/engine-bounds.md) asks.
+
+## Test
+
+`CollidingNamesTest` gives 8,192 such names to `as_of`, to an outbox, and to a queue of askers. They took 14, 11 and 6 s without the fix, and each takes under 0.3 s with it.
+The workload of `AbuseIT` then had no fault in two runs on two cores, and its slowest audits took 1.2 and 2.4 s.
+
+## Cost
+
+None was seen.
+
+## Another wait, which remains
+
+With all of `tools/abuse`'s kinds on two cores, some audits took 9 to 13 s, and were complete. That is not this bug. The attack `stranger-files` had opened thousands of connections, and up to 2,900
+waited in the kernel's queue, which took nine seconds to empty, since the node was cold and had little of a core. That queue is served in order, so a client's new connection waits behind them. One of the attackers' queries so ended 2.4 s after its deadline.
+With that attack alone on two cores, the slowest audit took 0.6 s.
