@@ -34,8 +34,9 @@ public final class Handover {
     }
     var vacated =
         record == null
-            ? new Vacated(new Machine(node, key, key), List.of())
-            : new Vacated(new Machine(node, record.firstKey(), key), record.others());
+            ? new Vacated(new Machine(node, key, key), List.of(), Position.START)
+            : new Vacated(
+                new Machine(node, record.firstKey(), key), record.others(), Position.START);
     return new ReplicationFrame(question.peer(), question.reconciliation(), vacated).encode();
   }
 }

@@ -6,9 +6,9 @@ import org.peerlog.store.Store;
  * A place in a log. Only one primary ever writes in an epoch, and an epoch's name is 61 random
  * bits, so two logs that share a position share everything before it.
  */
-record Position(long version, long epoch) {
+public record Position(long version, long epoch) {
   /** Before the first entry, and so in every log. */
-  static final Position START = new Position(0, 0);
+  public static final Position START = new Position(0, 0);
 
   static Position endOf(Store store) {
     return at(store.lastVersion(), store);
@@ -16,6 +16,10 @@ record Position(long version, long epoch) {
 
   static Position at(long version, Store store) {
     return new Position(version, store.epochAt(version));
+  }
+
+  Position max(Position other) {
+    return other.version > version ? other : this;
   }
 
   boolean isIn(Store store) {

@@ -87,8 +87,8 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
           case Readers(List<Long> queries) -> putQueries(out.putByte(READERS), queries);
           case KeptVersions(Map<Long, Long> versions) -> put(out.putByte(KEPT_VERSIONS), versions);
           case Vacate(long serial) -> out.putByte(VACATE).putVarint(serial);
-          case Vacated(Machine machine, List<Machine> others) ->
-              put(out.putByte(VACATED), machine, others);
+          case Vacated(Machine machine, List<Machine> others, Position known) ->
+              put(put(out.putByte(VACATED), machine, others), known);
           case Conflict _ -> out.putByte(CONFLICT);
           case Fetch(Position end) -> put(out.putByte(FETCH), end);
           case Entries(List<Entry> entries, Map<Long, Long> times) ->
@@ -143,7 +143,7 @@ record ReplicationFrame(Text peer, long reconciliation, ReplicationMessage messa
       case READERS -> new Readers(queries(in));
       case KEPT_VERSIONS -> new KeptVersions(versions(in));
       case VACATE -> new Vacate(number(in));
-      case VACATED -> new Vacated(machine(in), machines(in));
+      case VACATED -> new Vacated(machine(in), machines(in), position(in));
       case CONFLICT -> new Conflict();
       case FETCH -> new Fetch(position(in));
       case ENTRIES -> new Entries(entries(in));

@@ -105,8 +105,13 @@ sealed interface ReplicationMessage {
   /** Asks a former holder whether it has stopped serving, as of the directory with this serial. */
   record Vacate(long serial) implements ReplicationMessage {}
 
-  /** This machine has stopped serving. It may have left these others running. */
-  record Vacated(Machine machine, List<Machine> others) implements ReplicationMessage {}
+  /**
+   * This machine has stopped serving. It may have left these others running.
+   *
+   * @param known the last place that it knew the peer to have reached
+   */
+  record Vacated(Machine machine, List<Machine> others, Position known)
+      implements ReplicationMessage {}
 
   /** Ends the reconciliation. */
   record Leave(boolean stopped, String reason) implements ReplicationMessage {}

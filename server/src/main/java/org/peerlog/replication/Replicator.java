@@ -141,7 +141,7 @@ public abstract sealed class Replicator permits Primary, Replica {
         part((stopped ? "the other copy has stopped: " : "the other copy left: ") + reason);
         absentPartner = stopped ? new Status.Partner(CopyState.STOPPED, 0) : null;
       }
-    } else if (message instanceof Vacated(Machine former, List<Machine> others)) {
+    } else if (message instanceof Vacated(Machine former, List<Machine> others, _)) {
       if (isCurrent(frame)) {
         guard(() -> holders.stopped(former, others));
       } else {
@@ -187,7 +187,7 @@ public abstract sealed class Replicator permits Primary, Replica {
   public final void departed(String key) {
     holders
         .formersThatMayDepart(key)
-        .forEach(former -> guard(() -> vacated(new Vacated(former, List.of()))));
+        .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), Position.START))));
   }
 
   private void vacated(Vacated news) {

@@ -65,7 +65,8 @@ class HoldersTest {
     for (int n = 3; n < 1000; n++) {
       var next = new Machine(3, "key" + (n + 1), "key" + (n + 1));
       var vacated =
-          new ReplicationMessage.Vacated(new Machine(3, "key" + n, "key" + n), List.of(next));
+          new ReplicationMessage.Vacated(
+              new Machine(3, "key" + n, "key" + n), List.of(next), Position.START);
       byte[] frame = new ReplicationFrame(Value.of("acme"), round, vacated).encode();
       primary.event(copy -> copy.receivedFromFormer(3, frame));
     }
@@ -92,7 +93,10 @@ class HoldersTest {
     assertThat(takesAWrite()).isFalse();
 
     var vacated =
-        new Vacated(new Machine(FORMER, "key2", "key2"), List.of(new Machine(0, "key0", "key0")));
+        new Vacated(
+            new Machine(FORMER, "key2", "key2"),
+            List.of(new Machine(0, "key0", "key0")),
+            Position.START);
     byte[] answer = new ReplicationFrame(SimulatedNode.PEER, asked.getLast(), vacated).encode();
     primary.event(copy -> copy.receivedFromFormer(FORMER, answer));
     assertThat(takesAWrite()).isTrue();

@@ -39,7 +39,7 @@ class ReplicationFrameTest {
           new ReplicationMessage.KeptVersions(Map.of(-7L, 300L)),
           new ReplicationMessage.Readers(List.of(7L, Long.MIN_VALUE)),
           new ReplicationMessage.Vacate(7),
-          new ReplicationMessage.Vacated(MACHINE, List.of(MACHINE)),
+          new ReplicationMessage.Vacated(MACHINE, List.of(MACHINE), new Position(7, 9)),
           new ReplicationMessage.Conflict(),
           new ReplicationMessage.Fetch(END),
           new ReplicationMessage.Entries(List.of(new Entry(301, 8L << 24, new byte[] {1, 2}, -5))),
