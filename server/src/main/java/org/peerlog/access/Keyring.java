@@ -1,13 +1,17 @@
 package org.peerlog.access;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a token that is revoked stays so. At the primary the set only grows (a two-phase
  * set), so an old disk can't undo a revocation that the replica knows of. The replica has the
- * primary's list, with any revocations of its own.
+ * primary's list, with any revocations of its own. Revocations are also kept outside the data
+ * folder, since after a move no partner may know of those that an old disk lacks.
  */
 public final class Keyring {
   /** How many tokens a peer may make, revoked and expired ones included. */
@@ -28,7 +33,12 @@ public final class Keyring {
    */
   static final int MOST_KEPT = 2 * MOST_MADE;
 
+  private final TokenFile granted;
   private final TokenFile saved;
+
+  /** The hashes that the node's own folder has as revoked. */
+  private Set<String> revoked;
+
   private volatile Map<String, Token> byHash = Map.of();
   private volatile boolean isDropped;
   private boolean unsaved;
@@ -39,10 +49,12 @@ public final class Keyring {
    * @param saved where all are kept from now on
    */
   Keyring(TokenFile granted, TokenFile saved) throws IOException {
+    this.granted = granted;
     this.saved = saved;
+    revoked = granted.readRevoked();
     byHash = with(granted.read());
     List<Token> kept = saved.read();
-    byHash = with(kept);
+    byHash = withRevocations(with(kept));
     unsaved = kept.isEmpty(); // It may be damaged.
     primarysList = saved.readSigned();
   }
@@ -126,7 +138,8 @@ public final class Keyring {
     }
   }
 
-  private void become(Map<String, Token> merged) throws IOException {
+  private void become(Map<String, Token> next) throws IOException {
+    Map<String, Token> merged = withRevocations(next);
     if (!merged.equals(byHash)) {
       // In effect first: a full disk must not keep a revoked token alive.
       byHash = merged;
@@ -136,6 +149,26 @@ public final class Keyring {
       saved.write(tokens());
       unsaved = false;
     }
+    saveRevocations();
+  }
+
+  private void saveRevocations() throws IOException {
+    Set<String> all =
+        byHash.values().stream()
+            .filter(Token::revoked)
+            .map(Token::sha256)
+            .collect(toCollection(HashSet::new));
+    if (!revoked.containsAll(all)) {
+      List<String> absent = revoked.stream().filter(hash -> !all.contains(hash)).toList();
+      absent.stream().limit(Math.max(0, MOST_KEPT - all.size())).forEach(all::add);
+      granted.writeRevoked(all);
+      revoked = all;
+    }
+  }
+
+  private Map<String, Token> withRevocations(Map<String, Token> tokens) {
+    revoked.forEach(hash -> tokens.computeIfPresent(hash, (_, token) -> token.revoke()));
+    return tokens;
   }
 
   private Map<String, Token> with(Collection<Token> others) {

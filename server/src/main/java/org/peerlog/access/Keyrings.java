@@ -60,6 +60,9 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   /** The peers that the last directory put here. Guarded by this. */
   private final Set<Text> hosted = new HashSet<>();
 
+  /** The hashes of new tokens whose secrets may yet be thrown away. */
+  private final Set<String> unshown = ConcurrentHashMap.newKeySet();
+
   private final LinkNews<Keyrings> news =
       new LinkNews<>((_, place) -> later(() -> place.accept(this)));
   private final Path nodeFolder;
@@ -277,22 +280,23 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   public CompletableFuture<Boolean> add(Peer peer, Token token) {
     Exchange exchange = exchange(peer);
     var atBothCopies = new CompletableFuture<Boolean>();
-    thread.execute(
-        () -> {
-          try {
-            exchange.keyring.merge(List.of(token));
-            if (!exchange.term.isPrimary) {
-              atBothCopies.complete(false);
-              return;
-            }
-            exchange.waiting.add(
-                atBothCopies.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
-          } catch (IOException e) {
-            atBothCopies.completeExceptionally(e);
-          }
-          offerAfresh(exchange);
-        });
+    thread.execute(() -> add(exchange, token, atBothCopies));
     return atBothCopies;
+  }
+
+  private void add(Exchange exchange, Token token, CompletableFuture<Boolean> atBothCopies) {
+    try {
+      exchange.keyring.merge(List.of(token));
+      if (!exchange.term.isPrimary) {
+        atBothCopies.complete(false);
+        return;
+      }
+      exchange.waiting.add(
+          atBothCopies.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (IOException e) {
+      atBothCopies.completeExceptionally(e);
+    }
+    offerAfresh(exchange);
   }
 
   /**
@@ -300,11 +304,15 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
    * it is revoked again, or it would pass for an owner's way in when the real one is revoked.
    */
   public CompletableFuture<Boolean> addOrWithdraw(Peer peer, Token token) {
+    unshown.add(token.sha256());
     return add(peer, token)
         .whenComplete(
             (atBothCopies, failure) -> {
               if (failure != null || !atBothCopies) {
                 var _ = revoke(peer, token);
+                later(() -> unshown.remove(token.sha256()));
+              } else {
+                unshown.remove(token.sha256());
               }
             });
   }
@@ -312,6 +320,32 @@ public final class Keyrings implements Links.Listener, AutoCloseable {
   /** Completes as {@link #add} does. */
   public CompletableFuture<Boolean> revoke(Peer peer, Token token) {
     return add(peer, token.revoke());
+  }
+
+  /** The owners are counted in the same step, so two that revoke each other leave one. */
+  public CompletableFuture<Revocation> revokeUnlessLastOwner(
+      Peer peer, Token token, long nowMillis) {
+    Exchange exchange = exchange(peer);
+    return CompletableFuture.supplyAsync(
+            () -> {
+              if (liveOwners(exchange, nowMillis).equals(List.of(token.sha256()))) {
+                return CompletableFuture.completedFuture(Revocation.REFUSED);
+              }
+              var atBothCopies = new CompletableFuture<Boolean>();
+              add(exchange, token.revoke(), atBothCopies);
+              return atBothCopies.thenApply(
+                  atBoth -> atBoth ? Revocation.AT_BOTH_COPIES : Revocation.ONLY_HERE);
+            },
+            thread)
+        .thenCompose(outcome -> outcome);
+  }
+
+  private List<String> liveOwners(Exchange exchange, long nowMillis) {
+    return exchange.keyring.tokens().stream()
+        .filter(token -> token.role() == Role.OWNER && token.isLive(nowMillis))
+        .map(Token::sha256)
+        .filter(hash -> !unshown.contains(hash))
+        .toList();
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.file.Durable;
 import org.peerlog.trust.Keys;
@@ -77,6 +79,20 @@ public final class TokenFile {
 
   private Path takeoverPath() {
     return path.resolveSibling(path.getFileName() + ".taken-over");
+  }
+
+  /** The hashes that {@link #writeRevoked} last saved. A damaged line matches no token. */
+  Set<String> readRevoked() throws IOException {
+    Path file = revokedPath();
+    return Files.exists(file) ? Set.copyOf(Files.readAllLines(file, ISO_8859_1)) : Set.of();
+  }
+
+  void writeRevoked(Set<String> hashes) throws IOException {
+    replace(revokedPath(), String.join("\n", new TreeSet<>(hashes)).getBytes(ISO_8859_1));
+  }
+
+  private Path revokedPath() {
+    return path.resolveSibling(path.getFileName() + ".revoked");
   }
 
   void deleteSigned() throws IOException {

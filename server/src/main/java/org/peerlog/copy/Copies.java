@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ import org.peerlog.replication.Replicator;
 import org.peerlog.replication.Standing;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.Stores;
 import org.peerlog.transport.Links;
@@ -157,8 +159,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     host(next.peers().stream().filter(peer -> peer.livesOn(resources.node())).toList(), next);
     directory = next;
     for (Peer peer : next.peers()) {
-      CopyRecord record = resources.records().get(peer);
-      if (record != null && !peer.livesOn(resources.node())) {
+      if (!peer.livesOn(resources.node()) && lastRecord(peer) != null) {
         // In turn with the closing of the copy, and before the next one opens.
         vacating.put(folderOf(peer), vacated(peer).thenRun(() -> noteLeaving(peer)));
       }
@@ -180,16 +181,34 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     hosted.values().forEach(copy -> copy.departed(formerKey));
   }
 
+  private @Nullable CopyRecord lastRecord(Peer peer) {
+    return resources.records().fromBeforeRemoval(peer) instanceof CopyRecord earlier
+        ? Handover.afterReturn(earlier, key.get())
+        : resources.records().get(peer);
+  }
+
   private void noteLeaving(Peer peer) {
-    CopyRecord record = resources.records().get(peer);
+    CopyRecord record = lastRecord(peer);
     try {
       if (record != null && record.standing() != Standing.LEFT) {
-        resources.records().save(peer, record.with(Standing.LEFT));
+        resources.records().save(peer, leave(record, folderOf(peer)));
       }
     } catch (StoreFailedException e) {
       LOG.error(
           "{}: this node can't confirm that its copy has left: {}", peer.name(), e.getMessage());
     }
+  }
+
+  /** The store is opened for this, since the peer may have left while the node was off. */
+  private CopyRecord leave(CopyRecord record, Path folder) {
+    if (Files.isDirectory(folder)) {
+      try (Store store = resources.stores().open(folder)) {
+        return Handover.leave(record, store);
+      } catch (StoreFailedException e) {
+        LOG.warn("the copy that has left {} can't be read: {}", folder, e.getMessage());
+      }
+    }
+    return record.with(Standing.LEFT);
   }
 
   private void answerHandover(int asker, Text name, byte[] frame) {
@@ -199,8 +218,7 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
       return;
     }
     byte[] answer =
-        Handover.answer(
-            frame, now.serial(), resources.node(), key.get(), resources.records().get(peer));
+        Handover.answer(frame, now.serial(), resources.node(), key.get(), lastRecord(peer));
     if (answer != null) {
       resources.links().send(asker, answer);
       resources.links().flush();

@@ -27,6 +27,14 @@ public interface Copy {
   }
 
   /**
+   * Completes with true once no former copy can be serving the peer, or with false after a few
+   * seconds. Never blocks.
+   */
+  default CompletableFuture<Boolean> formersHaveStopped() {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /**
    * Saves a write on both copies. Never blocks. Writes are applied in the order of these calls, so
    * a loader may keep a few under way; one that is refused does not hold back those after it.
    *

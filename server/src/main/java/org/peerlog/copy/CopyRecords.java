@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.Machine;
+import org.peerlog.replication.Position;
 import org.peerlog.replication.Standing;
 import org.peerlog.store.StoreFailedException;
 import org.slf4j.Logger;
@@ -28,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * Any thread may read, and one at a time may save for any one peer.
  *
  * <p>A file is one line, written twice so that it survives damage to either: a checksum, the peer's
- * number, the standing, this machine's first key, the settled placement, and each other machine's
- * node and two keys.
+ * number, the standing, this machine's first key, the settled placement, each other machine's node
+ * and two keys, and the version and epoch that were handed over, if any were.
  */
 final class CopyRecords {
   private static final Logger LOG = LoggerFactory.getLogger(CopyRecords.class);
@@ -61,12 +62,10 @@ final class CopyRecords {
     return saved == null || saved.peerId != peer.id() ? null : saved.record;
   }
 
-  /** Nothing stopped those machines when the peer was removed, so they may be serving it still. */
-  List<String> keysFromBeforeRemoval(Peer peer) {
+  /** Its machines' numbers may have changed since. */
+  @Nullable CopyRecord fromBeforeRemoval(Peer peer) {
     Saved saved = byName.get(HostedCopy.nameOf(peer));
-    return saved == null || saved.peerId == peer.id() || saved.record.standing() == Standing.LEFT
-        ? List.of()
-        : saved.record.others().stream().map(Machine::key).toList();
+    return saved == null || saved.peerId == peer.id() ? null : saved.record;
   }
 
   void save(Peer peer, CopyRecord record) {
@@ -75,6 +74,11 @@ final class CopyRecords {
     words.add(String.valueOf(record.settledAtMillis()));
     for (Machine other : record.others()) {
       words.addAll(List.of(String.valueOf(other.node()), other.firstKey(), other.key()));
+    }
+    Position handedOver = record.handedOver();
+    if (handedOver.version() > 0) {
+      words.addAll(
+          List.of(String.valueOf(handedOver.version()), String.valueOf(handedOver.epoch())));
     }
     String name = HostedCopy.nameOf(peer);
     String line = seal(String.join(" ", words)) + "\n";
@@ -100,11 +104,17 @@ final class CopyRecords {
       if (line.equals(seal(body))) {
         String[] words = body.split(" ", -1);
         var others = new ArrayList<Machine>();
-        for (int i = 4; i < words.length; i += 3) {
+        int i = 4;
+        for (; i + 3 <= words.length; i += 3) {
           others.add(new Machine(Integer.parseInt(words[i]), words[i + 1], words[i + 2]));
         }
+        Position handedOver =
+            i == words.length
+                ? Position.START
+                : new Position(Long.parseLong(words[i]), Long.parseLong(words[i + 1]));
         long settled = Long.parseLong(words[3]);
-        var record = new CopyRecord(words[2], Standing.valueOf(words[1]), others, settled);
+        var record =
+            new CopyRecord(words[2], Standing.valueOf(words[1]), others, settled, handedOver);
         byName.put(
             String.valueOf(file.getFileName()), new Saved(Integer.parseInt(words[0]), record));
         return;

@@ -17,7 +17,9 @@ import org.peerlog.replication.Assignment;
 import org.peerlog.replication.CopyRecord;
 import org.peerlog.replication.CopyRole;
 import org.peerlog.replication.CopyState;
+import org.peerlog.replication.Handover;
 import org.peerlog.replication.Pins;
+import org.peerlog.replication.ReplicationLimits;
 import org.peerlog.replication.Replicator;
 import org.peerlog.replication.ReplicatorHost;
 import org.peerlog.replication.SendWindow;
@@ -49,6 +51,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
   /** A disk that keeps losing what it has confirmed is no second copy. */
   private static final int MOST_REBUILDS = 10;
 
+  private static final int HANDOVER_TICKS = 30;
   private static final long REOPEN_SECONDS = 1;
   private static final String STUCK =
       "a query worker is stuck, as on a disk that hangs; the copy serves again once it is free";
@@ -70,6 +73,10 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   private volatile Peer peer;
   private volatile Assignment assignment;
+
+  /** That of the newest directory, which the mailbox may not have come to yet. */
+  private volatile Assignment latestAssignment;
+
   private volatile Status status;
   private volatile @Nullable Store store;
 
@@ -86,6 +93,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   HostedCopy(Peer peer, Assignment assignment, CopyResources node) {
     this.assignment = assignment;
+    this.latestAssignment = assignment;
     this.peer = peer;
     this.node = node;
     this.status = without(CopyState.WAITING_FOR_PARTNER, "opening its store");
@@ -150,6 +158,23 @@ final class HostedCopy implements Copy, Mailbox.Owner {
           }
         });
     return pending.outcome();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> formersHaveStopped() {
+    var outcome = new CompletableFuture<Boolean>();
+    awaitFormers(outcome, HANDOVER_TICKS);
+    return outcome;
+  }
+
+  private void awaitFormers(CompletableFuture<Boolean> outcome, int ticksLeft) {
+    boolean isOver = Handover.isOver(latestAssignment, node.records().get(peer));
+    if (isOver || ticksLeft == 0) {
+      outcome.complete(isOver);
+      return;
+    }
+    Runnable again = Failures.guarded(() -> awaitFormers(outcome, ticksLeft - 1));
+    var _ = node.timer().schedule(again, ReplicationLimits.TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -236,6 +261,7 @@ final class HostedCopy implements Copy, Mailbox.Owner {
 
   /** The directory may have moved this peer's other copy, or swapped their roles. */
   void assign(Peer placed, Assignment next) {
+    latestAssignment = next;
     news.separate(ANY_NODE);
     mailbox.post(
         () -> {
@@ -464,8 +490,8 @@ final class HostedCopy implements Copy, Mailbox.Owner {
     }
 
     @Override
-    public List<String> keysFromBeforeRemoval() {
-      return node.records().keysFromBeforeRemoval(peer);
+    public @Nullable CopyRecord recordFromBeforeRemoval() {
+      return node.records().fromBeforeRemoval(peer);
     }
 
     @Override

@@ -64,18 +64,49 @@ final class MoveRules {
   }
 
   /** A removed peer may begin afresh elsewhere, but its former nodes still have its tokens. */
-  private static Register.Move checkReturn(Placement was, Placement next) {
+  static Register.Move checkReturn(Placement was, Placement next) {
     checkOffMarksAreCurrent(was, next);
     boolean dropsTokens = dropsTokens(was, next);
     checkNoHolderIsForgotten(was, next);
     String primary = next.primary().key();
+    List<String> added =
+        Stream.of(primary, next.replica().key()).filter(key -> !was.names(key)).toList();
+    if (added.size() == 2) {
+      checkNothingOldIsRevived(was, next, dropsTokens);
+    }
+    String newcomer = added.size() == 1 ? added.getFirst() : Placement.NOBODY;
     if (primary.equals(was.primary().key())) {
-      return Register.Move.NONE;
+      return new Register.Move(0, newcomer, Placement.NOBODY);
     }
     if (!dropsTokens && !was.names(primary) && was.names(next.replica().key())) {
       checkTokensFollow(was, next, primary, Placement.NOBODY);
     }
-    return new Register.Move(next.signedAtMillis(), Placement.NOBODY, was.primary().key());
+    return new Register.Move(next.signedAtMillis(), newcomer, was.primary().key());
+  }
+
+  /** Neither of the peer's last two nodes stays, so none has its last writes and revocations. */
+  private static void checkNothingOldIsRevived(Placement was, Placement next, boolean dropsTokens) {
+    for (History.FormerCopy copy : was.history().formerCopies()) {
+      String key = copy.host().key();
+      boolean isVouchedFor =
+          next.history().completeCopies().stream()
+              .anyMatch(
+                  seen -> seen.key().equals(key) && seen.placementMillis() > was.signedAtMillis());
+      if (next.names(key) && !isVouchedFor) {
+        throw new ConfigException(
+            ("%s would come back on neither of its last two nodes, but at %s, which it had left"
+                    + " before. A folder that is left over there lacks the later writes. Place the"
+                    + " peer on one of its last nodes. If that folder is deleted, or you mean to go"
+                    + " on from it, sign with --survivor-is-complete and --drop-tokens.")
+                .formatted(was.peer(), copy.host().url()));
+      }
+    }
+    if (!dropsTokens) {
+      throw new ConfigException(
+          ("%s would come back on neither of its last two nodes, which alone know what has been"
+                  + " revoked. Place it on one of them, or sign with --drop-tokens.")
+              .formatted(was.peer()));
+    }
   }
 
   /** A removed peer's nodes may go on serving it, and its new copies wait only for those named. */

@@ -16,6 +16,10 @@ public record Assignment(
     Moves moves,
     ToIntFunction<String> nodeWithKey) {
 
+  boolean isPartner(Machine machine) {
+    return machine.node() == partnerNode && machine.key().equals(partnerKey);
+  }
+
   /** Whether the two copies need not meet afresh when one assignment follows the other. */
   public boolean continues(Assignment earlier) {
     return partnerKey.equals(earlier.partnerKey)

@@ -8,14 +8,33 @@ import java.util.List;
  * @param firstKey see {@link Machine#firstKey}
  * @param others every other machine that may be serving the peer, as far as this one knows
  * @param settledAtMillis a placement under which no former copy could still be serving, or 0
+ * @param handedOver the last place that was known to a copy which has left, this one included. It
+ *     is kept until the two present copies are in step, since only one disk may have it till then.
  */
 public record CopyRecord(
-    String firstKey, Standing standing, List<Machine> others, long settledAtMillis) {
+    String firstKey,
+    Standing standing,
+    List<Machine> others,
+    long settledAtMillis,
+    Position handedOver) {
   public CopyRecord {
     others = List.copyOf(others);
   }
 
+  public CopyRecord(
+      String firstKey, Standing standing, List<Machine> others, long settledAtMillis) {
+    this(firstKey, standing, others, settledAtMillis, Position.START);
+  }
+
   public CopyRecord with(Standing newStanding) {
-    return new CopyRecord(firstKey, newStanding, others, settledAtMillis);
+    return new CopyRecord(firstKey, newStanding, others, settledAtMillis, handedOver);
+  }
+
+  CopyRecord with(List<Machine> newOthers) {
+    return new CopyRecord(firstKey, standing, newOthers, settledAtMillis, handedOver);
+  }
+
+  CopyRecord with(Position newHandedOver) {
+    return new CopyRecord(firstKey, standing, others, settledAtMillis, newHandedOver);
   }
 }

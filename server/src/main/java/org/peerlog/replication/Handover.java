@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.replication.ReplicationMessage.Vacate;
 import org.peerlog.replication.ReplicationMessage.Vacated;
+import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
 
 /** The side of a move that is left to a node which no longer has the copy. See {@link Holders}. */
@@ -13,6 +14,25 @@ public final class Handover {
   /** Whether a frame is one that a node other than the partner may send. */
   public static boolean isPartOfOne(byte[] frame) {
     return ReplicationFrame.isHandover(frame);
+  }
+
+  /** Whether a copy with this record knows that only it and its partner can be serving. */
+  public static boolean isOver(Assignment now, @Nullable CopyRecord record) {
+    long settledAtMillis = record == null ? 0 : record.settledAtMillis();
+    return (record == null || record.others().stream().allMatch(now::isPartner))
+        && now.moves().formerCopies().stream()
+            .allMatch(former -> former.isOff() || former.leftAtMillis() <= settledAtMillis);
+  }
+
+  /** The same record for a peer that has come back elsewhere, and whose nodes have new numbers. */
+  public static CopyRecord afterReturn(CopyRecord beforeRemoval, String key) {
+    return new CopyRecord(key, beforeRemoval.standing(), List.of(), 0, beforeRemoval.handedOver());
+  }
+
+  /** The record of a copy that has left, and whose store this was. */
+  public static CopyRecord leave(CopyRecord record, Store store) {
+    Position known = new Epochs(store, record.standing()).known();
+    return record.with(Standing.LEFT).with(record.handedOver().max(known));
   }
 
   /**
@@ -36,7 +56,7 @@ public final class Handover {
         record == null
             ? new Vacated(new Machine(node, key, key), List.of(), Position.START)
             : new Vacated(
-                new Machine(node, record.firstKey(), key), record.others(), Position.START);
+                new Machine(node, record.firstKey(), key), record.others(), record.handedOver());
     return new ReplicationFrame(question.peer(), question.reconciliation(), vacated).encode();
   }
 }

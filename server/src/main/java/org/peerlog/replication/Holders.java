@@ -18,6 +18,10 @@ import org.peerlog.value.MalformedException;
  * meet and when they leave. A write needs the partner to be the only one on it, so no write is
  * acknowledged that a serving copy lacks. Two copies meet only under the same placement, so every
  * machine on the list came under this placement or an earlier one.
+ *
+ * <p>A machine that leaves takes one of the peer's two disks with it. So it also hands over the
+ * last place that it knew, and two copies of which neither is serving open no epoch until each such
+ * machine has done that and their log has the place, or the owner has signed that it is off.
  */
 final class Holders {
   /** The longest list that a frame may carry. */
@@ -40,10 +44,21 @@ final class Holders {
     CopyRecord saved = host.record();
     isSaved = saved != null;
     record = saved != null ? saved : inferred(host.assignment(), host.key(), store);
-    if (saved == null) {
+    if (saved == null && host.recordFromBeforeRemoval() instanceof CopyRecord earlier) {
+      recall(earlier);
+    }
+  }
+
+  /** The peer's removal stopped no machine, and made no left-over folder current. */
+  private void recall(CopyRecord earlier) {
+    record = record.with(earlier.handedOver());
+    if (earlier.standing() != Standing.LEFT) {
       var others = new ArrayList<>(record.others());
-      include(others, withKeys(host.assignment(), host.keysFromBeforeRemoval()));
-      record = new CopyRecord(record.firstKey(), record.standing(), others, 0);
+      List<String> keys = earlier.others().stream().map(Machine::key).toList();
+      include(others, withKeys(host.assignment(), keys));
+      record = record.with(others);
+    } else if (record.standing() != Standing.FOUNDING) {
+      record = record.with(Standing.LEFT);
     }
   }
 
@@ -134,8 +149,7 @@ final class Holders {
   }
 
   private boolean isFormer(Machine other) {
-    Assignment now = host.assignment();
-    return other.node() != now.partnerNode() || !other.key().equals(now.partnerKey());
+    return !host.assignment().isPartner(other);
   }
 
   /** Earlier confirmations say nothing of what a new directory or a new meeting brings. */
@@ -146,8 +160,9 @@ final class Holders {
 
   /**
    * @param itsOthers those that it knew of, which this copy may never have met
+   * @param known the last place that it may have known
    */
-  void stopped(Machine machine, List<Machine> itsOthers) {
+  void stopped(Machine machine, List<Machine> itsOthers, Position known) {
     if (formers().stream().noneMatch(machine::isSameAs)) {
       return;
     }
@@ -155,11 +170,19 @@ final class Holders {
     if (stopped.size() >= MOST_STOPPED) {
       throw new MalformedException("over " + MOST_STOPPED + " machines are said to have stopped");
     }
+    if (known.version() > record.handedOver().version()) {
+      save(record.with(known));
+    }
     stopped.add(machine);
     var others = new ArrayList<>(record.others());
     include(others, itsOthers.stream().filter(Predicate.not(this::hasStopped)).toList());
     others.removeIf(machine::isSameAs);
     replace(others);
+  }
+
+  /** The place that a log must have, if no serving copy vouches for it. */
+  Position required() {
+    return moves().areAllOthersOff() ? Position.START : record.handedOver();
   }
 
   /** Those that are cleared by the word of the machine with this key, which has been replaced. */
@@ -194,6 +217,9 @@ final class Holders {
 
   /** The two copies are in step. */
   void paired() {
+    if (record.handedOver().version() > 0) {
+      save(record.with(Position.START));
+    }
     List<FormerCopy> formers = moves().formerCopies();
     if (!formers.isEmpty() && isUnsettled(formers.getLast()) && !hasFormers()) {
       long now = moves().placedAtMillis();
@@ -228,7 +254,7 @@ final class Holders {
       throw new MalformedException("over " + MOST + " machines are said to hold this peer");
     }
     if (!running.equals(record.others()) || (!isSaved && !running.isEmpty())) {
-      save(new CopyRecord(record.firstKey(), record.standing(), running, record.settledAtMillis()));
+      save(record.with(running));
     }
   }
 

@@ -199,7 +199,10 @@ final class Primary extends Replicator {
   private void openIfMatched(Reconciliation current) {
     Confirm confirm = current.catchUpReceiver.sync();
     Position end = Position.endOf(store);
-    if (end.equals(current.partnersEnd)) {
+    if (end.equals(current.partnersEnd) && !awaitsFormer(current)) {
+      if (leaveIfBehindFormer(current)) {
+        return;
+      }
       current.close();
       store.abandonPrepared();
       if (end.version() > Math.max(summary().reached(), current.partnersLog.reached())) {
@@ -245,6 +248,9 @@ final class Primary extends Replicator {
       if (quietTicks >= limits.retryTicks() << doublings) {
         seekPartner();
       }
+    } else if (awaitsFormer(reconciliation)) {
+      quietTicks = 0; // The replica owes nothing.
+      host.probe();
     } else if (quietTicks >= limits.patienceTicks() << doublings && !pipeline.awaitsRules()) {
       leave("the replica's node is up, but the replica does not respond");
     } else {

@@ -88,6 +88,9 @@ final class Replica extends Replicator {
 
   private void open(Reconciliation current, ReplicationMessage.Open open) {
     requireMatch(open.end());
+    if (leaveIfBehindFormer(current)) {
+      return;
+    }
     current.close();
     epochs.open(current.partnersLog.ends());
     current.phase = Phase.OPEN;

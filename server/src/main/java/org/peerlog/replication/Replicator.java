@@ -141,9 +141,9 @@ public abstract sealed class Replicator permits Primary, Replica {
         part((stopped ? "the other copy has stopped: " : "the other copy left: ") + reason);
         absentPartner = stopped ? new Status.Partner(CopyState.STOPPED, 0) : null;
       }
-    } else if (message instanceof Vacated(Machine former, List<Machine> others, _)) {
+    } else if (message instanceof Vacated news) {
       if (isCurrent(frame)) {
-        guard(() -> holders.stopped(former, others));
+        guard(() -> stopped(news));
       } else {
         receivedFromFormer(host.assignment().partnerNode(), bytes);
       }
@@ -183,15 +183,27 @@ public abstract sealed class Replicator permits Primary, Replica {
     }
   }
 
-  /** The machine with this key, which the directory no longer lists, has said that it stopped. */
+  /**
+   * The machine with this key, which the directory no longer lists, has said that it stopped. It
+   * does not say how far it had come, so only a copy that is serving can make up for that.
+   */
   public final void departed(String key) {
-    holders
-        .formersThatMayDepart(key)
-        .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), Position.START))));
+    if (reconciliation == null ? serving : isVouchedFor(reconciliation)) {
+      Position known =
+          serving || reconciliation == null ? epochs.known() : reconciliation.partnersLog.known();
+      holders
+          .formersThatMayDepart(key)
+          .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), known))));
+    }
+  }
+
+  /** A serving copy has all that the former one knew, and need not take its word. */
+  private void stopped(Vacated news) {
+    holders.stopped(news.machine(), news.others(), serving ? epochs.known() : news.known());
   }
 
   private void vacated(Vacated news) {
-    holders.stopped(news.machine(), news.others());
+    stopped(news);
     if (reconciliation != null && reconciliation.phase != Phase.CALLING) {
       send(news); // The partner may be unable to reach that machine.
     }
@@ -325,6 +337,37 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   final LogSummary summary() {
     return epochs.summary(serving, holders.standing());
+  }
+
+  private boolean isVouchedFor(Reconciliation current) {
+    return serving || current.partnersLog.serving();
+  }
+
+  /** Two emptied copies open an epoch only when their owner has chosen to begin afresh. */
+  private boolean needsFormersWord(Reconciliation current) {
+    return !isVouchedFor(current) && !summary().isEmptiedTogetherWith(current.partnersLog);
+  }
+
+  /** Whether the two logs match, but a former copy may have writes that both lack. */
+  final boolean awaitsFormer(Reconciliation current) {
+    return current.phase == Phase.MATCHING
+        && holders.hasFormers()
+        && Position.endOf(store).equals(current.partnersEnd)
+        && needsFormersWord(current);
+  }
+
+  /** Once the logs match: ends the reconciliation if they lack what a former copy knew. */
+  final boolean leaveIfBehindFormer(Reconciliation current) {
+    Position required = holders.required();
+    boolean isBehind = !required.isIn(store) && needsFormersWord(current);
+    if (isBehind) {
+      leave(
+          ("the peer had reached version %d before it was moved, and these two copies, at version"
+                  + " %d, lack that write. Keep the former copy's folder, and place the peer back"
+                  + " on its node; see the runbook")
+              .formatted(required.version(), store.lastVersion()));
+    }
+    return isBehind;
   }
 
   final boolean hasStopped() {
@@ -568,6 +611,9 @@ public abstract sealed class Replicator permits Primary, Replica {
       return summary().isDamaged()
           ? "this copy was damaged, and will be rebuilt from the other; " + whyApart
           : whyApart;
+    }
+    if (awaitsFormer(reconciliation)) {
+      return "this disk may be old, so queries and " + waitForFormer();
     }
     if (reconciliation.phase == Phase.MATCHING) {
       return reconciliation.describe();

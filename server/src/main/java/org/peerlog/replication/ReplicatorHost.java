@@ -20,9 +20,9 @@ public interface ReplicatorHost {
   /** What {@link #save} last saved, if anything. */
   @Nullable CopyRecord record();
 
-  /** The other machines that held the peer when it was removed from this node, if it was. */
-  default List<String> keysFromBeforeRemoval() {
-    return List.of();
+  /** The record from before the peer was removed and admitted again, until another is saved. */
+  default @Nullable CopyRecord recordFromBeforeRemoval() {
+    return null;
   }
 
   /**

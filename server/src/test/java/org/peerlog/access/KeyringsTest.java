@@ -56,6 +56,29 @@ class KeyringsTest {
   }
 
   @Test
+  void anOldDiskUndoesNoRevocationThoughTheReplicaIsNew() throws IOException {
+    Path old = Files.createDirectories(folder.resolve("n0/old/tokens"));
+    Files.copy(folder.resolve("n0/data/tokens/acme.json"), old.resolve("acme.json"));
+    TwoCopies.eventually(() -> copies.at(0).revoke(ACME, dana.token()).join());
+    copies.moveReplicaTo(2);
+    copies.restart(0, "old");
+    copies.restart(2, "data");
+    TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME) && copies.at(2).isCurrent(ACME));
+    assertThat(isRevokedAt(0)).isTrue();
+    assertThat(isRevokedAt(2)).isTrue();
+  }
+
+  @Test
+  void twoOwnersWhoRevokeEachOtherAtOnceLeaveOne() {
+    var _ = copies.at(0).add(ACME, Token.mint("second", Role.OWNER, null).token()).join();
+    List<Token> owners = keyring(0).tokens().stream().filter(t -> t.role() == Role.OWNER).toList();
+    var outcomes =
+        owners.stream().map(owner -> copies.at(0).revokeUnlessLastOwner(ACME, owner, NOW)).toList();
+    assertThat(outcomes.getFirst().join()).isNotEqualTo(Revocation.REFUSED);
+    assertThat(outcomes.getLast().join()).isEqualTo(Revocation.REFUSED);
+  }
+
+  @Test
   void tokensStayWithTheirPeerWhateverItsNumber() throws IOException {
     var acme = new Peer(TwoCopies.SMELT.id(), ACME.name(), 0, 1);
     copies.list(acme);

@@ -1,5 +1,6 @@
 package org.peerlog.copy;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.peerlog.copy.Rack.RULES;
@@ -30,9 +31,11 @@ import org.peerlog.directory.Directory;
 import org.peerlog.directory.Peer;
 import org.peerlog.language.error.InvalidException;
 import org.peerlog.replication.CopyState;
+import org.peerlog.replication.Machine;
 import org.peerlog.replication.UnavailableException;
 import org.peerlog.store.Pin;
 import org.peerlog.store.Reading;
+import org.peerlog.store.Store;
 import org.peerlog.store.StoreFailedException;
 import org.peerlog.store.UnreadableException;
 import org.peerlog.store.Write;
@@ -249,10 +252,107 @@ class CopiesTest {
     assertThat(rack.copy(former, ACME).status().serving()).isTrue();
     assertThatThrownBy(() -> primary.write(add(0, 1)).join())
         .hasMessageContaining("--former-is-off");
+    assertThat(primary.formersHaveStopped().join()).isFalse();
 
     rack.reconnect(former);
     await(() -> primary.status().paired() && primary.status().reason().isEmpty());
     assertThat(primary.write(add(0, 1)).join()).isEqualTo(2);
+    assertThat(primary.formersHaveStopped().join()).isTrue();
+  }
+
+  @ParameterizedTest(name = "node {0} leaves, and is off then: {1}")
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void aSurvivorOnAnOldDiskDoesNotServeWithoutWhatTheFormerCopyHad(int former, boolean isOff)
+      throws IOException {
+    int survivor = 1 - former;
+    Path old = backUpInto("old");
+    save(add(0, 1));
+    rack.stop(survivor);
+    if (isOff) {
+      rack.stop(former);
+    }
+    var moved = new Peer(ACME.id(), ACME.name(), former == 0 ? 2 : 0, former == 0 ? 1 : 2);
+    rack.move(moved, former, /* isOff= */ false);
+    rack.start(2, folder.resolve("n2"));
+    rack.start(survivor, old);
+    Copy primary = rack.copy(moved.primary(), moved);
+    if (isOff) {
+      assertWaits(primary, "--former-is-off");
+      rack.start(former, folder.resolve("n" + former));
+    }
+    assertWaits(primary, "had reached version 2");
+
+    rack.move(ACME, 2, /* isOff= */ false);
+    rack.awaitPaired();
+    assertThat(facts(rack.copy(survivor, ACME), LATEST)).containsExactly(0L);
+  }
+
+  @Test
+  void norIfItGetsThatDiskAfterTheHandoverUnlessTheOwnerSignsTheFormerCopyOff() throws IOException {
+    Path old = backUpInto("old");
+    save(add(0, 1));
+    var moved = new Peer(ACME.id(), ACME.name(), 0, 2);
+    rack.move(moved, 1, /* isOff= */ false);
+    await(
+        () ->
+            !requireNonNull(new CopyRecords(folder.resolve("home0/copies")).get(moved))
+                .others()
+                .contains(new Machine(1, "key1", "key1")));
+    rack.stop(1);
+    rack.stop(0);
+    rack.start(0, old);
+    rack.start(2, folder.resolve("n2"));
+    assertWaits(rack.copy(0, moved), "had reached version 2");
+
+    rack.move(moved, 1, /* isOff= */ true);
+    rack.awaitPaired();
+    assertThat(rack.copy(0, moved).status().version()).isOne();
+  }
+
+  /** A data folder with the peer as it is now. */
+  private Path backUpInto(String name) throws IOException {
+    Path file = folder.resolve(name + ".zip");
+    try (Backup backup = rack.copy(0, ACME).backUp()) {
+      backup.writeTo(Files.newOutputStream(file));
+    }
+    try (Store store = rack.stores.open(Copies.folderOf(folder.resolve(name), "acme"))) {
+      Backup.restore(file, store);
+    }
+    return folder.resolve(name);
+  }
+
+  private static void assertWaits(Copy copy, String reason) {
+    await(() -> copy.status().serving() || copy.status().reason().contains(reason));
+    assertThat(copy.status().serving()).isFalse();
+  }
+
+  @Test
+  void aFolderThatWasGivenUpIsNotServedWhenARemovedPeerComesBackToIt() {
+    var moved = new Peer(ACME.id(), ACME.name(), 0, 2);
+    rack.start(2, folder.resolve("n2"));
+    rack.move(moved, 1, /* isOff= */ false);
+    Copy primary = rack.copy(0, moved);
+    rack.awaitPaired();
+    await(() -> primary.status().reason().isEmpty());
+    assertThat(primary.write(add(0, 1)).join()).isEqualTo(2);
+
+    rack.place();
+    var back = new Peer(ACME.id() + 1, ACME.name(), 1, 3);
+    rack.move(back, 0, /* isOff= */ true);
+    rack.start(3, folder.resolve("n3"));
+    assertWaits(rack.copy(1, back), "left over from before the peer was moved");
+  }
+
+  @Test
+  void aRemovedPeerDoesNotComeBackOnABackupWithoutWhatItsFormerCopyHad() throws IOException {
+    Path old = backUpInto("old");
+    save(add(0, 1));
+    rack.place();
+    var back = new Peer(ACME.id() + 1, ACME.name(), 2, 3);
+    rack.move(back, 0, /* isOff= */ false);
+    rack.start(2, old);
+    rack.start(3, folder.resolve("n3"));
+    assertWaits(rack.copy(2, back), "had reached version 2");
   }
 
   @Test
@@ -263,7 +363,7 @@ class CopiesTest {
     rack.place(back);
     rack.start(0, folder.resolve("n0"));
     rack.start(2, folder.resolve("n2"));
-    rack.awaitPaired();
+    assertWaits(rack.copy(0, back), "--former-is-off");
     assertThatThrownBy(() -> rack.copy(0, back).write(add(0, 1)).join())
         .hasMessageContaining("--former-is-off");
   }
@@ -276,8 +376,8 @@ class CopiesTest {
     rack.move(back, 1, /* isOff= */ false);
     rack.start(0, folder.resolve("n0"));
     rack.start(2, folder.resolve("n2"));
-    rack.awaitPaired();
     Copy primary = rack.copy(0, back);
+    assertWaits(primary, "--former-is-off");
     assertThatThrownBy(() -> primary.write(add(0, 1)).join())
         .hasMessageContaining("--former-is-off");
 

@@ -28,6 +28,7 @@ final class FakeCopy implements Copy, Snapshot {
   private static final Program PROGRAM = Program.parse(".decl e(n: int, t: text). .export e.");
 
   final List<Write> writes = new CopyOnWriteArrayList<>();
+  volatile boolean formersHaveStopped = true;
   volatile Function<Integer, CompletableFuture<Long>> outcome =
       n -> CompletableFuture.completedFuture(VERSION + n);
   volatile Program programAtItsVersion = PROGRAM;
@@ -55,6 +56,11 @@ final class FakeCopy implements Copy, Snapshot {
   @Override
   public boolean isStuck() {
     return isStuck;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> formersHaveStopped() {
+    return CompletableFuture.completedFuture(formersHaveStopped);
   }
 
   @Override

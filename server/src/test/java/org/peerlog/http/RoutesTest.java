@@ -148,6 +148,29 @@ class RoutesTest {
   }
 
   @Test
+  void norDoesOneThatIsStillOnItsWayToTheReplica() throws Exception {
+    String own = api.asOwner("GET /tokens", "").json().at("/tokens/1/id").asText();
+    api.tokens.cut(true);
+    Token second = Token.mint("second", Role.OWNER, null).token();
+    var _ = api.tokens.at(0).addOrWithdraw(TwoCopies.ACME, second);
+    TwoCopies.eventually(
+        () -> requireNonNull(api.tokens.at(0).of(TwoCopies.ACME)).tokens().contains(second));
+    assertThat(api.asOwner("DELETE /tokens/" + own, "").json().at("/error/message").asText())
+        .contains("last owner");
+  }
+
+  @Test
+  void aRevocationIsNotConfirmedWhileAFormerCopyMayBeServing() throws Exception {
+    String auditors = api.asOwner("GET /tokens", "").json().at("/tokens/0/id").asText();
+    api.copy.formersHaveStopped = false;
+    var reply = api.asOwner("DELETE /tokens/" + auditors, "");
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.json().at("/error/message").asText()).contains("former copy");
+    api.copy.formersHaveStopped = true;
+    assertThat(api.asOwner("DELETE /tokens/" + auditors, "").status()).isEqualTo(200);
+  }
+
+  @Test
   void eachWayThatAWriteOrQueryFailsHasItsStatus() throws Exception {
     api.copy.outcome = _ -> CompletableFuture.failedFuture(new ConflictException(6, 7));
     assertThat(api.asOwner("POST /facts", "{\"if_version\": 6}").status()).isEqualTo(409);

@@ -326,7 +326,7 @@ class JoiningTest {
     var owner = new OwnerFolder(folder.resolve("other"));
     Placement forgetful = owner.place("acme", b1, b2, true);
     assertRefused(() -> admin.place(forgetful, true), "may still answer for it");
-    admin.place(owner.place("acme", b1, b2, new OwnerChoices(false, true, List.of())), true);
+    admin.place(owner.place("acme", b1, b2, new OwnerChoices(true, true, List.of())), true);
   }
 
   @Test
@@ -367,7 +367,10 @@ class JoiningTest {
     assertThat(left.get().peers()).hasSize(1);
 
     admit(false, request("b1", "b1", "acme"), request("b2", "b2", "acme"));
-    place("acme", "b1", "b2");
+    var afresh = new OwnerChoices(true, false, List.of());
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    admin.place(
+        owner.place("acme", member("b1").lastRequest(), member("b2").lastRequest(), afresh), false);
     left.dismiss(admin.directory().register().dismissal(key("a1")).orElseThrow());
     assertThat(left.hasStoppedServing()).isTrue();
     assertThat(NodeFolder.open(folder.resolve("a1")).get().peers()).isEmpty();
@@ -381,6 +384,25 @@ class JoiningTest {
     admin.place(back, false);
     assertThat(admin.directory().register().move("acme").primarySinceMillis())
         .isEqualTo(back.signedAtMillis());
+  }
+
+  @Test
+  void aRemovedPeerDoesNotComeBackToAnEarlierNodesFactsOrTokensUnawares() throws IOException {
+    admit(false, request("b1", "b1", "acme"));
+    place("acme", "a1", "b1");
+    admin.removePeer("acme");
+    JoinRequest earlier = request("a2", "a2", "acme");
+    JoinRequest fresh = request("c1", "c1", "acme");
+    admit(false, earlier, fresh);
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    Placement unaware =
+        owner.place("acme", earlier, fresh, new OwnerChoices(false, true, false, List.of()));
+    assertRefused(() -> admin.place(unaware, false), "which it had left before");
+    Placement withTokens =
+        owner.place("acme", earlier, fresh, new OwnerChoices(false, true, true, List.of()));
+    assertRefused(() -> admin.place(withTokens, false), "what has been revoked");
+    admin.place(
+        owner.place("acme", earlier, fresh, new OwnerChoices(true, true, true, List.of())), false);
   }
 
   @Test

@@ -49,6 +49,24 @@ public final class SimulatedAuthority {
     }
   }
 
+  /** As {@link #place}, after the peer has been removed. If that is refused, it never was. */
+  public Optional<Moves> readmit(
+      int primary, int replica, List<String> keys, OwnerChoices choices) {
+    Placement was = register.placement(PEER);
+    Placement.Host first = host(primary, keys);
+    Placement.Host second = host(replica, keys);
+    nowMillis++;
+    lastSigned = placement(first, second, Succession.of(was, first, second, nowMillis, choices));
+    try {
+      Register.Move move = MoveRules.checkReturn(was, lastSigned);
+      register = withLastSigned(primary, replica, keys).withMove(PEER, move);
+      return Optional.of(inForce());
+    } catch (ConfigException _) {
+      forgetRefusedPlacements();
+      return Optional.empty();
+    }
+  }
+
   /** The owner's folder goes back to the placement that is in force. */
   public void forgetRefusedPlacements() {
     lastSigned = register.placement(PEER);

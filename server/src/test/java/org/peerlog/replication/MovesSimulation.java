@@ -37,6 +37,15 @@ final class MovesSimulation {
     VOUCHES_BLINDLY
   }
 
+  /** What else befalls the peer. Nobody then loses a record or restores an owner's folder. */
+  enum Trouble {
+    NONE,
+    /** One disk at a time goes back, or is replaced by a backup, also in the middle of a move. */
+    OLD_DISKS,
+    /** It is removed, and admitted again on any two nodes. */
+    RETURNS
+  }
+
   private static final int NODES = 5;
   private static final int STEPS = 3000;
   private static final int CALM_ROUNDS = 400;
@@ -47,8 +56,12 @@ final class MovesSimulation {
   private static final int SWAP = 2;
   private static final int SIGN_OFF = 3;
 
-  /** Each node's key, by number. */
-  private record Edition(int serial, int primary, int replica, List<String> keys, Moves moves) {
+  /**
+   * @param keys by node
+   * @param returns how often the peer has been admitted again
+   */
+  private record Edition(
+      int serial, int primary, int replica, List<String> keys, Moves moves, int returns) {
     boolean holds(Host host) {
       return (host.node == primary || host.node == replica) && lists(host);
     }
@@ -67,6 +80,8 @@ final class MovesSimulation {
     boolean isRunning = true;
     boolean isDestroyed;
     boolean isCutOff;
+    int returnsSeen;
+    Image oldDisk = Image.EMPTY;
 
     Host(int node, String key, Edition edition) {
       this.node = node;
@@ -81,6 +96,7 @@ final class MovesSimulation {
 
   private final SplittableRandom random;
   private final Owner owner;
+  private final Trouble trouble;
   private final SimulatedAuthority authority;
   private final Witness witness = new Witness();
   private final List<Host> hosts = new ArrayList<>();
@@ -105,10 +121,19 @@ final class MovesSimulation {
   private boolean hasLostARecord;
   private int lastToCome = -1;
   private boolean hasForgottenMoves;
+
+  /** A disk has gone back, or a copy was signed off, and no two copies have been in step since. */
+  private boolean restsOnOneDisk;
+
   private int writes;
   private int acknowledgedAfterAMove;
 
   MovesSimulation(long seed, Owner owner) {
+    this(seed, owner, Trouble.NONE);
+  }
+
+  MovesSimulation(long seed, Owner owner, Trouble trouble) {
+    this.trouble = trouble;
     this.owner = owner;
     random = new SplittableRandom(seed);
     logEntries = random.nextBoolean() ? 1 : 1000;
@@ -117,7 +142,7 @@ final class MovesSimulation {
     isPatient = random.nextBoolean();
     List<String> firstKeys = IntStream.range(0, NODES).mapToObj(MovesSimulation::key).toList();
     authority = new SimulatedAuthority(firstKeys);
-    var first = new Edition(1, 0, 1, firstKeys, authority.inForce());
+    var first = new Edition(1, 0, 1, firstKeys, authority.inForce(), 0);
     editions.add(first);
     for (int node = 0; node < NODES; node++) {
       hosts.add(new Host(node, first.keys.get(node), first));
@@ -132,6 +157,8 @@ final class MovesSimulation {
       int draw = random.nextInt(1000);
       if (draw < changesInThousand) {
         change();
+      } else if (trouble == Trouble.OLD_DISKS && draw >= 34 && draw < 40) {
+        turnBack(host);
       } else if (draw < 40) {
         harm(host);
       } else if (draw < 140) {
@@ -148,8 +175,10 @@ final class MovesSimulation {
                 .orElseThrow());
       }
       observe();
+      restsOnOneDisk &= !isInStep();
     }
-    if (isPatient) {
+    // A peer that has come back on other nodes, or lost a disk as it moved, needs an operator.
+    if (isPatient && (trouble == Trouble.NONE || isInStep())) {
       recover();
     }
     return acknowledgedAfterAMove;
@@ -165,7 +194,49 @@ final class MovesSimulation {
         && !holders(last).stream().allMatch(host -> host.copy.status().serving())) {
       return;
     }
-    change(random.nextInt(8));
+    int way = random.nextInt(8);
+    if (trouble == Trouble.RETURNS && random.nextInt(3) == 0) {
+      readmit();
+    } else if (trouble == Trouble.NONE || way != SIGN_OFF || !restsOnOneDisk) {
+      restsOnOneDisk |= way == SIGN_OFF;
+      change(way);
+    }
+  }
+
+  private boolean isInStep() {
+    Edition last = editions.getLast();
+    return holders(last).stream().allMatch(host -> hasFilled(host, last));
+  }
+
+  private void turnBack(Host host) {
+    if (random.nextBoolean()) {
+      host.oldDisk = host.copy.disk();
+    } else if (!restsOnOneDisk) {
+      restsOnOneDisk = true;
+      host.copy.replaceDisk(random.nextBoolean() ? host.oldDisk : host.oldDisk.asBackup());
+      host.isRunning = false;
+    }
+  }
+
+  private void readmit() {
+    Edition last = editions.getLast();
+    int primary = random.nextInt(NODES);
+    int replica = (primary + 1 + random.nextInt(NODES - 1)) % NODES;
+    boolean signsOff = isInStep() && random.nextBoolean();
+    var choices = new OwnerChoices(random.nextBoolean(), signsOff, false, List.of());
+    authority
+        .readmit(primary, replica, last.keys, choices)
+        .ifPresent(
+            moves -> {
+              var next =
+                  new Edition(
+                      last.serial + 1, primary, replica, last.keys, moves, last.returns + 1);
+              editions.add(next);
+              if (signsOff) {
+                restsOnOneDisk = true;
+                hosts.stream().filter(host -> !next.holds(host)).forEach(this::switchOff);
+              }
+            });
   }
 
   private void change(int way) {
@@ -182,7 +253,7 @@ final class MovesSimulation {
     }
     int primary = atPrimary ? changing : staying;
     int replica = atPrimary ? staying : changing;
-    if (owner == Owner.ASKS) {
+    if (owner == Owner.ASKS && trouble == Trouble.NONE) {
       switch (random.nextInt(16)) {
         case 0, 1 -> authority.backUpOwnersFolder();
         case 2 -> restoreOwnersFolder();
@@ -197,7 +268,7 @@ final class MovesSimulation {
       }
       return;
     }
-    var next = new Edition(last.serial + 1, primary, replica, nextKeys, moves.get());
+    var next = new Edition(last.serial + 1, primary, replica, nextKeys, moves.get(), last.returns);
     editions.add(next);
     if (changing != last.primary && changing != last.replica) {
       lastToCome = changing;
@@ -282,7 +353,7 @@ final class MovesSimulation {
       }
       case 3 -> {
         host.isCutOff = false;
-        if (owner == Owner.ASKS && random.nextInt(4) == 0) {
+        if (owner == Owner.ASKS && trouble == Trouble.NONE && random.nextInt(4) == 0) {
           host.copy.crash();
           host.isRunning = false;
           host.copy.record = null;
@@ -307,12 +378,24 @@ final class MovesSimulation {
   private void follow(Host host) {
     Edition edition = host.edition;
     SimulatedNode copy = host.copy;
+    if (host.returnsSeen != edition.returns) {
+      host.returnsSeen = edition.returns;
+      copy.stop();
+      collect(host);
+      if (copy.record != null) {
+        copy.recordFromBeforeRemoval = copy.record;
+        copy.record = null;
+      }
+    }
     if (!edition.holds(host)) {
       copy.stop();
       collect(host);
       boolean hasMovedAway = host.node != edition.primary && host.node != edition.replica;
+      if (copy.record == null && copy.recordFromBeforeRemoval != null && hasMovedAway) {
+        copy.record = Handover.afterReturn(copy.recordFromBeforeRemoval, copy.key);
+      }
       if (copy.record != null && hasMovedAway) {
-        copy.record = copy.record.with(Standing.LEFT);
+        copy.record = Handover.leave(copy.record, copy.store());
       }
       return;
     }
@@ -486,8 +569,16 @@ final class MovesSimulation {
     Edition last = editions.getLast();
     int formers = last.moves.formerCopies().size();
     return hasForgottenMoves
+        || awaitsAReplacedMachine(last)
         || (formers > 0 && hasLostARecord)
         || (formers > 1 && hosts.stream().anyMatch(host -> !last.lists(host)));
+  }
+
+  /** Such a machine can't say how far it had come, and no copy is serving to make up for that. */
+  private boolean awaitsAReplacedMachine(Edition last) {
+    String reason = holders(last).getFirst().copy.status().reason();
+    return reason.startsWith("this disk may be old")
+        && hosts.stream().anyMatch(host -> !last.lists(host) && reason.contains(host.copy.key));
   }
 
   private void observe() {

@@ -42,6 +42,7 @@ final class SimulatedNode implements ReplicatorHost {
   /** In the node's own folder, so it outlives the disk. */
   @Nullable CopyRecord record;
 
+  @Nullable CopyRecord recordFromBeforeRemoval;
   CopyRole role;
   boolean congested;
   List<Long> readers = List.of();
@@ -195,6 +196,11 @@ final class SimulatedNode implements ReplicatorHost {
   @Override
   public @Nullable CopyRecord record() {
     return record;
+  }
+
+  @Override
+  public @Nullable CopyRecord recordFromBeforeRemoval() {
+    return recordFromBeforeRemoval;
   }
 
   @Override

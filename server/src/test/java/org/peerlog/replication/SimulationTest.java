@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.replication.MovesSimulation.Owner;
+import org.peerlog.replication.MovesSimulation.Trouble;
 
 /**
  * {@code -Dseed=N} replays one seed. {@code -Dfirst=N -Dseeds=M} chooses those of the long run and
@@ -73,6 +74,14 @@ class SimulationTest {
   @EnumSource(names = {"ASKS", "VOUCHES_IF_SERVING"})
   void norIfTheOwnerTakesOnlyTheStepsThatTheAuthorityAllows(Owner owner) {
     assertThat(runEach(1000, seed -> new MovesSimulation(seed, owner).run()))
+        .as("writes acknowledged after a move")
+        .isGreaterThan(1000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OLD_DISKS", "RETURNS"})
+  void norIfADiskGoesBackDuringAMoveOrARemovedPeerReturns(Trouble trouble) {
+    assertThat(runEach(1000, seed -> new MovesSimulation(seed, Owner.ASKS, trouble).run()))
         .as("writes acknowledged after a move")
         .isGreaterThan(1000);
   }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.peerlog.access.Keyring;
 import org.peerlog.access.Keyrings;
-import org.peerlog.access.Role;
+import org.peerlog.access.Revocation;
 import org.peerlog.access.Token;
 import org.peerlog.client.PeerClient;
 import org.peerlog.directory.NodeAddress;
@@ -62,7 +62,7 @@ public final class TokenRoutes {
         Token.mint(request.name(), request.role(), expires, URI.create(thisNode.url()));
     log(call, "made", minted.token());
     call.exchange().response().putHeader(HttpHeaders.CACHE_CONTROL, "no-store");
-    return replyOnceAtBothCopies(
+    return replyOnceConfirmed(
         call,
         keyrings.addOrWithdraw(call.peer(), minted.token()),
         describe(minted.token()).put("token", minted.secret()),
@@ -72,39 +72,50 @@ public final class TokenRoutes {
 
   public Future<?> revokeToken(Call call) {
     String id = call.exchange().pathParameter("id");
-    List<Token> tokens = tokens(call);
     Token token =
-        tokens.stream()
+        tokens(call).stream()
             .filter(candidate -> candidate.id().equals(id))
             .findFirst()
             .orElseThrow(
                 () -> Refusal.notFound("there is no token with that id; list them to find it"));
-    long now = clock.millis();
-    List<Token> owners =
-        tokens.stream().filter(t -> t.role() == Role.OWNER && t.isLive(now)).toList();
-    if (owners.equals(List.of(token))) {
-      throw Refusal.invalid("that is the last owner's token; make another before you revoke it");
-    }
-    log(call, "revoked", token);
-    return replyOnceAtBothCopies(
-        call,
-        keyrings.revoke(call.peer(), token),
-        describe(token).put("revoked", true),
-        call.peer().primary() == thisNode.id()
-            ? "the token is revoked at the primary, but the replica is out of reach and will learn"
-                + " of it when they meet; if it is running, revoke the token there too"
-            : PeerClient.REVOKED_AT_REPLICA
-                + ". The primary does not take the replica's"
-                + " word for it, so revoke the token there too");
+    return call.exchange()
+        .await(keyrings.revokeUnlessLastOwner(call.peer(), token, clock.millis()))
+        .compose(outcome -> replyToRevocation(call, token, outcome));
   }
 
-  private static Future<?> replyOnceAtBothCopies(
+  private Future<?> replyToRevocation(Call call, Token token, Revocation outcome) {
+    if (outcome != Revocation.REFUSED) {
+      log(call, "revoked", token);
+    }
+    return switch (outcome) {
+      case REFUSED ->
+          throw Refusal.invalid(
+              "that is the last owner's token; make another before you revoke it");
+      case ONLY_HERE ->
+          throw Refusal.unavailable(
+              call.peer().primary() == thisNode.id()
+                  ? "the token is revoked at the primary, but the replica is out of reach and will"
+                      + " learn of it when they meet; if it is running, revoke the token there too"
+                  : PeerClient.REVOKED_AT_REPLICA
+                      + ". The primary does not take the replica's word for it, so revoke the token"
+                      + " there too");
+      case AT_BOTH_COPIES ->
+          replyOnceConfirmed(
+              call,
+              call.copy().formersHaveStopped(),
+              describe(token).put("revoked", true),
+              "the token is revoked at both copies, but the peer has been moved, and a former copy"
+                  + " may still be serving; if it is running, revoke the token there too");
+    };
+  }
+
+  private static Future<?> replyOnceConfirmed(
       Call call, CompletableFuture<Boolean> change, ObjectNode reply, String otherwise) {
     return call.exchange()
         .await(change)
         .compose(
-            atBoth -> {
-              if (!atBoth) {
+            isConfirmed -> {
+              if (!isConfirmed) {
                 throw Refusal.unavailable(otherwise);
               }
               return call.exchange().reply(reply);
