@@ -156,12 +156,14 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     if (closed || next.serial() < directory.serial()) {
       return;
     }
+    List<Peer> served = all().stream().filter(copy -> copy.status().serving()).map(Copy::peer).toList();
     host(next.peers().stream().filter(peer -> peer.livesOn(resources.node())).toList(), next);
     directory = next;
     for (Peer peer : next.peers()) {
       if (!peer.livesOn(resources.node()) && lastRecord(peer) != null) {
+        boolean wasServing = served.stream().anyMatch(other -> other.name().equals(peer.name()));
         // In turn with the closing of the copy, and before the next one opens.
-        vacating.put(folderOf(peer), vacated(peer).thenRun(() -> noteLeaving(peer)));
+        vacating.put(folderOf(peer), vacated(peer).thenRun(() -> noteLeaving(peer, wasServing)));
       }
     }
   }
@@ -187,11 +189,11 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
         : resources.records().get(peer);
   }
 
-  private void noteLeaving(Peer peer) {
+  private void noteLeaving(Peer peer, boolean wasServing) {
     CopyRecord record = lastRecord(peer);
     try {
       if (record != null && record.standing() != Standing.LEFT) {
-        resources.records().save(peer, leave(record, folderOf(peer)));
+        resources.records().save(peer, leave(record, folderOf(peer), wasServing));
       }
     } catch (StoreFailedException e) {
       LOG.error(
@@ -200,10 +202,10 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   }
 
   /** The store is opened for this, since the peer may have left while the node was off. */
-  private CopyRecord leave(CopyRecord record, Path folder) {
+  private CopyRecord leave(CopyRecord record, Path folder, boolean wasServing) {
     if (Files.isDirectory(folder)) {
       try (Store store = resources.stores().open(folder)) {
-        return Handover.leave(record, store);
+        return Handover.leave(record, store, wasServing);
       } catch (StoreFailedException e) {
         LOG.warn("the copy that has left {} can't be read: {}", folder, e.getMessage());
       }

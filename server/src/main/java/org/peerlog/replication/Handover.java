@@ -29,9 +29,15 @@ public final class Handover {
     return new CopyRecord(key, beforeRemoval.standing(), List.of(), 0, beforeRemoval.handedOver());
   }
 
-  /** The record of a copy that has left, and whose store this was. */
-  public static CopyRecord leave(CopyRecord record, Store store) {
-    Position known = new Epochs(store, record.standing()).known();
+  /**
+   * The record of a copy that has left, and whose store this was.
+   *
+   * @param wasServing otherwise a power cut may have taken its note of what was acknowledged, so
+   *     that any write in its log may have been
+   */
+  public static CopyRecord leave(CopyRecord record, Store store, boolean wasServing) {
+    Position noted = new Epochs(store, record.standing()).known();
+    Position known = wasServing ? noted : noted.max(Position.endOf(store));
     return record.with(Standing.LEFT).with(record.handedOver().max(known));
   }
 

@@ -362,7 +362,7 @@ public abstract sealed class Replicator permits Primary, Replica {
     boolean isBehind = !required.isIn(store) && needsFormersWord(current);
     if (isBehind) {
       leave(
-          ("the peer had reached version %d before it was moved, and these two copies, at version"
+          ("a copy had reached version %d before it was moved, and these two copies, at version"
                   + " %d, lack that write. Keep the former copy's folder, and place the peer back"
                   + " on its node; see the runbook")
               .formatted(required.version(), store.lastVersion()));

@@ -378,6 +378,7 @@ final class MovesSimulation {
   private void follow(Host host) {
     Edition edition = host.edition;
     SimulatedNode copy = host.copy;
+    boolean wasServing = copy.status().serving();
     if (host.returnsSeen != edition.returns) {
       host.returnsSeen = edition.returns;
       copy.stop();
@@ -394,8 +395,8 @@ final class MovesSimulation {
       if (copy.record == null && copy.recordFromBeforeRemoval != null && hasMovedAway) {
         copy.record = Handover.afterReturn(copy.recordFromBeforeRemoval, copy.key);
       }
-      if (copy.record != null && hasMovedAway) {
-        copy.record = Handover.leave(copy.record, copy.store());
+      if (copy.record != null && copy.record.standing() != Standing.LEFT && hasMovedAway) {
+        copy.record = Handover.leave(copy.record, copy.store(), wasServing);
       }
       return;
     }
@@ -569,16 +570,20 @@ final class MovesSimulation {
     Edition last = editions.getLast();
     int formers = last.moves.formerCopies().size();
     return hasForgottenMoves
-        || awaitsAReplacedMachine(last)
+        || cannotRuleOutAnOldDisk(last)
         || (formers > 0 && hasLostARecord)
         || (formers > 1 && hosts.stream().anyMatch(host -> !last.lists(host)));
   }
 
-  /** Such a machine can't say how far it had come, and no copy is serving to make up for that. */
-  private boolean awaitsAReplacedMachine(Edition last) {
+  /**
+   * No copy is serving, and a former one can't say which writes were acknowledged: it was replaced,
+   * or has restarted with a write that the survivor lacks.
+   */
+  private boolean cannotRuleOutAnOldDisk(Edition last) {
     String reason = holders(last).getFirst().copy.status().reason();
-    return reason.startsWith("this disk may be old")
-        && hosts.stream().anyMatch(host -> !last.lists(host) && reason.contains(host.copy.key));
+    return reason.contains("before it was moved, and these two copies")
+        || (reason.startsWith("this disk may be old")
+        && hosts.stream().anyMatch(host -> !last.lists(host) && reason.contains(host.copy.key)));
   }
 
   private void observe() {
