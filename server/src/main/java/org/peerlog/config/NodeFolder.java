@@ -128,10 +128,19 @@ public final class NodeFolder implements Supplier<Directory> {
 
   /**
    * The current directory, less the peers on this node that its certificate does not name. Its
-   * operator agrees to hold a peer by installing one that does.
+   * operator agrees to hold a peer by installing one that does. A process whose node has been given
+   * another address holds none, since another process with the same key may be running there.
    */
   public Directory agreedDirectory() {
     Directory now = inUse;
+    if (now.node(id()) instanceof NodeAddress listed
+        && now.keyOf(id()).equals(ownKey())
+        && !Endpoint.of(listed).equals(Endpoint.of(address))) {
+      LOG.error(
+          "This node is now listed at {}, and serves no peer until it is started there",
+          listed.url());
+      return now.without(peer -> peer.livesOn(id()));
+    }
     Set<String> named = Claims.of(credentials.certificate()).peers();
     Predicate<Peer> isUnnamed =
         peer -> peer.livesOn(id()) && !named.contains(peer.name().toString());

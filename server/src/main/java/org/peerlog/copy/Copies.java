@@ -156,7 +156,8 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
     if (closed || next.serial() < directory.serial()) {
       return;
     }
-    List<Peer> served = all().stream().filter(copy -> copy.status().serving()).map(Copy::peer).toList();
+    List<Peer> served =
+        all().stream().filter(copy -> copy.status().serving()).map(Copy::peer).toList();
     host(next.peers().stream().filter(peer -> peer.livesOn(resources.node())).toList(), next);
     directory = next;
     for (Peer peer : next.peers()) {

@@ -1,6 +1,7 @@
 package org.peerlog.copy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A file is one line, written twice so that it survives damage to either: a checksum, the peer's
  * number, the standing, this machine's first key, the settled placement, each other machine's node
- * and two keys, and the version and epoch that were handed over, if any were.
+ * and two keys, and the rest of the record as one word.
  */
 final class CopyRecords {
   private static final Logger LOG = LoggerFactory.getLogger(CopyRecords.class);
@@ -76,10 +77,14 @@ final class CopyRecords {
       words.addAll(List.of(String.valueOf(other.node()), other.firstKey(), other.key()));
     }
     Position handedOver = record.handedOver();
-    if (handedOver.version() > 0) {
-      words.addAll(
-          List.of(String.valueOf(handedOver.version()), String.valueOf(handedOver.epoch())));
-    }
+    words.add(
+        Stream.of(
+                handedOver.version(),
+                handedOver.epoch(),
+                record.inStepAtMillis(),
+                record.endsInOthersWrite())
+            .map(String::valueOf)
+            .collect(joining(":")));
     String name = HostedCopy.nameOf(peer);
     String line = seal(String.join(" ", words)) + "\n";
     Path file = folder.resolve(name);
@@ -108,13 +113,16 @@ final class CopyRecords {
         for (; i + 3 <= words.length; i += 3) {
           others.add(new Machine(Integer.parseInt(words[i]), words[i + 1], words[i + 2]));
         }
-        Position handedOver =
-            i == words.length
-                ? Position.START
-                : new Position(Long.parseLong(words[i]), Long.parseLong(words[i + 1]));
-        long settled = Long.parseLong(words[3]);
+        String[] rest = (i < words.length ? words[i] : "0:0:0:false").split(":", -1);
         var record =
-            new CopyRecord(words[2], Standing.valueOf(words[1]), others, settled, handedOver);
+            new CopyRecord(
+                words[2],
+                Standing.valueOf(words[1]),
+                others,
+                Long.parseLong(words[3]),
+                new Position(Long.parseLong(rest[0]), Long.parseLong(rest[1])),
+                Long.parseLong(rest[2]),
+                Boolean.parseBoolean(rest[3]));
         byName.put(
             String.valueOf(file.getFileName()), new Saved(Integer.parseInt(words[0]), record));
         return;

@@ -26,7 +26,8 @@ public final class Handover {
 
   /** The same record for a peer that has come back elsewhere, and whose nodes have new numbers. */
   public static CopyRecord afterReturn(CopyRecord beforeRemoval, String key) {
-    return new CopyRecord(key, beforeRemoval.standing(), List.of(), 0, beforeRemoval.handedOver());
+    return new CopyRecord(key, beforeRemoval.standing(), List.of(), 0)
+        .with(beforeRemoval.handedOver());
   }
 
   /**

@@ -96,11 +96,11 @@ final class Holders {
   }
 
   /** The copy is about to serve. A peer that has had writes never again passes for new. */
-  void settle(boolean hasWrites) {
+  void settle(boolean hasWrites, boolean endsInOthersWrite) {
     Standing next =
         hasWrites || record.standing() == Standing.WRITTEN ? Standing.WRITTEN : Standing.UNWRITTEN;
-    if (next != record.standing()) {
-      save(record.with(next));
+    if (next != record.standing() || endsInOthersWrite != record.endsInOthersWrite()) {
+      save(record.served(next, endsInOthersWrite));
     }
   }
 
@@ -217,14 +217,24 @@ final class Holders {
 
   /** The two copies are in step. */
   void paired() {
-    if (record.handedOver().version() > 0) {
-      save(record.with(Position.START));
-    }
     List<FormerCopy> formers = moves().formerCopies();
-    if (!formers.isEmpty() && isUnsettled(formers.getLast()) && !hasFormers()) {
-      long now = moves().placedAtMillis();
-      save(new CopyRecord(record.firstKey(), record.standing(), record.others(), now));
+    long now = moves().placedAtMillis();
+    boolean waits = hasFormers();
+    boolean settles = !formers.isEmpty() && isUnsettled(formers.getLast()) && !waits;
+    if (settles || (waits && record.inStepAtMillis() != now) || record.handedOver().version() > 0) {
+      save(
+          record.paired(
+              settles ? now : record.settledAtMillis(), waits ? now : record.inStepAtMillis()));
     }
+  }
+
+  /** Whether both disks have had all that a former copy can have, so that either may be old. */
+  boolean hasBeenInStep() {
+    return record.inStepAtMillis() > 0 && record.inStepAtMillis() == moves().placedAtMillis();
+  }
+
+  boolean endsInOthersWrite() {
+    return record.endsInOthersWrite();
   }
 
   private Moves moves() {

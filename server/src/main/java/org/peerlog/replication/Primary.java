@@ -111,13 +111,15 @@ final class Primary extends Replicator {
    * able to write, so it has to show that this disk has really gone back in time, by naming a later
    * version with this node's own code. A copy that has not yet written as the primary, such as an
    * empty one, has no such means, and must believe its partner. A copy that knows itself that it
-   * has lost entries, or that the peer has been elsewhere, needs no proof of that.
+   * has lost entries, or that the peer has been elsewhere, needs no proof of that. Nor does one
+   * whose record says that its real log ends in another primary's write.
    */
   private boolean mayTake(LogSummary theirs) {
     LogSummary mine = summary();
     return mine.isDamaged()
         || mine.standing() == Standing.LEFT
         || !isOwnWork(mine)
+        || (!mine.serving() && holders.endsInOthersWrite())
         || (isOwnWork(theirs) && theirs.end().version() > Math.max(mine.adopted(), readable()));
   }
 

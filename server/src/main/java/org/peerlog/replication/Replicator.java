@@ -247,9 +247,13 @@ public abstract sealed class Replicator permits Primary, Replica {
   public final long knownVersion() {
     long last = store.lastVersion();
     // What a replica was sent is on the primary's disk too. What a primary wrote may not be.
-    boolean wasSent =
-        role == CopyRole.REPLICA && store.lastMac() != host.mac(last, store.epochAt(last));
+    boolean wasSent = role == CopyRole.REPLICA && endsInOthersWrite();
     return Math.max(epochs.known().version(), wasSent ? last : 0);
+  }
+
+  private boolean endsInOthersWrite() {
+    long last = store.lastVersion();
+    return last > 0 && store.lastMac() != host.mac(last, store.epochAt(last));
   }
 
   /** Frames to or from the partner may have been lost. */
@@ -345,7 +349,9 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** Two emptied copies open an epoch only when their owner has chosen to begin afresh. */
   private boolean needsFormersWord(Reconciliation current) {
-    return !isVouchedFor(current) && !summary().isEmptiedTogetherWith(current.partnersLog);
+    return !isVouchedFor(current)
+        && !holders.hasBeenInStep()
+        && !summary().isEmptiedTogetherWith(current.partnersLog);
   }
 
   /** Whether the two logs match, but a former copy may have writes that both lack. */
@@ -410,7 +416,7 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** Everything up to this version is on both disks, in a reconciliation that both have opened. */
   final void secure(long version) {
-    holders.settle(version > 0);
+    holders.settle(version > 0, endsInOthersWrite());
     epochs.note(Position.at(version, store));
     safe = version;
   }

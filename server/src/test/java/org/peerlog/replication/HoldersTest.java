@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
 import org.peerlog.replication.ReplicationMessage.Vacated;
+import org.peerlog.replication.SimulatedStore.Image;
 import org.peerlog.value.Value;
 
 /** The peer is on nodes 0 and 1, under placement 3. It left node 2 under placement 2. */
@@ -115,6 +117,50 @@ class HoldersTest {
     assign(primary, back, "key1");
     pair.settle();
     assertThat(replica.status().filledUnderMillis()).isEqualTo(5);
+  }
+
+  @Test
+  void theWordOfAReplacedMachineIsNotEnoughForASurvivorThatHasRestarted() {
+    Image old = primary.disk();
+    pair.save("second");
+    pair.restart(primary, old);
+    primary.inFlight.clear();
+    replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
+    primary.event(copy -> copy.departed("key1"));
+    primary.tick(100);
+    pair.settle();
+    assertThat(primary.status().serving()).isFalse();
+    assertThat(primary.status().reason()).contains("--former-is-off");
+  }
+
+  @Test
+  void twoCopiesThatHaveBeenInStepServeAfterRestartsThoughAFormerCopyIsSilent() {
+    replaceTheReplica(new Moves(4, 0, List.of(left("key2", 2), left("key1", 4))));
+    pair.restartBoth(primary.disk(), replica.disk());
+    pair.settle();
+    assertThat(takesAWrite()).isFalse();
+  }
+
+  @Test
+  void aPrimaryOnAnOldDiskTakesWhatItsReplicaWroteAsThePrimary() {
+    Image old = primary.disk();
+    primary.assume(CopyRole.REPLICA);
+    replica.assume(CopyRole.PRIMARY);
+    List.of(primary, replica).forEach(SimulatedNode::flush);
+    pair.settle();
+    var outcome = new CompletableFuture<Long>();
+    replica.event(copy -> copy.write(SimulatedStore.write("second"), Pair.receipt(outcome)));
+    replica.flush();
+    pair.settle();
+    assertThat(outcome).isCompletedWithValue(2L);
+    replica.assume(CopyRole.REPLICA);
+    primary.assume(CopyRole.PRIMARY);
+
+    pair.restart(primary, old);
+    pair.settle();
+    assertThat(primary.status().version()).isEqualTo(2);
+    assertThat(takesAWrite()).isTrue();
+    assertThat(requireNonNull(primary.record).endsInOthersWrite()).isFalse();
   }
 
   private static FormerCopy left(String key, long atMillis) {

@@ -378,19 +378,22 @@ final class MovesSimulation {
   private void follow(Host host) {
     Edition edition = host.edition;
     SimulatedNode copy = host.copy;
-    boolean wasServing = copy.status().serving();
+    boolean wasServing = false;
+    if (host.returnsSeen != edition.returns || !edition.holds(host)) {
+      wasServing = copy.status().serving();
+      copy.event(open -> open.close("the copy has left its node"));
+      wasServing &= copy.isUp();
+      copy.crash();
+      collect(host);
+    }
     if (host.returnsSeen != edition.returns) {
       host.returnsSeen = edition.returns;
-      copy.stop();
-      collect(host);
       if (copy.record != null) {
         copy.recordFromBeforeRemoval = copy.record;
         copy.record = null;
       }
     }
     if (!edition.holds(host)) {
-      copy.stop();
-      collect(host);
       boolean hasMovedAway = host.node != edition.primary && host.node != edition.replica;
       if (copy.record == null && copy.recordFromBeforeRemoval != null && hasMovedAway) {
         copy.record = Handover.afterReturn(copy.recordFromBeforeRemoval, copy.key);
@@ -583,7 +586,8 @@ final class MovesSimulation {
     String reason = holders(last).getFirst().copy.status().reason();
     return reason.contains("before it was moved, and these two copies")
         || (reason.startsWith("this disk may be old")
-        && hosts.stream().anyMatch(host -> !last.lists(host) && reason.contains(host.copy.key)));
+            && hosts.stream()
+                .anyMatch(host -> !last.lists(host) && reason.contains(host.copy.key)));
   }
 
   private void observe() {

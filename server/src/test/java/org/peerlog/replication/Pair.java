@@ -35,21 +35,23 @@ final class Pair {
   /** The write is synced at the primary, and on its way to the replica. */
   CompletableFuture<Long> send(Write write) {
     var outcome = new CompletableFuture<Long>();
-    var receipt =
-        new Receipt() {
-          @Override
-          public void acknowledged(long version) {
-            outcome.complete(version);
-          }
-
-          @Override
-          public void failed(RuntimeException reason) {
-            outcome.completeExceptionally(reason);
-          }
-        };
-    primary.event(copy -> copy.write(write, receipt));
+    primary.event(copy -> copy.write(write, receipt(outcome)));
     primary.flush();
     return outcome;
+  }
+
+  static Receipt receipt(CompletableFuture<Long> outcome) {
+    return new Receipt() {
+      @Override
+      public void acknowledged(long version) {
+        outcome.complete(version);
+      }
+
+      @Override
+      public void failed(RuntimeException reason) {
+        outcome.completeExceptionally(reason);
+      }
+    };
   }
 
   CompletableFuture<Long> send(String name) {

@@ -128,6 +128,17 @@ class ChangingMembersTest {
     assertThat(node.get().peers()).hasSize(3);
   }
 
+  @Test
+  void aProcessServesNoPeerOnceItsNodeHasAnotherAddress() {
+    nodes.get(1).mesh.close();
+    NodeFolder old = NodeFolder.open(cluster.home(1));
+    JoinRequest same = new MemberFolder(cluster.home(1)).standing().orElseThrow();
+    enrol(cluster.home(1), same.claims(), new Endpoint("127.0.0.1", 7, 8), false);
+    old.refresh();
+    assertThat(old.agreedDirectory().peers()).noneMatch(peer -> peer.livesOn(1));
+    assertThat(NodeFolder.open(cluster.home(1)).agreedDirectory().peers()).hasSize(3);
+  }
+
   /** The peer may come back on other nodes, which would take that word and write without it. */
   @Test
   void aNodeThatGoesOnServingARemovedPeerDoesNotSayThatItHasStopped() {
