@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.math.BigDecimal;
 import java.security.MessageDigest;
 import java.time.LocalDate;
@@ -13,6 +14,11 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.peerlog.KnownBug;
+import org.peerlog.cli.output.Exit;
+import org.peerlog.client.Answer;
+import org.peerlog.client.Outcome;
+import org.peerlog.client.Verdict;
 
 class AuditRecordTest {
   private static final AuditRecord RECORD =
@@ -62,6 +68,33 @@ class AuditRecordTest {
     String printed = RecordJson.print(DATED);
     assertThat(printed).contains("[0.00000001]", "[{\"date\":\"2027-03-01\"}]");
     assertThat(RecordJson.parse("r.json", printed)).isEqualTo(DATED);
+  }
+
+  @Test
+  @KnownBug(id = "B167", cause = "A record does not say which revision of its form made it.")
+  void aRecordOfAnEarlierFormIsNotTakenForAFalseOne() {
+    var record =
+        new AuditRecord(
+            "a",
+            "",
+            "quantities",
+            Map.of("product", "WING"),
+            RECORD.askedAt(),
+            RECORD.today(),
+            "complete",
+            List.of(),
+            RECORD.versions(),
+            Map.of(),
+            List.of("Part", "Total"),
+            List.of(List.of("BOLT", 4L)));
+    var stats = new Verdict.Stats(1, 1, 0, 0, 0, 0, 0, 1, 0);
+    var verdict = new Verdict(List.of(), record.versions(), stats, MissingNode.getInstance());
+    var again =
+        new Answer(
+            record.columns(),
+            List.of(List.of("BOLT", "no total: at least 4")),
+            new Outcome.Complete(verdict));
+    assertThat(Finding.of(record, again).exitCode()).isNotEqualTo(Exit.DIFFERENT);
   }
 
   @Test

@@ -1,0 +1,33 @@
+# B154: one old disk during a move lost acknowledged writes
+
+Status: mended
+
+## How it showed
+A tester of the operator's tools found it. The copy that stayed got an old disk or a backup while the other was being moved. It filled the new copy, and both served version 2, though the former copy was running with version 7.
+A revoked token worked again. The same loss followed when the survivor's disk was emptied as the peer moved back to a node that had never heard that it had left.
+
+## Cause
+A copy that starts checks its disk against its partner's. A move takes that partner away, and it handed over only its list of machines.
+
+## Fix
+What a leaving copy knew must reach the new pair before it serves, unless the owner has signed that the copy is off.
+
+- The leaving node saves the last place that it knew in `copies/PEER`, and `Vacated` carries it. If the copy was not serving, a power cut may have taken its note, so it hands over the end of its log. The new simulation found that, at seed 883.
+- The copies that hear it keep it in their own records until they are in step, so a disk that goes back after the handover is caught too.
+- Two copies of which neither is serving open no epoch while a former copy is unanswered, or if their log lacks that place. Copies that have already been in step under this placement do not wait, and nor does `rules install --afresh`.
+- A replaced machine can't say how far it had come, so its word counts only beside a serving copy.
+- Each node keeps the hashes of revoked tokens in its own folder as well, so no data folder can undo a revocation.
+
+The place is kept apart from `Epochs`. A former copy's host can therefore hold a restarted pair up until the owner signs, as it could by silence, but can't make a primary believe its replica.
+
+## Test
+`CopiesTest.aSurvivorOnAnOldDiskDoesNotServeWithoutWhatTheFormerCopyHad` and `norIfItGetsThatDiskAfterTheHandoverUnlessTheOwnerSignsTheFormerCopyOff`, `HoldersTest.theWordOfAReplacedMachineIsNotEnoughForASurvivorThatHasRestarted`,
+`KeyringsTest.anOldDiskUndoesNoRevocationThoughTheReplicaIsNew`, and `MovesSimulation` with `OLD_DISKS`. Each fails with the fix taken out.
+
+Two tests of `CopiesTest` expected a restarted survivor to serve beside a silent former copy. They now demand that it does not. `MovesSimulation` lets its owner sign the former copies off in the two new cases below, and checks every read as before.
+
+## Cost
+If the survivor restarts before the new copy is filled, queries wait for the former copy too. They wait for `--former-is-off` if that machine is dead or was replaced, or if it restarted with an unconfirmed write that the survivor lacks.
+`Vacated` is longer, `copies/PEER` has one more word, and `tokens/PEER.json.revoked` is new. A leaving node opens the store once more.
+
+A revocation is still undone if the node's own folder goes back together with its data, in the middle of a move of the replica.
