@@ -152,6 +152,7 @@ final class MoveRules {
     String primary = keys.getFirst();
     if (!dropsTokens(was, next) && !complete.contains(primary)) {
       checkTokensFollow(was, next, primary, unfilled);
+      checkLastPrimaryWasMet(was, next, primary);
     }
     boolean primaryStays = primary.equals(was.primary().key());
     return new Register.Move(
@@ -216,6 +217,29 @@ final class MoveRules {
                   + " follow from the one in force. Have the owner first sign for the present two"
                   + " nodes, while they run, and then for the move; or say --drop-tokens.")
               .formatted(was.peer()));
+    }
+  }
+
+  /**
+   * A replica that never got the last placement can't tell the owner that its list is an earlier
+   * primary's. Only the authority knows that this placement was in force.
+   */
+  private static void checkLastPrimaryWasMet(Placement was, Placement next, String primary) {
+    History history = next.history();
+    boolean wasNeverMet =
+        history.completeCopies().stream()
+            .filter(copy -> copy.key().equals(was.replica().key()))
+            .anyMatch(copy -> copy.placementMillis() < was.history().primarySinceMillis());
+    if (wasNeverMet
+        && !was.names(primary)
+        && !history.trustsEarlierPrimaries()
+        && was.history().formerPrimaries().stream().anyMatch(former -> !former.equals(primary))) {
+      throw new ConfigException(
+          ("when this was signed, the replica of %s had not met the primary at %s, so the next one"
+                  + " might have no tokens. If that primary never ran, sign again with"
+                  + " --trust-earlier-primaries. Otherwise sign again once they have met, or say"
+                  + " --drop-tokens.")
+              .formatted(was.peer(), was.primary().url()));
     }
   }
 

@@ -108,8 +108,12 @@ final class Holders {
     return new Introduction(moves().placedAtMillis(), self(), record.others());
   }
 
-  /** Saves the partner, and all that it knows of, before either can serve on the other's word. */
-  void meet(Introduction partner, Standing partnersStanding) {
+  /**
+   * Saves the partner, and all that it knows of, before either can serve on the other's word.
+   *
+   * @return those that the partner remembers from before it left, and that have stopped since
+   */
+  List<Machine> meet(Introduction partner, Standing partnersStanding) {
     Assignment now = host.assignment();
     Machine machine = partner.self();
     if (machine.node() != now.partnerNode() || !machine.key().equals(now.partnerKey())) {
@@ -123,7 +127,11 @@ final class Holders {
     var others = new ArrayList<>(record.others());
     others.replaceAll(other -> other.isSameAs(machine) ? machine : other);
     include(others, List.of(machine));
-    include(others, partner.others());
+    List<Machine> settled =
+        partnersStanding == Standing.LEFT && standing() != Standing.LEFT
+            ? partner.others().stream().filter(this::isSettled).toList()
+            : List.of();
+    include(others, partner.others().stream().filter(Predicate.not(settled::contains)).toList());
     // Two newcomers have no list to hand each other, so nothing says that any former copy stopped.
     if (!isSaved
         && standing() == Standing.JOINING
@@ -132,6 +140,13 @@ final class Holders {
       include(others, notSignedOff(now));
     }
     replace(others);
+    return settled;
+  }
+
+  private boolean isSettled(Machine machine) {
+    return record.others().stream().noneMatch(machine::isSameAs)
+        && moves().formerCopies().stream()
+            .anyMatch(former -> former.key().equals(machine.key()) && !isUnsettled(former));
   }
 
   /** Those that may be serving, and are not the partner that the directory names. */

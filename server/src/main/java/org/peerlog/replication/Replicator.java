@@ -238,7 +238,9 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** The partner has described itself. */
   final void meet(
       Reconciliation current, LogSummary theirs, ReplicationMessage.Introduction introduction) {
-    holders.meet(introduction, theirs.standing());
+    for (Machine settled : holders.meet(introduction, theirs.standing())) {
+      send(new Vacated(settled, List.of(), Position.START));
+    }
     beginRound();
     current.match(theirs);
   }

@@ -406,6 +406,20 @@ class JoiningTest {
   }
 
   @Test
+  void aPrimaryThatTheReplicaNeverMetIsReplacedOnlyWithAWordOnTheTokens() throws IOException {
+    JoinRequest b2 = request("b2", "b2", "acme");
+    JoinRequest a2 = member("a2").lastRequest();
+    admit(false, request("b1", "b1", "acme"), b2);
+    var owner = new OwnerFolder(folder.resolve("acme"));
+    var seen = List.of(new History.CompleteCopy(key("a2"), owner.placement().signedAtMillis()));
+    place("acme", "b1", "a2");
+    Placement silent = owner.place("acme", b2, a2, new OwnerChoices(false, false, seen));
+    assertRefused(() -> admin.place(silent, false), "--trust-earlier-primaries");
+    admin.place(
+        owner.place("acme", b2, a2, new OwnerChoices(false, false, false, true, seen)), false);
+  }
+
+  @Test
   void anOwnerDoesNotSignAwayTheOnlyCopyThatIsSeenToBeComplete() throws IOException {
     JoinRequest b1 = request("b1", "b1", "acme");
     JoinRequest a2 = member("a2").lastRequest();

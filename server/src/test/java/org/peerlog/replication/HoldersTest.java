@@ -163,6 +163,18 @@ class HoldersTest {
     assertThat(requireNonNull(primary.record).endsInOthersWrite()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatComesBackDoesNotWaitForAMachineThatWasSettledMeanwhile(boolean isPrimary) {
+    SimulatedNode back = isPrimary ? primary : replica;
+    var settled = List.of(new Machine(FORMER, "key2", "key2"));
+    back.record = new CopyRecord(back.key, Standing.LEFT, settled, 0);
+    pair.restart(back, Image.EMPTY);
+    pair.settle();
+    assertThat(takesAWrite()).isTrue();
+    assertThat(back.status().reason()).isEmpty();
+  }
+
   private static FormerCopy left(String key, long atMillis) {
     return new FormerCopy(key, "", atMillis, /* isOff= */ false);
   }

@@ -314,7 +314,8 @@ final class MovesSimulation {
                 && way != SWAP
                 && way != SIGN_OFF
                 && survivor.copy.status().serving());
-    return new OwnerChoices(false, way == SIGN_OFF, vouches, complete);
+    // There are no tokens here, so no step should be refused for their sake.
+    return new OwnerChoices(false, way == SIGN_OFF, vouches, true, complete);
   }
 
   private static String key(int number) {

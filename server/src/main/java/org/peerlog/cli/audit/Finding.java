@@ -81,8 +81,8 @@ record Finding(int exitCode, String message, Difference difference) {
               + (record.form() == null
                   ? ""
                   : "\n"
-                        + "An honest record can differ too, if an earlier release worked its form"
-                        + " out in another way; see the changelog."),
+                      + "An honest record can differ too, if an earlier release worked its form"
+                      + " out in another way; see the changelog."),
           difference);
     }
     var unpinned = new TreeSet<>(verdict.versions().keySet());

@@ -1,0 +1,19 @@
+# B169: a move of the primary that never reached the nodes made the next one lose every token
+
+Status: mended
+
+## How it showed
+A tester of the operator's tools found it. A move of the primary was admitted, but its directory was installed nowhere. The next move was accepted with no warning, and its primary refused every token.
+
+## Cause
+`owner place` asks the replica whether its primary has taken the tokens over, and this replica had not heard of that primary.
+
+## Fix
+The placement already says under which placement the replica was seen to be complete. If that is from before the last primary's term, the authority refuses it unless the owner says `--trust-earlier-primaries` or `--drop-tokens`.
+`owner place` can't judge that, since it does not know whether its last placement was ever admitted.
+
+## Test
+`JoiningTest.aPrimaryThatTheReplicaNeverMetIsReplacedOnlyWithAWordOnTheTokens` failed first.
+
+## Cost
+An owner who signs for a second new primary before the first has met the replica must sign again. If the replica could not be asked at all, the new primary still says only in its log why it has no tokens.
