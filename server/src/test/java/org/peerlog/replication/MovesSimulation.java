@@ -520,6 +520,11 @@ final class MovesSimulation {
     int before = acknowledged.size();
     for (int round = 0; acknowledged.size() < before + 3; round++) {
       if (round == CALM_ROUNDS / 2 && mayNeedASignature()) {
+        if (cannotRuleOutAnOldDisk(editions.getLast())) {
+          // No copy serves, so the owner can't show the authority what a refused placement had
+          // seen.
+          authority.forgetRefusedPlacements();
+        }
         change(SIGN_OFF);
       }
       Edition last = editions.getLast();
