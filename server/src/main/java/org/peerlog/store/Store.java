@@ -1,5 +1,6 @@
 package org.peerlog.store;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -87,6 +88,15 @@ public interface Store extends AutoCloseable {
   /** Takes another copy's {@link #servedTimes}, for entries that have just come from it. */
   void addServedTimes(Map<Long, Long> times);
 
+  /** What {@link #saveKeptVersions} has saved since the state was last replaced. */
+  Map<OpenQuery, Long> keptVersions();
+
+  /**
+   * Saves the versions that some queries must read, and then forgets those of others. The change
+   * outlives the process at once, and a power cut after the next {@link #append}.
+   */
+  void saveKeptVersions(Map<OpenQuery, Long> added, Collection<OpenQuery> dropped);
+
   /** What {@link #saveMetadata} last saved; empty at first, and if that was damaged. */
   byte[] metadata();
 
@@ -115,11 +125,17 @@ public interface Store extends AutoCloseable {
    */
   long lostVersion();
 
-  /** The state at {@link #lastVersion}. Writes may go on while it is read. */
+  /** The state at {@link #lastVersion}, for a backup. Writes may go on while it is read. */
   Checkpoint checkpoint();
 
-  /** Starts to receive a checkpoint. An earlier installation must have been closed. */
+  /** Starts to restore a backup. An earlier installation must have been closed. */
   Installation install();
+
+  /** The state at {@link #lastVersion}, for the other copy. Writes may go on while it is read. */
+  Transfer transfer();
+
+  /** Starts to receive the other copy's state. */
+  Reception receive();
 
   /**
    * {@code Ready}; {@code VersionGone} below {@link #oldestVersion}; or {@code Unavailable} if the
