@@ -15,7 +15,7 @@ A peer that returns has a new number, so its nodes ignored their records. The au
 
 ## Test
 `CopiesTest.aFolderThatWasGivenUpIsNotServedWhenARemovedPeerComesBackToIt` and `aRemovedPeerDoesNotComeBackOnABackupWithoutWhatItsFormerCopyHad`, `JoiningTest.aRemovedPeerDoesNotComeBackToAnEarlierNodesFactsOrTokensUnawares`,
-and `MovesSimulation` with `RETURNS`. Each fails with the fix taken out. Two tests of `JoiningTest` that bring a peer back on two new nodes now drop its tokens.
+and `MovesSimulation` with `RETURNS`. Each fails with the fix taken out. Three tests of `JoiningTest` that bring a peer back on two new nodes now drop its tokens.
 
 ## Cost
 A return on two other nodes needs `--drop-tokens`, and on an earlier node also `--survivor-is-complete`, even if its folder was deleted. Nothing is checked for a peer that 534a749 removed, of which the authority has no placement.

@@ -186,7 +186,9 @@ public final class Copies implements Snapshots, Links.Listener, AutoCloseable {
   }
 
   private @Nullable CopyRecord lastRecord(Peer peer) {
-    return resources.records().fromBeforeRemoval(peer) instanceof CopyRecord earlier
+    // A node that was admitted again has a new number, under which the peer may be its own.
+    return directory.keyOf(resources.node()).equals(key.get())
+            && resources.records().fromBeforeRemoval(peer) instanceof CopyRecord earlier
         ? Handover.afterReturn(earlier, key.get())
         : resources.records().get(peer);
   }

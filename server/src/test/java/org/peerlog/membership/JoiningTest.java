@@ -333,7 +333,7 @@ class JoiningTest {
     admit(false, c1, c2);
     Placement forgetful = sign("acme", "c1", "c2");
     assertRefused(() -> admin.place(forgetful, false), "may have been held at https://b1.example");
-    var formerIsOff = new OwnerChoices(false, true, List.of());
+    var formerIsOff = new OwnerChoices(true, true, List.of());
     admin.place(new OwnerFolder(folder.resolve("acme")).place("acme", c1, c2, formerIsOff), false);
   }
 
