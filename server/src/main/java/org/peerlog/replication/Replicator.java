@@ -143,9 +143,9 @@ public abstract sealed class Replicator permits Primary, Replica {
         part((stopped ? "the other copy has stopped: " : "the other copy left: ") + reason);
         absentPartner = stopped ? new Status.Partner(CopyState.STOPPED, 0) : null;
       }
-    } else if (message instanceof Vacated(Machine former, List<Machine> others)) {
+    } else if (message instanceof Vacated news) {
       if (isCurrent(frame)) {
-        guard(() -> holders.stopped(former, others));
+        guard(() -> stopped(news));
       } else {
         receivedFromFormer(host.assignment().partnerNode(), bytes);
       }
@@ -188,15 +188,27 @@ public abstract sealed class Replicator permits Primary, Replica {
     }
   }
 
-  /** The machine with this key, which the directory no longer lists, has said that it stopped. */
+  /**
+   * The machine with this key, which the directory no longer lists, has said that it stopped. It
+   * does not say how far it had come, so only a copy that is serving can make up for that.
+   */
   public final void departed(String key) {
-    holders
-        .formersThatMayDepart(key)
-        .forEach(former -> guard(() -> vacated(new Vacated(former, List.of()))));
+    if (reconciliation == null ? serving : isVouchedFor(reconciliation)) {
+      Position known =
+          serving || reconciliation == null ? epochs.known() : reconciliation.partnersLog.known();
+      holders
+          .formersThatMayDepart(key)
+          .forEach(former -> guard(() -> vacated(new Vacated(former, List.of(), known))));
+    }
+  }
+
+  /** A serving copy has all that the former one knew, and need not take its word. */
+  private void stopped(Vacated news) {
+    holders.stopped(news.machine(), news.others(), serving ? epochs.known() : news.known());
   }
 
   private void vacated(Vacated news) {
-    holders.stopped(news.machine(), news.others());
+    stopped(news);
     if (reconciliation != null && reconciliation.phase != Phase.CALLING) {
       send(news); // The partner may be unable to reach that machine.
     }
@@ -231,7 +243,9 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** The partner has described itself. */
   final void meet(
       Reconciliation current, LogSummary theirs, ReplicationMessage.Introduction introduction) {
-    holders.meet(introduction, theirs.standing());
+    for (Machine settled : holders.meet(introduction, theirs.standing())) {
+      send(new Vacated(settled, List.of(), Position.START));
+    }
     beginRound();
     current.match(theirs);
   }
@@ -240,9 +254,13 @@ public abstract sealed class Replicator permits Primary, Replica {
   public final long knownVersion() {
     long last = store.lastVersion();
     // What a replica was sent is on the primary's disk too. What a primary wrote may not be.
-    boolean wasSent =
-        role == CopyRole.REPLICA && store.lastMac() != host.mac(last, store.epochAt(last));
+    boolean wasSent = role == CopyRole.REPLICA && endsInOthersWrite();
     return Math.max(epochs.known().version(), wasSent ? last : 0);
+  }
+
+  private boolean endsInOthersWrite() {
+    long last = store.lastVersion();
+    return last > 0 && store.lastMac() != host.mac(last, store.epochAt(last));
   }
 
   /** Frames to or from the partner may have been lost. */
@@ -332,6 +350,39 @@ public abstract sealed class Replicator permits Primary, Replica {
     return epochs.summary(serving, holders.standing());
   }
 
+  private boolean isVouchedFor(Reconciliation current) {
+    return serving || current.partnersLog.serving();
+  }
+
+  /** Two emptied copies open an epoch only when their owner has chosen to begin afresh. */
+  private boolean needsFormersWord(Reconciliation current) {
+    return !isVouchedFor(current)
+        && !holders.hasBeenInStep()
+        && !summary().isEmptiedTogetherWith(current.partnersLog);
+  }
+
+  /** Whether the two logs match, but a former copy may have writes that both lack. */
+  final boolean awaitsFormer(Reconciliation current) {
+    return current.phase == Phase.MATCHING
+        && holders.hasFormers()
+        && Position.endOf(store).equals(current.partnersEnd)
+        && needsFormersWord(current);
+  }
+
+  /** Once the logs match: ends the reconciliation if they lack what a former copy knew. */
+  final boolean leaveIfBehindFormer(Reconciliation current) {
+    Position required = holders.required();
+    boolean isBehind = !required.isIn(store) && needsFormersWord(current);
+    if (isBehind) {
+      leave(
+          ("a copy had reached version %d before it was moved, and these two copies, at version"
+                  + " %d, lack that write. Keep the former copy's folder, and place the peer back"
+                  + " on its node; see the runbook")
+              .formatted(required.version(), store.lastVersion()));
+    }
+    return isBehind;
+  }
+
   final boolean hasStopped() {
     return failure != null;
   }
@@ -372,7 +423,7 @@ public abstract sealed class Replicator permits Primary, Replica {
 
   /** Everything up to this version is on both disks, in a reconciliation that both have opened. */
   final void secure(long version) {
-    holders.settle(version > 0);
+    holders.settle(version > 0, endsInOthersWrite());
     epochs.note(Position.at(version, store));
     safe = version;
   }
@@ -581,6 +632,9 @@ public abstract sealed class Replicator permits Primary, Replica {
       return summary().isDamaged()
           ? "this copy was damaged, and will be rebuilt from the other; " + whyApart
           : whyApart;
+    }
+    if (awaitsFormer(reconciliation)) {
+      return "this disk may be old, so queries and " + waitForFormer();
     }
     if (reconciliation.phase == Phase.MATCHING) {
       return reconciliation.describe();

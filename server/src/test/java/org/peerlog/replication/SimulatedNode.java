@@ -44,6 +44,7 @@ final class SimulatedNode implements ReplicatorHost {
   /** In the node's own folder, so it outlives the disk. */
   @Nullable CopyRecord record;
 
+  @Nullable CopyRecord recordFromBeforeRemoval;
   CopyRole role;
   boolean congested;
   List<OpenQuery> readers = List.of();
@@ -197,6 +198,11 @@ final class SimulatedNode implements ReplicatorHost {
   @Override
   public @Nullable CopyRecord record() {
     return record;
+  }
+
+  @Override
+  public @Nullable CopyRecord recordFromBeforeRemoval() {
+    return recordFromBeforeRemoval;
   }
 
   @Override
