@@ -23,6 +23,11 @@ A primary's host makes the tokens' secrets and is sent them, so it has an owner'
 All that the two copies know is on their disks. If both go back to the same moment, they are in a state that was once correct, and nothing
 that they can read says that time has passed. Telling would need a third party that hears of every write before it is acknowledged.
 
+## Two processes with one key are one node (P14)
+
+A node is known by its key. A process that is left running at its old address stops once it hears of the new one ([B165](bugs/B165-old-address-goes-on-serving.md)).
+Until then it has heard nothing that differs from a cut, through which a copy must go on answering. Its partner hears from the new process under the same key, so it sees nobody to wait for.
+
 ## One old disk can leave two histories (P38)
 
 If both nodes die in the middle of a write, one disk may hold that write, and the peer may later go on without it. Should that disk come back
