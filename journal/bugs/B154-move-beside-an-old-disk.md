@@ -30,4 +30,4 @@ Two tests of `CopiesTest` expected a restarted survivor to serve beside a silent
 If the survivor restarts before the new copy is filled, queries wait for the former copy too. They wait for `--former-is-off` if that machine is dead or was replaced, or if it restarted with an unconfirmed write that the survivor lacks.
 `Vacated` is longer, `copies/PEER` has one more word, and `tokens/PEER.json.revoked` is new. A leaving node opens the store once more.
 
-A revocation is still undone if the node's own folder goes back together with its data, in the middle of a move of the replica.
+A revocation is still undone if the node's own folder goes back together with its data, in the middle of a move of the replica. That is [B172](B172-old-machine-undoes-a-revocation.md).

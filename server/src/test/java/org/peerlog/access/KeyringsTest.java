@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.peerlog.KnownBug;
 import org.peerlog.directory.Peer;
 import org.peerlog.membership.OwnerChoices;
 import org.peerlog.membership.OwnerFolder;
@@ -66,6 +67,21 @@ class KeyringsTest {
     TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME) && copies.at(2).isCurrent(ACME));
     assertThat(isRevokedAt(0)).isTrue();
     assertThat(isRevokedAt(2)).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "B172", cause = "A replica that leaves does not hand over its revocations.")
+  void norDoesAnOldMachine() throws IOException {
+    Path old = Files.createDirectories(folder.resolve("n0/old/tokens"));
+    Files.copy(folder.resolve("n0/data/tokens/acme.json"), old.resolve("acme.json"));
+    TwoCopies.eventually(() -> copies.at(0).revoke(ACME, dana.token()).join());
+    copies.moveReplicaTo(2);
+    copies.stop(0);
+    Files.delete(folder.resolve("n0/tokens/acme.json.revoked"));
+    copies.restart(0, "old");
+    copies.restart(2, "data");
+    TwoCopies.eventually(() -> copies.at(0).isCurrent(ACME) && copies.at(2).isCurrent(ACME));
+    assertThat(isRevokedAt(0)).isTrue();
   }
 
   @Test
