@@ -18,6 +18,10 @@ import org.peerlog.value.MalformedException;
  * meet and when they leave. A write needs the partner to be the only one on it, so no write is
  * acknowledged that a serving copy lacks. Two copies meet only under the same placement, so every
  * machine on the list came under this placement or an earlier one.
+ *
+ * <p>A machine that leaves takes one of the peer's two disks with it. So it also hands over the
+ * last place that it knew, and two copies of which neither is serving open no epoch until each such
+ * machine has done that and their log has the place, or the owner has signed that it is off.
  */
 final class Holders {
   /** The longest list that a frame may carry. */
@@ -40,10 +44,21 @@ final class Holders {
     CopyRecord saved = host.record();
     isSaved = saved != null;
     record = saved != null ? saved : inferred(host.assignment(), host.key(), store);
-    if (saved == null) {
+    if (saved == null && host.recordFromBeforeRemoval() instanceof CopyRecord earlier) {
+      recall(earlier);
+    }
+  }
+
+  /** The peer's removal stopped no machine, and made no left-over folder current. */
+  private void recall(CopyRecord earlier) {
+    record = record.with(earlier.handedOver());
+    if (earlier.standing() != Standing.LEFT) {
       var others = new ArrayList<>(record.others());
-      include(others, withKeys(host.assignment(), host.keysFromBeforeRemoval()));
-      record = new CopyRecord(record.firstKey(), record.standing(), others, 0);
+      List<String> keys = earlier.others().stream().map(Machine::key).toList();
+      include(others, withKeys(host.assignment(), keys));
+      record = record.with(others);
+    } else if (record.standing() != Standing.FOUNDING) {
+      record = record.with(Standing.LEFT);
     }
   }
 
@@ -81,11 +96,11 @@ final class Holders {
   }
 
   /** The copy is about to serve. A peer that has had writes never again passes for new. */
-  void settle(boolean hasWrites) {
+  void settle(boolean hasWrites, boolean endsInOthersWrite) {
     Standing next =
         hasWrites || record.standing() == Standing.WRITTEN ? Standing.WRITTEN : Standing.UNWRITTEN;
-    if (next != record.standing()) {
-      save(record.with(next));
+    if (next != record.standing() || endsInOthersWrite != record.endsInOthersWrite()) {
+      save(record.served(next, endsInOthersWrite));
     }
   }
 
@@ -93,8 +108,12 @@ final class Holders {
     return new Introduction(moves().placedAtMillis(), self(), record.others());
   }
 
-  /** Saves the partner, and all that it knows of, before either can serve on the other's word. */
-  void meet(Introduction partner, Standing partnersStanding) {
+  /**
+   * Saves the partner, and all that it knows of, before either can serve on the other's word.
+   *
+   * @return those that the partner remembers from before it left, and that have stopped since
+   */
+  List<Machine> meet(Introduction partner, Standing partnersStanding) {
     Assignment now = host.assignment();
     Machine machine = partner.self();
     if (machine.node() != now.partnerNode() || !machine.key().equals(now.partnerKey())) {
@@ -108,7 +127,11 @@ final class Holders {
     var others = new ArrayList<>(record.others());
     others.replaceAll(other -> other.isSameAs(machine) ? machine : other);
     include(others, List.of(machine));
-    include(others, partner.others());
+    List<Machine> settled =
+        partnersStanding == Standing.LEFT && standing() != Standing.LEFT
+            ? partner.others().stream().filter(this::isSettled).toList()
+            : List.of();
+    include(others, partner.others().stream().filter(Predicate.not(settled::contains)).toList());
     // Two newcomers have no list to hand each other, so nothing says that any former copy stopped.
     if (!isSaved
         && standing() == Standing.JOINING
@@ -117,6 +140,13 @@ final class Holders {
       include(others, notSignedOff(now));
     }
     replace(others);
+    return settled;
+  }
+
+  private boolean isSettled(Machine machine) {
+    return record.others().stream().noneMatch(machine::isSameAs)
+        && moves().formerCopies().stream()
+            .anyMatch(former -> former.key().equals(machine.key()) && !isUnsettled(former));
   }
 
   /** Those that may be serving, and are not the partner that the directory names. */
@@ -134,8 +164,7 @@ final class Holders {
   }
 
   private boolean isFormer(Machine other) {
-    Assignment now = host.assignment();
-    return other.node() != now.partnerNode() || !other.key().equals(now.partnerKey());
+    return !host.assignment().isPartner(other);
   }
 
   /** Earlier confirmations say nothing of what a new directory or a new meeting brings. */
@@ -146,8 +175,9 @@ final class Holders {
 
   /**
    * @param itsOthers those that it knew of, which this copy may never have met
+   * @param known the last place that it may have known
    */
-  void stopped(Machine machine, List<Machine> itsOthers) {
+  void stopped(Machine machine, List<Machine> itsOthers, Position known) {
     if (formers().stream().noneMatch(machine::isSameAs)) {
       return;
     }
@@ -155,11 +185,19 @@ final class Holders {
     if (stopped.size() >= MOST_STOPPED) {
       throw new MalformedException("over " + MOST_STOPPED + " machines are said to have stopped");
     }
+    if (known.version() > record.handedOver().version()) {
+      save(record.with(known));
+    }
     stopped.add(machine);
     var others = new ArrayList<>(record.others());
     include(others, itsOthers.stream().filter(Predicate.not(this::hasStopped)).toList());
     others.removeIf(machine::isSameAs);
     replace(others);
+  }
+
+  /** The place that a log must have, if no serving copy vouches for it. */
+  Position required() {
+    return moves().areAllOthersOff() ? Position.START : record.handedOver();
   }
 
   /** Those that are cleared by the word of the machine with this key, which has been replaced. */
@@ -195,10 +233,23 @@ final class Holders {
   /** The two copies are in step. */
   void paired() {
     List<FormerCopy> formers = moves().formerCopies();
-    if (!formers.isEmpty() && isUnsettled(formers.getLast()) && !hasFormers()) {
-      long now = moves().placedAtMillis();
-      save(new CopyRecord(record.firstKey(), record.standing(), record.others(), now));
+    long now = moves().placedAtMillis();
+    boolean waits = hasFormers();
+    boolean settles = !formers.isEmpty() && isUnsettled(formers.getLast()) && !waits;
+    if (settles || (waits && record.inStepAtMillis() != now) || record.handedOver().version() > 0) {
+      save(
+          record.paired(
+              settles ? now : record.settledAtMillis(), waits ? now : record.inStepAtMillis()));
     }
+  }
+
+  /** Whether both disks have had all that a former copy can have, so that either may be old. */
+  boolean hasBeenInStep() {
+    return record.inStepAtMillis() > 0 && record.inStepAtMillis() == moves().placedAtMillis();
+  }
+
+  boolean endsInOthersWrite() {
+    return record.endsInOthersWrite();
   }
 
   private Moves moves() {
@@ -228,7 +279,7 @@ final class Holders {
       throw new MalformedException("over " + MOST + " machines are said to hold this peer");
     }
     if (!running.equals(record.others()) || (!isSaved && !running.isEmpty())) {
-      save(new CopyRecord(record.firstKey(), record.standing(), running, record.settledAtMillis()));
+      save(record.with(running));
     }
   }
 

@@ -111,13 +111,15 @@ final class Primary extends Replicator {
    * able to write, so it has to show that this disk has really gone back in time, by naming a later
    * version with this node's own code. A copy that has not yet written as the primary, such as an
    * empty one, has no such means, and must believe its partner. A copy that knows itself that it
-   * has lost entries, or that the peer has been elsewhere, needs no proof of that.
+   * has lost entries, or that the peer has been elsewhere, needs no proof of that. Nor does one
+   * whose record says that its real log ends in another primary's write.
    */
   private boolean mayTake(LogSummary theirs) {
     LogSummary mine = summary();
     return mine.isDamaged()
         || mine.standing() == Standing.LEFT
         || !isOwnWork(mine)
+        || (!mine.serving() && holders.endsInOthersWrite())
         || (isOwnWork(theirs) && theirs.end().version() > Math.max(mine.adopted(), readable()));
   }
 
@@ -200,7 +202,10 @@ final class Primary extends Replicator {
   private void openIfMatched(Reconciliation current) {
     Confirm confirm = current.catchUpReceiver.sync();
     Position end = Position.endOf(store);
-    if (end.equals(current.partnersEnd)) {
+    if (end.equals(current.partnersEnd) && !awaitsFormer(current)) {
+      if (leaveIfBehindFormer(current)) {
+        return;
+      }
       current.close();
       store.abandonPrepared();
       if (end.version() > Math.max(summary().reached(), current.partnersLog.reached())) {
@@ -246,6 +251,9 @@ final class Primary extends Replicator {
       if (quietTicks >= limits.retryTicks() << doublings) {
         seekPartner();
       }
+    } else if (awaitsFormer(reconciliation)) {
+      quietTicks = 0; // The replica owes nothing.
+      host.probe();
     } else if (quietTicks >= limits.patienceTicks() << doublings && !pipeline.awaitsRules()) {
       leave("the replica's node is up, but the replica does not respond");
     } else {
