@@ -32,3 +32,10 @@ The store's model tests now move their stores as records, and the replication si
 A rebuild is slower, and the peer takes no writes meanwhile. In one process on three shared cores, five million facts with two indexes took 4.2 s to read and 5.7 s to save, which two nodes do at the same time. As files they took 1.3 s, and loading them took 23 s.
 They were 282 MiB, against 248 MiB of files. Records are not compressed beyond the start that a key shares with the one before, so long texts that repeat will cost much more than that.
 A copy that has just been rebuilt has no log, so it can fill a partner that is behind only by a checkpoint.
+
+## Attempts to break it
+
+A tester who did not write the fix ran five random histories on real nodes, with every type, texts of up to 8 KiB, and indexes and columns that came and went. Two were begun by 534a749, and two were swept as they ran.
+Each copy was wiped twice in turn, and sampled scans and lookups of the kept versions all matched a model. So did 1.5 million rows from 534a749, after the sender or the receiver was killed in six transfers.
+Rules of 1 MiB, and facts that old defaults had widened to 480 KiB, were transferred too. A store with 1,200 versions of rules, of 5,000 lines each, took 97 s on shared cores.
+The tester found one fault. After 2,100 installs that each replaced 500 relations, the store had used over 1,048,576 index ids, and its partner refused every checkpoint. A build from before the fix rebuilt that copy.

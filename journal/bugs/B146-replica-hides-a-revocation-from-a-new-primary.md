@@ -30,3 +30,9 @@ In three tests of B73 the last primary is lost, cut off or never ran. Their owne
 
 **Wire:** one more message about tokens. While a former primary is out of reach and not signed off, a new one answers 503 to all that needs a token, and so does a replica that is new or has restarted. Before, only writes waited.
 A copy that was already serving the peer goes on. Replacing a primary that never ran now needs `--former-is-off`, or the removal of its node.
+
+## Attempts to break it
+
+A tester who did not write the fix revoked a token on real nodes, put the replica's tokens back to before that, and moved the primary to a third node or to the replica.
+The former primary was running, restarted, or down for a while. Where it still shared another peer with the new primary, the move ended well, and the revoked token got only 401 or 503, also after the new primary lost its disk.
+Where the two shared no peer, a move with no fault never ended: the new primary answered 503, and so did the replica after a restart. The question goes on the lane for tokens, which was closed between such nodes. The commit before the fix made that move.

@@ -57,3 +57,7 @@ Such a node holds one small memory account until then.
 
 A reviewer who did not write the fix reran the original case on the merged code, and it passed. New seeds of the simulation, with a liar and with paths, found nothing.
 The first copy of a newcomer was lost after a write, and the other took over at the first's version, which `FirstVersionTest` now holds. A version that a member plants at the origin, and not at a site, is [B123](B123-member-pins-a-newcomers-past.md).
+
+A tester who did not write the fix held up a copy's report on real nodes, removed the fact that it had read, killed both copies at once, restarted them, and wrote again.
+The answer was at the first version in all six runs: with either copy as the first reader, and with neither disk or either one wiped. After a wipe, only the rebuilt copy was left to answer.
+Two of those runs were repeated on the commit before the versions were saved, and both read the later version. The tester did not try a power cut, or more than 3,000 readers.
