@@ -39,3 +39,6 @@ A tester who did not write the fix ran five random histories on real nodes, with
 Each copy was wiped twice in turn, and sampled scans and lookups of the kept versions all matched a model. So did 1.5 million rows from 534a749, after the sender or the receiver was killed in six transfers.
 Rules of 1 MiB, and facts that old defaults had widened to 480 KiB, were transferred too. A store with 1,200 versions of rules, of 5,000 lines each, took 97 s on shared cores.
 The tester found one fault. After 2,100 installs that each replaced 500 relations, the store had used over 1,048,576 index ids, and its partner refused every checkpoint. A build from before the fix rebuilt that copy.
+
+Hash indexes are now found in a map, so ids may go up to 2^29. `TransferTest.aStoreThatHasHadMillionsOfIndexesIsTaken` failed first.
+The test of a damaged manifest now runs once for a transfer and once for a backup, since the first had mended the damage before the second could meet it.

@@ -36,3 +36,5 @@ A copy that was already serving the peer goes on. Replacing a primary that never
 A tester who did not write the fix revoked a token on real nodes, put the replica's tokens back to before that, and moved the primary to a third node or to the replica.
 The former primary was running, restarted, or down for a while. Where it still shared another peer with the new primary, the move ended well, and the revoked token got only 401 or 503, also after the new primary lost its disk.
 Where the two shared no peer, a move with no fault never ended: the new primary answered 503, and so did the replica after a restart. The question goes on the lane for tokens, which was closed between such nodes. The commit before the fix made that move.
+
+The lane is now open between a peer's nodes and a former holder, as the replication lane is. The tester's case, `operator/primary_moves_to_a_stranger.py`, failed first.

@@ -6,7 +6,7 @@ public enum Lane {
   QUERY(8 << 20),
   /** One write is one frame. Only nodes that share a peer, or hand one over, may use this lane. */
   REPLICATION(32 << 20),
-  /** Only for nodes that share a peer. */
+  /** Only for the same nodes. */
   ACCESS(8 << 20);
 
   private final int mostFrameBytes;

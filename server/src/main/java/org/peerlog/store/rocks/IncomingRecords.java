@@ -36,8 +36,8 @@ final class IncomingRecords implements Reception {
 
   private static final int RECORD_OVERHEAD = 48;
 
-  /** Hash indexes are found in an array, by id. */
-  private static final int MOST_INDEX_IDS = 1 << 20;
+  /** Far more than any store has had, and far from the highest int. */
+  private static final int MOST_INDEX_IDS = 1 << 29;
 
   /** A sweep reads them all. To leave the later ones out only makes their versions expire later. */
   private static final int MOST_MARKS = 1 << 15;

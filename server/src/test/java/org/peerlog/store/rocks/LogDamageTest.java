@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.store.Checkpoint;
 import org.peerlog.store.Installation;
 import org.peerlog.store.Store;
@@ -339,22 +341,30 @@ class LogDamageTest {
     }
   }
 
-  @Test
-  void aRunningStoreWhoseManifestIsDamagedStillFillsItsPartner() throws IOException {
+  @ParameterizedTest(name = "by a backup: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRunningStoreWhoseManifestIsDamagedStillFillsItsPartner(boolean byBackup)
+      throws IOException {
     grow(3);
     Path manifest = newest("MANIFEST");
     byte[] bytes = Files.readAllBytes(manifest);
     Files.write(manifest, flipped(bytes, bytes.length / 2, 1), StandardOpenOption.WRITE);
     Store other = stores.open(folder.resolveSibling("b"));
-    Fixtures.replace(other, store);
-    Fixtures.restore(other, store);
+    fill(other, byBackup);
     assertThat(read(latest(other), "e")).hasSize(3);
 
     Files.delete(newest("MANIFEST"));
-    Fixtures.replace(other, store);
-    Fixtures.restore(other, store);
+    fill(other, byBackup);
     store.close();
     assertOpensAt(4);
+  }
+
+  private void fill(Store other, boolean byBackup) throws IOException {
+    if (byBackup) {
+      Fixtures.restore(other, store);
+    } else {
+      Fixtures.replace(other, store);
+    }
   }
 
   @Test

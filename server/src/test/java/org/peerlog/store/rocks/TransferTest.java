@@ -113,6 +113,15 @@ class TransferTest {
     }
   }
 
+  @Test
+  void aStoreThatHasHadMillionsOfIndexesIsTaken() {
+    int id = 5_000_000;
+    byte[] schema = new ByteWriter(8).putString(RULES).putVarint(id + 1).putVarint(id).toArray();
+    receive(
+        new Forgery(2).record(MetadataKeys.SCHEMA.at(1), schema).event(id, 2, row(1, "b")).piece());
+    assertThat(read(latest(receiver), "e")).hasSize(1);
+  }
+
   static Stream<Named<Forgery>> forgeries() {
     byte[] hugeId =
         new ByteWriter(8).putString(RULES).putVarint(1 << 30).putVarint(1 << 29).toArray();

@@ -1,5 +1,8 @@
 package org.peerlog.store.rocks.read;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +49,7 @@ public final class HashIndexes {
   private final AtomicBoolean busy = new AtomicBoolean();
 
   private final List<HashIndex> files = new ArrayList<>();
-  private volatile @Nullable HashIndex[] byIndexId = {};
+  private volatile Int2ObjectMap<HashIndex> byIndexId = Int2ObjectMaps.emptyMap();
   private boolean closed;
 
   /**
@@ -92,8 +95,7 @@ public final class HashIndexes {
 
   /** Null if no file has this index. */
   public @Nullable HashIndex fileOf(StoredIndex index) {
-    @Nullable HashIndex[] known = byIndexId;
-    return index.id() < known.length ? known[index.id()] : null;
+    return byIndexId.get(index.id());
   }
 
   /** Gives up a file that can't be read. Its indexes come due to be built again like any others. */
@@ -218,16 +220,15 @@ public final class HashIndexes {
   }
 
   private void publish() {
-    int highest = files.stream().flatMap(f -> f.layout().indexes().stream()).reduce(0, Math::max);
-    @Nullable HashIndex[] next = new HashIndex[highest + 1];
-    files.forEach(file -> file.layout().indexes().forEach(id -> next[id] = file));
+    Int2ObjectMap<HashIndex> next = new Int2ObjectOpenHashMap<>();
+    files.forEach(file -> file.layout().indexes().forEach(id -> next.put((int) id, file)));
     byIndexId = next;
   }
 
   /** Leaves the files for the next start. The database must have been closed. */
   public synchronized void close() {
     closed = true;
-    byIndexId = new HashIndex[0];
+    byIndexId = Int2ObjectMaps.emptyMap();
     files.forEach(HashIndex::close);
     files.clear();
   }

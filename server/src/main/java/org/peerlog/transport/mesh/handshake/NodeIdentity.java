@@ -17,7 +17,8 @@ import org.peerlog.trust.TrustException;
 public record NodeIdentity(int node, Lane lane, X509Certificate certificate, long serial) {
   /**
    * Queries come from any member. Every other lane is only for nodes that share a peer with us,
-   * except that a former holder needs the replication lane to confirm that it has stopped.
+   * except that a former holder needs them to confirm that it has stopped, and to say which tokens
+   * it revoked.
    *
    * @param certificate whose issuer and holder TLS has checked
    * @throws TrustException if the current directory does not allow the connection
@@ -29,7 +30,7 @@ public record NodeIdentity(int node, Lane lane, X509Certificate certificate, lon
       throw new TrustException("both ends are node " + other.name() + "; is it running twice?");
     }
     boolean isHandover =
-        lane == Lane.REPLICATION
+        lane != Lane.QUERY
             && (succeeds(signed.directory(), folder.id(), other.id())
                 || succeeds(signed.directory(), other.id(), folder.id()));
     if (lane != Lane.QUERY
