@@ -33,3 +33,7 @@ Letting a token's one costly query fill no place in its window mended seed 112, 
 The two runs of `LoadTest` that are marked `B122`. They keep their bounds and seeds, and are expected to fail. The other seed of each still passes, and runs unmarked.
 
 A reviewer who did not write that split read it: each of the six runs still has both its seeds, with the same setting and bounds.
+
+## Attempts to break it
+
+A tester who did not write the fix ran 4 to 32 clients of small or middling queries for 20 s at a time, beside two or six clients whose query takes over a second alone. There were two nodes, each told to use one processor. All of about 166,000 queries were complete, and none was refused. The slowest large one took 5.4 s of its 15, and the slowest of the others 1.2 s. The time of the first line was not measured.

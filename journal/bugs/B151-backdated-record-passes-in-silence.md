@@ -31,3 +31,5 @@ As with every warning, the exit code stays 0, since the record may be honest.
 A tester who did not write the fix forged records on real nodes, dated 80 s before a supplier's certificate was written. One got the warning. The other was dated 5 s before the buyer dropped that part from its bill, and got no doubt of its date in either of two runs.
 The probe then reads the buyer's later version, never reaches the supplier, and counts it as confirmed. Once the line was back in the bill, `verify` gave no warning at all.
 That is mended: a peer that the probe does not reach stays in doubt. The tester's case is `operator/verify_passes_a_date_before_a_cut.py`. So an honest record also gets the warning if such a line went within a minute of its date.
+
+A tester who did not write that repair reran the case, and both forged records got the warning. Nine honest records over a chain of eight peers got none, also with a negation and just after the chain was cut.

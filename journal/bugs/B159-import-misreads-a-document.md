@@ -34,3 +34,5 @@ A tester who did not write the fix reran the first case, which passed, and gave 
 - Valid XML with over 100,000 escapes such as `&amp;` was refused, as it was before the fix.
 
 The misreadings are mended. Stray text and `<dependsOn>` are refused, and an attribute counts as a field. The extension for vulnerabilities, further fields of a property and any number of escapes are accepted. `MisreadDocumentTest` has these shapes, which failed first.
+
+A tester who did not write that repair reran those documents on real nodes. Each misread one was now refused or read rightly. Of the valid ones, only that with a further field in a component of 1.3 was still refused.

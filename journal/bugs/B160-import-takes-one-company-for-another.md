@@ -28,3 +28,6 @@ A tester who did not write the fix reran the first cases, which passed, and trie
 A member's own document was refused. One that named the member only in `metadata.supplier` and `metadata.manufacture` was taken for the importer's, as before the fix.
 
 A product with no maker of its own now has the one in `metadata.manufacture` or `metadata.supplier`. `MisreadDocumentTest.theMetadataMayNameTheProductsMaker` failed first.
+
+A tester who did not write that repair imported a document whose `metadata.supplier` was a non-member that also supplied its BOLT. The import took that BOLT for the importer's own, and the audit called it certified, also when `metadata.manufacturer` named the importer. Without `metadata.supplier` the import was refused for the clash of numbers.
+The importer's own document was refused when `metadata.supplier` named a member.

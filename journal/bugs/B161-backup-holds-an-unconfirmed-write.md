@@ -33,3 +33,5 @@ A tester who did not write the fix reran the first case, which passed. A backup 
 
 The label now rests on the version that is known to be on both disks in either role. `BackupTest.norDoesItCountOnceItsCopyHasBecomeTheReplica` failed first.
 A replica that was killed during the write leaves no proof that it never confirmed it. Such a backup then conflicts just as that old disk would, which is [a limit for which we know no fix](../limits-without-a-fix.md).
+
+A tester who did not write that repair reran the case with the swap, which passed. Twelve backups were then taken from both copies, under four writers or just after the primary was killed. No label was below a version that had been acknowledged. Both disks were emptied three times, and restoring the replica's backup at either copy or at both lost no acknowledged write.

@@ -28,3 +28,5 @@ A tester who did not write the fix gave the origin, its supplier, and then both,
 `import` has the same fault, which the fix does not reach: it exited with 2 at a peer with a relation called `wanted_key`.
 
 `import` now gives its own relation the reserved prefix too. The tester's script shows that; no test of the project does.
+
+A tester who did not write that repair reran the import at a peer with `wanted_key`, which passed.

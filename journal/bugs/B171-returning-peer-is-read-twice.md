@@ -23,3 +23,9 @@ An origin whose own directory has heard of neither the removal nor the return ca
 ## Cost
 
 Such a query has to be asked again.
+
+## Attempts to break it
+
+A tester who did not write the fix reran the first case, which gave `version_gone` both times. Then the origin's node was paused for about three seconds while the peer left and came back, and the query reached that peer by way of another.
+The answer was complete, with a row of each version and a version for a number such as `#6`, in five of five trials. With `as_of` for that peer, it was complete with the later version's row, in three of three. Both were right without the removal.
+With no pause, `as_of` was honoured in three of three trials.

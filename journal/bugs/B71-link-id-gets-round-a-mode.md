@@ -35,3 +35,5 @@ It costs speed where a recursion carries a given column along unchanged, as in `
 Later, a tester who did not write the fix **broke it again** on real nodes. Beside its recursive rule, `risk` ended in a call to a private helper, which passed the key to a supplier's relation with a mode and computed with the answer.
 A member kept the chain's ids, and after the chain's facts were removed it read the supplier's later fact, 2 of 2 times. With the helper's body written in `risk` itself, no ids were given out.
 That is mended too: a helper that is given more than it would be by a whole call may make only tail calls. A fifth form of the same test failed first.
+
+A tester who did not write the last fix reran the case with the helper, which passed. No ids were given out with two helpers in a row, an exported helper, a left-recursive one, one with held arithmetic, or one that is also called after stored facts. A relation that passes no key on still got ids.

@@ -48,3 +48,5 @@ A tester who did not write the second fix moved a peer on real nodes, so that it
 But with both earlier addresses, `rules install` sent it the whole of a new token, in both of two runs, and that token then replaced the rules. The true replica's word was taken for agreement, so the placement was never checked.
 That is mended: with a token that names its owner, only its maker or the signed placement decides. `LoneAddressTest.aTrueReplicasWordDoesNotMakeTheOtherAddressThePrimary` failed first.
 So a change to a node that did not make the token goes to the placement's address, whatever addresses were given.
+
+A tester who did not write that repair reran the case, which passed. The lying host then showed an earlier placement, an altered one, one with a line added, and another peer's. Each was tried with its address alone, beside the replica's, and beside another name for the primary. It never got the whole token.

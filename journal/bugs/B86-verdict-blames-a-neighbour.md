@@ -27,3 +27,6 @@ Each task has one more field.
 A tester who did not write the fix **broke it** on real nodes, while fuel still stood in for memory. One peer finished a long count, and its neighbour then filled the memory. `limit` named only the first, 3 of 3 times on each of two clusters. Asked alone, the first was complete and the second was named.
 `deadline` named only the slow peer in four other queries, with that peer on the origin's node, on another, and under a negation.
 That is mended: `Agenda` puts the growth of the site's account down to the peer that it is working for. `BlameTest.aNeighbourThatHasOnlyComputedForLongIsNotNamedForTheMemory` failed first.
+
+A tester who did not write the second fix reran the case above, which passed. Sixteen queries outgrew the memory by a count, a tried sum, recursion or another peer's answers, alone and beside a slow neighbour. None named the neighbour.
+But a neighbour that had finished, and still held 30 or 40 MB of answers, was named in place of the peer that went on to outgrow a heap of 256 MiB. Its own query was complete alone. With 20 MB it was not named.

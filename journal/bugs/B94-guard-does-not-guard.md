@@ -37,3 +37,5 @@ A tester who did not write the fix asked about 8,800 random bodies of real nodes
 But the adding that `sum` itself does is not guarded. `lot(N), G > 0, T = sum { V : big(N, V) }, made@b(N, G)` ended with `evaluation_error` when the sum overflowed for an `N` that the guard drops, and so did a sum of text and a tried sum.
 Forty divisions that failed in a different pattern for each of 2,000 rows ended with `limit` at 512 MiB of heap. So did eight queries at once with sixty, and the nodes stayed up.
 The adding is now guarded too. A sum is held like other arithmetic, and one that must be tried is added up once more for that. `BodyOrderTest.aGuardProtectsTheAddingOfASum` failed first.
+
+A tester who did not write that repair reran its three bodies, which passed, and asked about 10,500 random bodies of real nodes. Many had sums that overflow or meet text, here or at another peer, and some had a call under a mode. Against a separate reference, no row was wrong, no error was hidden, and no guarded sum failed.
