@@ -10,6 +10,7 @@ A tester of the operator's tools found it. A move of the primary was admitted, b
 
 ## Fix
 The placement already says under which placement the replica was seen to be complete. If that is from before the last primary's term, the authority refuses it unless the owner says `--trust-earlier-primaries` or `--drop-tokens`.
+A tester then found that a second placement with `--former-is-off` alone drops the first word, so the refusals and the guide name both flags.
 `owner place` can't judge that, since it does not know whether its last placement was ever admitted.
 
 ## Test

@@ -18,6 +18,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.peerlog.directory.Peer;
 import org.peerlog.replication.CopyRecord;
+import org.peerlog.replication.CopyRecord.Meeting;
 import org.peerlog.replication.Machine;
 import org.peerlog.replication.Position;
 import org.peerlog.replication.Standing;
@@ -82,7 +83,10 @@ final class CopyRecords {
                 handedOver.version(),
                 handedOver.epoch(),
                 record.inStepAtMillis(),
-                record.endsInOthersWrite())
+                record.endsInOthersWrite(),
+                record.lastMeeting().placedAtMillis(),
+                record.lastMeeting().key(),
+                record.lastMeeting().serial())
             .map(String::valueOf)
             .collect(joining(":")));
     String name = HostedCopy.nameOf(peer);
@@ -122,7 +126,10 @@ final class CopyRecords {
                 Long.parseLong(words[3]),
                 new Position(Long.parseLong(rest[0]), Long.parseLong(rest[1])),
                 Long.parseLong(rest[2]),
-                Boolean.parseBoolean(rest[3]));
+                Boolean.parseBoolean(rest[3]),
+                rest.length > 4
+                    ? new Meeting(Long.parseLong(rest[4]), rest[5], Long.parseLong(rest[6]))
+                    : Meeting.NONE);
         byName.put(
             String.valueOf(file.getFileName()), new Saved(Integer.parseInt(words[0]), record));
         return;

@@ -250,7 +250,8 @@ final class MoveRules {
       throw new ConfigException(
           ("when this was signed, the replica of %s had not met the primary at %s, so the next one"
                   + " might have no tokens. If that primary never ran, sign again with"
-                  + " --trust-earlier-primaries. Otherwise sign again once they have met, or say"
+                  + " --trust-earlier-primaries, and with --former-is-off once every former copy is"
+                  + " off. Otherwise sign again once they have met, or say"
                   + " --drop-tokens.")
               .formatted(was.peer(), was.primary().url()));
     }

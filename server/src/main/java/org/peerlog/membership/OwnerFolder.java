@@ -71,7 +71,8 @@ public record OwnerFolder(Path root) {
       throw new ConfigException(
           ("the replica of %s says that the primary at %s has not taken the tokens over, so the"
                   + " next one would have none. If that primary never ran, say"
-                  + " --trust-earlier-primaries. If it did, the replica's host is lying or has an"
+                  + " --trust-earlier-primaries, and --former-is-off once every former copy is off."
+                  + " If it did run, the replica's host is lying or has an"
                   + " old disk: say --drop-tokens.")
               .formatted(last.peer(), last.primary().url()));
     }

@@ -21,14 +21,25 @@ public record CopyRecord(
     long settledAtMillis,
     Position handedOver,
     long inStepAtMillis,
-    boolean endsInOthersWrite) {
+    boolean endsInOthersWrite,
+    Meeting lastMeeting) {
+  /**
+   * When this copy last met a partner. The record takes account of every move up to then.
+   *
+   * @param key the one that this machine had
+   * @param serial of the directory at the first meeting with this placement and key
+   */
+  public record Meeting(long placedAtMillis, String key, long serial) {
+    public static final Meeting NONE = new Meeting(0, "", 0);
+  }
+
   public CopyRecord {
     others = List.copyOf(others);
   }
 
   public CopyRecord(
       String firstKey, Standing standing, List<Machine> others, long settledAtMillis) {
-    this(firstKey, standing, others, settledAtMillis, Position.START, 0, false);
+    this(firstKey, standing, others, settledAtMillis, Position.START, 0, false, Meeting.NONE);
   }
 
   public CopyRecord with(Standing newStanding) {
@@ -37,7 +48,14 @@ public record CopyRecord(
 
   CopyRecord served(Standing newStanding, boolean isOthersWrite) {
     return new CopyRecord(
-        firstKey, newStanding, others, settledAtMillis, handedOver, inStepAtMillis, isOthersWrite);
+        firstKey,
+        newStanding,
+        others,
+        settledAtMillis,
+        handedOver,
+        inStepAtMillis,
+        isOthersWrite,
+        lastMeeting);
   }
 
   CopyRecord with(List<Machine> newOthers) {
@@ -48,7 +66,8 @@ public record CopyRecord(
         settledAtMillis,
         handedOver,
         inStepAtMillis,
-        endsInOthersWrite);
+        endsInOthersWrite,
+        lastMeeting);
   }
 
   CopyRecord with(Position newHandedOver) {
@@ -59,7 +78,20 @@ public record CopyRecord(
         settledAtMillis,
         newHandedOver,
         inStepAtMillis,
-        endsInOthersWrite);
+        endsInOthersWrite,
+        lastMeeting);
+  }
+
+  CopyRecord with(Meeting meeting) {
+    return new CopyRecord(
+        firstKey,
+        standing,
+        others,
+        settledAtMillis,
+        handedOver,
+        inStepAtMillis,
+        endsInOthersWrite,
+        meeting);
   }
 
   CopyRecord paired(long newSettledAtMillis, long newInStepAtMillis) {
@@ -70,6 +102,7 @@ public record CopyRecord(
         newSettledAtMillis,
         Position.START,
         newInStepAtMillis,
-        endsInOthersWrite);
+        endsInOthersWrite,
+        lastMeeting);
   }
 }

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
+import org.peerlog.replication.CopyRecord.Meeting;
 import org.peerlog.replication.ReplicationMessage.Introduction;
 import org.peerlog.store.Store;
 import org.peerlog.value.MalformedException;
@@ -111,9 +112,10 @@ final class Holders {
   /**
    * Saves the partner, and all that it knows of, before either can serve on the other's word.
    *
+   * @param isVouchedFor whether either copy is serving
    * @return those that the partner remembers from before it left, and that have stopped since
    */
-  List<Machine> meet(Introduction partner, Standing partnersStanding) {
+  List<Machine> meet(Introduction partner, Standing partnersStanding, boolean isVouchedFor) {
     Assignment now = host.assignment();
     Machine machine = partner.self();
     if (machine.node() != now.partnerNode() || !machine.key().equals(now.partnerKey())) {
@@ -139,8 +141,38 @@ final class Holders {
         && partner.others().isEmpty()) {
       include(others, notSignedOff(now));
     }
-    replace(others);
+    if (!isVouchedFor) {
+      include(others, withKeys(now, missedKeys(others)));
+    }
+    Meeting last = record.lastMeeting();
+    boolean isNew =
+        last.placedAtMillis() != moves().placedAtMillis() || !last.key().equals(host.key());
+    replace(others, isNew ? new Meeting(moves().placedAtMillis(), host.key(), now.serial()) : last);
     return settled;
+  }
+
+  /**
+   * The record may have gone back in time together with the disk, so the placement says who has
+   * held the peer since. A newcomer has no past, and relies on its partner's.
+   */
+  private List<String> missedKeys(List<Machine> others) {
+    boolean hasServed = standing() == Standing.WRITTEN || standing() == Standing.UNWRITTEN;
+    // With no directory in between, any other key is from a placement that was never in force.
+    boolean isNextDirectory = host.assignment().serial() == record.lastMeeting().serial() + 1;
+    if (!hasServed || isNextDirectory) {
+      return List.of();
+    }
+    List<String> known =
+        Stream.of(record.others(), others, List.of(self()))
+            .flatMap(List::stream)
+            .flatMap(machine -> Stream.of(machine.firstKey(), machine.key()))
+            .toList();
+    return moves().formerCopies().stream()
+        .filter(former -> isUnsettled(former) && !former.isOff())
+        .filter(former -> former.leftAtMillis() > record.lastMeeting().placedAtMillis())
+        .map(FormerCopy::key)
+        .filter(key -> !known.contains(key) && !key.equals(record.lastMeeting().key()))
+        .toList();
   }
 
   private boolean isSettled(Machine machine) {
@@ -273,13 +305,18 @@ final class Holders {
   }
 
   private void replace(List<Machine> others) {
+    replace(others, record.lastMeeting());
+  }
+
+  private void replace(List<Machine> others, Meeting meeting) {
     List<Machine> running =
         others.stream().filter(other -> !isSignedOff(other, others)).distinct().toList();
     if (running.size() > MOST) {
       throw new MalformedException("over " + MOST + " machines are said to hold this peer");
     }
-    if (!running.equals(record.others()) || (!isSaved && !running.isEmpty())) {
-      save(record.with(running));
+    CopyRecord next = record.with(running).with(meeting);
+    if (!next.equals(record) || (!isSaved && !running.isEmpty())) {
+      save(next);
     }
   }
 

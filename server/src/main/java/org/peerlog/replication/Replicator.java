@@ -243,7 +243,8 @@ public abstract sealed class Replicator permits Primary, Replica {
   /** The partner has described itself. */
   final void meet(
       Reconciliation current, LogSummary theirs, ReplicationMessage.Introduction introduction) {
-    for (Machine settled : holders.meet(introduction, theirs.standing())) {
+    boolean isVouchedFor = serving || theirs.serving();
+    for (Machine settled : holders.meet(introduction, theirs.standing(), isVouchedFor)) {
       send(new Vacated(settled, List.of(), Position.START));
     }
     beginRound();

@@ -435,6 +435,7 @@ class JoiningTest {
     place("acme", "b1", "a2");
     Placement silent = owner.place("acme", b2, a2, new OwnerChoices(false, false, seen));
     assertRefused(() -> admin.place(silent, false), "--trust-earlier-primaries");
+    assertRefused(() -> admin.place(silent, false), "--former-is-off");
     admin.place(
         owner.place("acme", b2, a2, new OwnerChoices(false, false, false, true, seen)), false);
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.peerlog.directory.FormerCopy;
 import org.peerlog.directory.Moves;
@@ -131,6 +132,78 @@ class HoldersTest {
     pair.settle();
     assertThat(primary.status().serving()).isFalse();
     assertThat(primary.status().reason()).contains("--former-is-off");
+  }
+
+  /** Node 2 held the replica from placement 4 to 5, and the old folder has never heard of that. */
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aSurvivorWhoseWholeFolderIsFromBeforeAMoveAsksTheCopyThatItMissed(
+      boolean isPrimary, boolean hasNewPartner) {
+    SimulatedNode survivor = isPrimary ? primary : replica;
+    SimulatedNode partner = isPrimary ? replica : primary;
+    Image oldDisk = survivor.disk();
+    Image partnersOldDisk = partner.disk();
+    CopyRecord oldRecord = survivor.record;
+    pair.save("second");
+    Position reached = Position.endOf(survivor.store());
+    var asked = new ArrayList<Long>();
+    survivor.toFormer = (_, ask) -> asked.add(ReplicationFrame.decode(ask).reconciliation());
+    var formers = new ArrayList<>(List.of(left("key2", 5)));
+    survivor.record = oldRecord;
+    if (hasNewPartner) {
+      formers.addFirst(left(partner.key, 4));
+      var first = new Machine(3, partner.key, partner.key);
+      survivor.record = requireNonNull(oldRecord).with(List.of(first));
+      partner.key = "key5";
+      partner.record = null;
+    }
+    for (SimulatedNode node : List.of(survivor, partner)) {
+      int id = node.assignment.node();
+      String other = (node == survivor ? partner : survivor).key;
+      var moves = new Moves(5, 0, formers);
+      node.assignment =
+          new Assignment(5, id, 1 - id, other, moves, key -> key.equals("key2") ? FORMER : 3);
+      node.replaceDisk(node == survivor ? oldDisk : hasNewPartner ? Image.EMPTY : partnersOldDisk);
+      node.inFlight.clear();
+    }
+    List.of(survivor, partner).forEach(SimulatedNode::start);
+    pair.settle();
+    if (hasNewPartner) {
+      answer(survivor, asked, new Machine(3, formers.getFirst().key(), formers.getFirst().key()));
+    }
+    assertThat(survivor.status().serving()).isFalse();
+    assertThat(partner.status().serving()).isFalse();
+
+    answer(survivor, asked, new Machine(FORMER, "key2", "key2"), reached);
+    assertThat(survivor.status().serving()).isFalse();
+    assertThat(partner.status().serving()).isFalse();
+    assertThat(primary.status().reason()).contains("a copy had reached version 2");
+  }
+
+  /** The owner's folder also lists the nodes of placements that the authority never took. */
+  @Test
+  void butNoCopyIsMissedBetweenOneDirectoryAndTheNext() {
+    var moves = new Moves(6, 0, List.of(left("key2", 2), left("refused", 6)));
+    for (SimulatedNode node : List.of(primary, replica)) {
+      int id = node.assignment.node();
+      node.assignment = new Assignment(4, id, 1 - id, "key" + (1 - id), moves, _ -> id);
+    }
+    pair.restartBoth(primary.disk(), replica.disk());
+    pair.settle();
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  private void answer(SimulatedNode asker, List<Long> rounds, Machine former) {
+    answer(asker, rounds, former, Position.START);
+  }
+
+  private void answer(SimulatedNode asker, List<Long> rounds, Machine former, Position known) {
+    var self = new Machine(asker.assignment.node(), asker.key, asker.key);
+    var vacated = new Vacated(former, List.of(self), known);
+    byte[] frame = new ReplicationFrame(SimulatedNode.PEER, rounds.getLast(), vacated).encode();
+    asker.event(copy -> copy.receivedFromFormer(former.node(), frame));
+    asker.flush();
+    pair.settle();
   }
 
   @Test

@@ -3,8 +3,10 @@ package org.peerlog.replication;
 import static org.peerlog.value.Invariants.check;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -102,6 +104,10 @@ final class MovesSimulation {
   private final List<Host> hosts = new ArrayList<>();
   private final List<Edition> editions = new ArrayList<>();
   private final List<Letter> letters = new ArrayList<>();
+
+  /** The logs of copies that were not serving when they left, by the place at which they end. */
+  private final Map<Position, List<String>> unsureEnds = new HashMap<>();
+
   private final int logEntries;
   private final int crashesInThousand;
   private final int changesInThousand;
@@ -400,6 +406,10 @@ final class MovesSimulation {
         copy.record = Handover.afterReturn(copy.recordFromBeforeRemoval, copy.key);
       }
       if (copy.record != null && copy.record.standing() != Standing.LEFT && hasMovedAway) {
+        if (!wasServing) {
+          List<String> log = copy.disk().content();
+          unsureEnds.put(Position.endOf(copy.store()), List.copyOf(log));
+        }
         copy.record = Handover.leave(copy.record, copy.store(), wasServing);
       }
       return;
@@ -590,10 +600,24 @@ final class MovesSimulation {
    */
   private boolean cannotRuleOutAnOldDisk(Edition last) {
     String reason = holders(last).getFirst().copy.status().reason();
-    return reason.contains("before it was moved, and these two copies")
+    if (holders(last).stream().anyMatch(host -> host.copy.status().serving())) {
+      return false;
+    }
+    return (reason.contains("before it was moved, and these two copies")
+            && holders(last).stream().anyMatch(host -> awaitsAnUnacknowledgedWrite(host, reason)))
         || (reason.startsWith("this disk may be old")
             && hosts.stream()
                 .anyMatch(host -> !last.lists(host) && reason.contains(host.copy.key)));
+  }
+
+  /** Judged by what the simulation saw of the former copy's log, and not by that copy's word. */
+  private boolean awaitsAnUnacknowledgedWrite(Host host, String reason) {
+    Position place = host.copy.record == null ? Position.START : host.copy.record.handedOver();
+    List<String> log = unsureEnds.get(place);
+    return log != null
+        && !place.isIn(host.copy.store())
+        && reason.contains("had reached version " + place.version() + " ")
+        && !acknowledged.contains(log.getLast());
   }
 
   private void observe() {
