@@ -27,7 +27,8 @@ A file that names the importer by its company's name, but not as the maker of it
 A tester who did not write the fix reran the first cases, which passed, and tried eight spellings of suppliers with `--dry-run`. "東京 Steel", "Stéel" and "Steel ²" were not members. "Steel®", "Steel+" and "🔩 Steel" were still taken for `steel`.
 A member's own document was refused. One that named the member only in `metadata.supplier` and `metadata.manufacture` was taken for the importer's, as before the fix.
 
-A product with no maker of its own now has the one in `metadata.manufacture` or `metadata.supplier`. `MisreadDocumentTest.theMetadataMayNameTheProductsMaker` failed first.
+A product with no maker of its own now has the one in `metadata.manufacture`, and at first also the one in `metadata.supplier`. `MisreadDocumentTest.theMetadataMayNameTheProductsMaker` failed first.
 
 A tester who did not write that repair imported a document whose `metadata.supplier` was a non-member that also supplied its BOLT. The import took that BOLT for the importer's own, and the audit called it certified, also when `metadata.manufacturer` named the importer. Without `metadata.supplier` the import was refused for the clash of numbers.
 The importer's own document was refused when `metadata.supplier` named a member.
+`metadata.supplier` is ignored again, since it may name a distributor. `MisreadDocumentTest.butItsSupplierMayBeADistributor` failed first.

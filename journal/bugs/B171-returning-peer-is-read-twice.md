@@ -14,7 +14,7 @@ A peer that comes back has a new number, and versions are pinned by number.
 ## Fix
 
 The origin notes the name of each peer that gives a version. If a second number has the same name, the query ends with `version_gone` before it takes that report's rows.
-An origin whose own directory has heard of neither the removal nor the return can't know the new number's name. Its verdict then has that number, as `#9`, beside the old name. That was not tried.
+The origin takes no report about a number that its own directory lacks. It starts again every 200 ms until the directory has come, and after five such waits it also avoids the node that reported it.
 
 ## Test
 
@@ -22,10 +22,11 @@ An origin whose own directory has heard of neither the removal nor the return ca
 
 ## Cost
 
-Such a query has to be asked again.
+Such a query has to be asked again. One that reaches a peer which has only just joined waits until its origin has heard of that peer.
 
 ## Attempts to break it
 
 A tester who did not write the fix reran the first case, which gave `version_gone` both times. Then the origin's node was paused for about three seconds while the peer left and came back, and the query reached that peer by way of another.
 The answer was complete, with a row of each version and a version for a number such as `#6`, in five of five trials. With `as_of` for that peer, it was complete with the later version's row, in three of three. Both were right without the removal.
 With no pause, `as_of` was honoured in three of three trials.
+The wait for the directory came after that. `BlameTest.norDoesItEscapeItsPinAtAnOriginThatHasYetToHearOfThat` failed without it.

@@ -3,6 +3,8 @@ package org.peerlog.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -196,6 +198,47 @@ class BlameTest {
 
     assertThat(peers.finish(answer).missing()).containsExactly("b version_gone");
     assertThat(answer.rows()).contains("old").doesNotContain("new");
+  }
+
+  /** The origin still has b under its first number, and reaches it through c. */
+  @Test
+  void norDoesItEscapeItsPinAtAnOriginThatHasYetToHearOfThat() {
+    var peers =
+        new Peers("", ".export p. p(old).", ".export p. p(X) :- p@b(X).", ".export p. p(new).");
+    UnaryOperator<Directory> returned =
+        all ->
+            new Directory(
+                3,
+                all.nodes(),
+                List.of(all.peers().get(0), all.peers().get(2), new Peer(3, Value.of("b"), 6, 7)));
+    peers.useDirectoryAt(node -> node != 0, returned);
+    peers.forgetNewcomerAtOrigin();
+    peers.write();
+    var answer = peers.start("?- p@c(X).", false, false, Map.of("b", 1L));
+    peers.pass(400);
+    assertThat(answer.rows()).isEmpty();
+    peers.useDirectoryAt(node -> node == 0, returned);
+
+    assertThat(peers.finish(answer).missing()).isEmpty();
+    assertThat(answer.verdict().versions()).containsOnlyKeys("a", "b", "c").containsEntry("b", 1L);
+  }
+
+  @Test
+  void norIsOneThatHoldsMuchAndHasFinished() {
+    String rules =
+        ".export p. p(Most, N) :- n(Most), N = count { X, T : n(X), X < Most, w(W), T = concat(W,"
+            + " text(X)) }."
+            + " n(0). n(Y) :- n(X), X < 900, Y = X + 1. w(\"%s\").".formatted("w".repeat(8000));
+    int most = 900;
+    while (!new Peers(4 << 20, "", rules)
+        .asOwner("?- p@b(%d, N).".formatted(most))
+        .missing()
+        .isEmpty()) {
+      most = most * 7 / 8;
+    }
+    var peers = new Peers(4 << 20, "", rules, rules).onSharedNodes();
+    String both = "?- p@b(%d, N), N > 0, p@c(900, M).".formatted(most * 7 / 8);
+    assertThat(peers.asOwner(both).missing()).containsExactly("c limit");
   }
 
   @Test

@@ -512,7 +512,12 @@ final class Peers {
     if (!othersServe && peer.id() != 0) {
       return new Reading.Unavailable();
     }
-    long version = pin instanceof Pin.Served(long served) ? served : latestVersionOf(peer);
+    long version =
+        switch (pin) {
+          case Pin.Served(long served) -> served;
+          case Pin.AsOf(long named) -> named;
+          case Pin.Latest _, Pin.NotBefore _ -> latestVersionOf(peer);
+        };
     if (version < oldestVersion) {
       return new Reading.VersionGone("it is no longer kept");
     }

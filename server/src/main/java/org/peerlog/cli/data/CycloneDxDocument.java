@@ -117,9 +117,7 @@ final class CycloneDxDocument {
           name + " does not say which product it describes; add metadata.component");
     }
     // Before 1.6, the product's manufacturer stood beside it.
-    String maker = company(metadata, "manufacture");
-    return component(
-        metadata.path("component"), maker == null ? company(metadata, "supplier") : maker);
+    return component(metadata.path("component"), company(metadata, "manufacture"));
   }
 
   /** Those at the top level. */

@@ -175,6 +175,10 @@ final class Blame {
         "an internal error; see that node's log for query " + HexFormat.of().toHexDigits(query));
   }
 
+  boolean wasListed(int peer) {
+    return firstDirectory.peer(peer) != null;
+  }
+
   String nameOf(int peer) {
     Peer known =
         context.directory().peer(peer) instanceof Peer listed ? listed : firstDirectory.peer(peer);

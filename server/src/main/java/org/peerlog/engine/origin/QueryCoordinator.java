@@ -40,6 +40,7 @@ public final class QueryCoordinator {
   private static final int MOST_DOUBLINGS = 5;
   private static final long MAX_BACKOFF_MILLIS = 1000;
   private static final long POLL_MILLIS = 200;
+  private static final int MOST_DIRECTORY_WAITS = 5;
   private static final long FIRST_MEMORY_PAUSE_MILLIS = 500;
 
   /** How often an attempt that involves a suspected node considers starting over without it. */
@@ -78,6 +79,7 @@ public final class QueryCoordinator {
   private CoordinatorState state;
   private int attempts;
   private int outdatedSites;
+  private int directoryWaits;
   private long reviewHedgeAt;
 
   /** When the query last got further. What a new attempt only repeats does not count. */
@@ -195,6 +197,10 @@ public final class QueryCoordinator {
     if (!isAboutItsOwnPeers(node, report) || !namesRealNodes(report)) {
       routePlanner.linkLost(context.node(), node, context.nowMillis());
       retry();
+      return;
+    }
+    if (report.peers().stream().anyMatch(this::isNewcomer)) {
+      awaitDirectory(node, report.peers().stream().filter(this::isNewcomer).toList());
       return;
     }
     if (isNews(attempt, report)) {
@@ -460,6 +466,28 @@ public final class QueryCoordinator {
       }
     }
     return true;
+  }
+
+  private boolean isNewcomer(Message.PeerWork work) {
+    return context.directory().peer(work.peer()) == null && !blame.wasListed(work.peer());
+  }
+
+  /**
+   * A number that this node has yet to hear of may be that of a peer which has left and come back,
+   * and which the query has read or pinned already. If no directory comes, it was made up.
+   */
+  private void awaitDirectory(int node, List<Message.PeerWork> newcomers) {
+    if (newcomers.size() > MOST_UNLISTED_COPIES) {
+      String first = blame.nameOf(newcomers.getFirst().peer());
+      String detail = "it is one of very many that this node has not heard of";
+      giveUp(blame.attribute(new Missing(first, Reason.UNKNOWN_PEER, detail), node));
+      return;
+    }
+    long now = context.nowMillis();
+    if (++directoryWaits > MOST_DIRECTORY_WAITS) {
+      routePlanner.linkLost(context.node(), node, now);
+    }
+    become(new Retrying(now + POLL_MILLIS));
   }
 
   /** The origin probes each node that a report names, and sends it the terms. */

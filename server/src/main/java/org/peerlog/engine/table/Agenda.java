@@ -46,6 +46,9 @@ public final class Agenda {
   private long spentAtSwitch;
   private long bytesAtSwitch;
 
+  /** It stays set if a task ends by running out of memory. */
+  private boolean isInTask;
+
   /** Whether any task has had its first turn since {@link #giveWay}. */
   private boolean hasAdvanced;
 
@@ -118,10 +121,15 @@ public final class Agenda {
     }
   }
 
-  /** The peer for which the most memory is held, or the given one if none is. */
+  /**
+   * Of the peers that are still at work, the one for which the most memory is held. Otherwise of
+   * all, or else the given one.
+   */
   public int largestPeer(int otherwise) {
     countBytes();
-    return peerWithMost(share -> share.bytes, otherwise);
+    return peerWithMost(
+        share -> share.tasks > 0 || (share.equals(current) && isInTask) ? share.bytes : 0,
+        peerWithMost(share -> share.bytes, otherwise));
   }
 
   /** The peer that has spent the most fuel, or the given one if none has spent any. */
@@ -201,7 +209,9 @@ public final class Agenda {
     task.share().tasks--;
     workFor(task.share());
     spent++;
+    isInTask = true;
     task.run();
+    isInTask = false;
   }
 
   void add(Task task) {

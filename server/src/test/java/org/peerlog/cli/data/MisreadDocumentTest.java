@@ -119,14 +119,25 @@ class MisreadDocumentTest {
     assertThat(lines()).containsOnly("P a acme 1");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"supplier", "manufacture"})
-  void theMetadataMayNameTheProductsMaker(String field) {
-    String document =
-        "{\"metadata\": {\"component\": {\"name\": \"P\"}, \"%s\": {\"name\": \"Rivet Co.\"}}}"
-            .formatted(field);
-    assertThatThrownBy(() -> bill.read("p.json", document))
+  @Test
+  void theMetadataMayNameTheProductsMaker() {
+    assertThatThrownBy(() -> withMetadata("manufacture", "Rivet Co."))
         .hasMessageContaining("describes a product of rivet-co");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Waves", "Rivet Co."})
+  void butItsSupplierMayBeADistributor(String company) {
+    withMetadata("supplier", company);
+    assertThat(lines()).containsOnly("P a Waves 1");
+  }
+
+  private void withMetadata(String field, String company) {
+    String document =
+        ("{'metadata': {'component': {'name': 'P'}, '%s': {'name': '%s'}},"
+                + " 'components': [{'name': 'a', 'supplier': {'name': 'Waves'}}]}")
+            .formatted(field, company);
+    bill.read("p.json", document.replace('\'', '"'));
   }
 
   @Test
