@@ -14,7 +14,7 @@ A peer that comes back has a new number, and versions are pinned by number.
 ## Fix
 
 The origin notes the name of each peer that gives a version. If a second number has the same name, the query ends with `version_gone` before it takes that report's rows.
-The origin takes no report about a number that its own directory lacks. It starts again every 200 ms until the directory has come, and after five such waits it also avoids the node that reported it.
+The origin takes no report about a number that its own directory lacked when the attempt began. It starts again every 200 ms until the directory has come, and after five such waits it also avoids the node that reported it.
 
 ## Test
 

@@ -130,7 +130,7 @@ class BlameTest {
     var peers = new Peers("", ONE);
     peers.hold((_, to) -> to >= 2);
     var answer = peers.start("?- p@b(X).", false, false);
-    peers.pass(400);
+    peers.pass(lagMillis);
     peers.origin().suspected(2);
     peers.pass(350);
     assertThat(answer.notices).containsExactly("b slow");
@@ -201,8 +201,9 @@ class BlameTest {
   }
 
   /** The origin still has b under its first number, and reaches it through c. */
-  @Test
-  void norDoesItEscapeItsPinAtAnOriginThatHasYetToHearOfThat() {
+  @ParameterizedTest(name = "it hears after {0} ms")
+  @ValueSource(ints = {1, 400})
+  void norDoesItEscapeItsPinAtAnOriginThatHasYetToHearOfThat(int lagMillis) {
     var peers =
         new Peers("", ".export p. p(old).", ".export p. p(X) :- p@b(X).", ".export p. p(new).");
     UnaryOperator<Directory> returned =

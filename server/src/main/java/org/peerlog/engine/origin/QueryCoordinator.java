@@ -77,6 +77,10 @@ public final class QueryCoordinator {
   private int unlistedCopies;
 
   private CoordinatorState state;
+
+  /** The directory by which the latest attempt turned names into numbers. */
+  private Directory pinnedUnder;
+
   private int attempts;
   private int outdatedSites;
   private int directoryWaits;
@@ -125,6 +129,7 @@ public final class QueryCoordinator {
     blame = new Blame(context, query, question.origin().id(), routePlanner);
     notices = new WaitNotices(listener);
     state = new Retrying(startedAt);
+    pinnedUnder = context.directory();
     reviewHedgeAt = startedAt;
     movedAt = startedAt;
     reviewWaitsAt = startedAt + SLOW_MILLIS;
@@ -145,6 +150,7 @@ public final class QueryCoordinator {
     long now = context.nowMillis();
     Route route = routePlanner.route(now, blame::calledPeers);
     Directory directory = context.directory();
+    pinnedUnder = directory;
     List<Message.Version> seen = results.versionsToPin(directory);
     var pinning = Pinning.of(question, seen, !sawInconsistency, route, directory);
     long allowedMillis = question.waited().plus(question.timeLeft()).toMillis();
@@ -469,14 +475,19 @@ public final class QueryCoordinator {
   }
 
   private boolean isNewcomer(Message.PeerWork work) {
-    return context.directory().peer(work.peer()) == null && !blame.wasListed(work.peer());
+    return pinnedUnder.peer(work.peer()) == null && !blame.wasListed(work.peer());
   }
 
   /**
-   * A number that this node has yet to hear of may be that of a peer which has left and come back,
-   * and which the query has read or pinned already. If no directory comes, it was made up.
+   * A number that this node had not heard of when the attempt began may be that of a peer which has
+   * left and come back, and which the query has read or pinned already. If no directory comes, it
+   * was made up.
    */
   private void awaitDirectory(int node, List<Message.PeerWork> newcomers) {
+    if (newcomers.stream().allMatch(work -> context.directory().peer(work.peer()) != null)) {
+      retry();
+      return;
+    }
     if (newcomers.size() > MOST_UNLISTED_COPIES) {
       String first = blame.nameOf(newcomers.getFirst().peer());
       String detail = "it is one of very many that this node has not heard of";
