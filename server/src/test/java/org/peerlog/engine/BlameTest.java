@@ -130,7 +130,7 @@ class BlameTest {
     var peers = new Peers("", ONE);
     peers.hold((_, to) -> to >= 2);
     var answer = peers.start("?- p@b(X).", false, false);
-    peers.pass(lagMillis);
+    peers.pass(400);
     peers.origin().suspected(2);
     peers.pass(350);
     assertThat(answer.notices).containsExactly("b slow");
@@ -216,7 +216,7 @@ class BlameTest {
     peers.forgetNewcomerAtOrigin();
     peers.write();
     var answer = peers.start("?- p@c(X).", false, false, Map.of("b", 1L));
-    peers.pass(400);
+    peers.pass(lagMillis);
     assertThat(answer.rows()).isEmpty();
     peers.useDirectoryAt(node -> node == 0, returned);
 
