@@ -31,3 +31,10 @@ If the survivor restarts before the new copy is filled, queries wait for the for
 `Vacated` is longer, `copies/PEER` has one more word, and `tokens/PEER.json.revoked` is new. A leaving node opens the store once more.
 
 A revocation is still undone if the node's own folder goes back together with its data, in the middle of a move of the replica. That is [B172](B172-old-machine-undoes-a-revocation.md).
+
+## Attempts to break it
+A tester who did not write the fix ran it on real nodes. With an old `data/` at the survivor, neither copy served. Step 2 of the runbook then brought back every write and a later token, and a revoked token got no answer meanwhile. A whole node's folder from after the last finished move was caught too.
+
+Three attempts succeeded. A whole folder from before an earlier, finished move served without five acknowledged writes, and gave version 3 out again (3 of 3 runs). A removed peer that came back on one of its nodes served nothing for 45 seconds, though its removed node ran and had stopped serving (2 of 2; cbcfa3f serves). A moved primary that had died with an unconfirmed write stopped the peer once the replica had restarted, though no disk went back (2 of 2).
+
+The recovery check of `MovesSimulation` is looser than it was. With `Handover.leave` changed to hand over a place that never existed, it passed 1000 seeds for each owner, and the earlier check did not.

@@ -19,3 +19,6 @@ and `MovesSimulation` with `RETURNS`. Each fails with the fix taken out. Three t
 
 ## Cost
 A return on two other nodes needs `--drop-tokens`, and on an earlier node also `--survivor-is-complete`, even if its folder was deleted. Nothing is checked for a peer that 534a749 removed, of which the authority has no placement.
+
+## Attempts to break it
+A tester who did not write the fix reran the first case, and the authority refused the return. A return with the earlier node as the primary and one of the last two as the replica had every write, and refused the revoked token. In one run the earlier node had never heard that it had left, the last node's folder was deleted, and the owner signed `--former-is-off`. The earlier folder was then served with no warning, and the token stayed revoked.

@@ -16,3 +16,6 @@ The revocation is still made at both copies at once. The reply is 200 only once 
 
 ## Cost
 From a move until the new copy is filled and the former one has answered, revocations take effect but get 503, unless the former copy is signed off.
+
+## Attempts to break it
+A tester who did not write the fix reran the first case, and the revocation got 503. After a new key, a new address, a finished move and a replaced machine, each under load, a revocation got 200, and no node answered that token afterwards.

@@ -16,3 +16,6 @@ Both happen in one step on the tokens' thread. A new token does not count while 
 
 ## Cost
 None.
+
+## Attempts to break it
+A tester who did not write the fix reran the first case, and had three owners revoke their own tokens at once, 40 times. Exactly one was left each time.

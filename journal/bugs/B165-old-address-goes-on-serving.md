@@ -18,3 +18,6 @@ A process stops its copies once a directory gives its node another address than 
 A node serves nothing from the arrival of that directory until its restart. The other copy answers meanwhile.
 
 Both processes have one key, so no node can tell them apart, and writes do not wait for the old one. Until it hears of the directory, it answers its own clients as any clone of a running node would. So it must still be stopped first.
+
+## Attempts to break it
+A tester who did not write the fix reran the first case, and saw no stale answer. The tester also changed the primary's address in place, under load. The old process answered 404 and the replica served. After the restart writes resumed, and no complete answer lacked an acknowledged write.

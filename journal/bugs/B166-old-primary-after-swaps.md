@@ -16,3 +16,6 @@ The copy's record, outside the data folder, says so too. It counts only while th
 
 ## Cost
 One more save of the record when the writer changes, and one MAC for each confirmation. A primary that comes back to a folder with no such record, as one that 534a749 left behind, still needs the runbook.
+
+## Attempts to break it
+A tester who did not write the fix reran the first case on real nodes, and it passed. No other case was tried.

@@ -16,3 +16,6 @@ The copy that stayed leaves such a machine out, and tells its partner that it ha
 
 ## Cost
 None. A machine that the placement no longer lists, or a node that never heard that it had left, still needs `--former-is-off`.
+
+## Attempts to break it
+A tester who did not write the fix reran the first case on real nodes, and writes resumed. A replica that was moved back and forth three times between two nodes took writes after each move, and lost none.

@@ -17,3 +17,6 @@ The placement already says under which placement the replica was seen to be comp
 
 ## Cost
 An owner who signs for a second new primary before the first has met the replica must sign again. If the replica could not be asked at all, the new primary still says only in its log why it has no tokens.
+
+## Attempts to break it
+A tester who did not write the fix repeated the skipped move on real nodes, and the authority refused the next placement. With `--trust-earlier-primaries`, the new primary asked for `--former-is-off`. With both flags it took the tokens over. With only the second it refused live tokens, until the owner signed the first again.
