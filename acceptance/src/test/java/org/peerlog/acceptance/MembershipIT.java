@@ -230,6 +230,8 @@ class MembershipIT {
     first.start();
     second.start();
     await("the newcomer's copies meet", () -> first.log().contains("in step with the other copy"));
+    // A node opens its links first, so its copies can meet before it listens for clients.
+    await("the newcomer listens", () -> first.log().contains("is listening at"));
     String token = Launcher.run("owner", "token", owner).expect(0).out().strip();
     var bolt = new PeerClient(http, List.of(URI.create("http://127.0.0.1:" + port)), "bolt", token);
     await("the newcomer serves", () -> isServing(bolt));
