@@ -42,3 +42,5 @@ The tester found one fault. After 2,100 installs that each replaced 500 relation
 
 Hash indexes are now found in a map, so ids may go up to 2^29. `TransferTest.aStoreThatHasHadMillionsOfIndexesIsTaken` failed first.
 The test of a damaged manifest now runs once for a transfer and once for a backup, since the first had mended the damage before the second could meet it.
+
+A tester who did not write that repair reran the case of 2,100 installs. The wiped replica was rebuilt, and the peer took the next write.

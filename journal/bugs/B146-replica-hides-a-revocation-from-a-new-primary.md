@@ -38,3 +38,5 @@ The former primary was running, restarted, or down for a while. Where it still s
 Where the two shared no peer, a move with no fault never ended: the new primary answered 503, and so did the replica after a restart. The question goes on the lane for tokens, which was closed between such nodes. The commit before the fix made that move.
 
 The lane is now open between a peer's nodes and a former holder, as the replication lane is. The tester's case, `operator/primary_moves_to_a_stranger.py`, failed first.
+
+A tester who did not write that repair reran the case, which passed. In four random series of moves, swaps and restarts on real nodes, tokens were made and revoked between the steps. After each step both copies took every live token, and refused every revoked one.

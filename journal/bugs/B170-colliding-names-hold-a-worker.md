@@ -33,3 +33,7 @@ None was seen.
 With all of `tools/abuse`'s kinds on two cores, some audits took 9 to 13 s, and were complete. That is not this bug. The attack `stranger-files` had opened thousands of connections, and up to 2,900
 waited in the kernel's queue, which took nine seconds to empty, since the node was cold and had little of a core. That queue is served in order, so a client's new connection waits behind them. One of the attackers' queries so ended 2.4 s after its deadline.
 With that attack alone on two cores, the slowest audit took 0.6 s.
+
+## Attempts to break it
+
+A tester who did not write the fix sent 20,000 colliding names to a real node, three times in `as_of` and three times as the peers of a rule's calls. Each verdict named them all within 1.6 s, and the queries beside them were complete within 0.8 s. Colliding names of tokens were not tried.

@@ -30,3 +30,6 @@ A tester who did not write the fix reran the first case, which gave `version_gon
 The answer was complete, with a row of each version and a version for a number such as `#6`, in five of five trials. With `as_of` for that peer, it was complete with the later version's row, in three of three. Both were right without the removal.
 With no pause, `as_of` was honoured in three of three trials.
 The wait for the directory came after that. `BlameTest.norDoesItEscapeItsPinAtAnOriginThatHasYetToHearOfThat` failed without it.
+
+A tester who did not write the last two repairs reran both cases with a paused origin. All five trials of the first gave `version_gone`, and all three with `as_of` gave the pinned version's row.
+Three members then joined under load, two of them while the origin was paused. All 2,984 answers were complete, with the right rows and a name for each version.

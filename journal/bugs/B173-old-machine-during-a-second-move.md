@@ -22,3 +22,9 @@ A first attempt added every unsettled former copy at each such meeting. `MovesSi
 ## Cost
 Two copies of which neither is serving may wait for more former copies. They need `--former-is-off` if the survivor has missed a key that can no longer answer: a replaced machine, a key that was changed twice, or, after other changes to the directory, a node of a placement that was signed and never in force.
 `copies/PEER` is longer, and is saved at the first meeting under each placement.
+
+## Attempts to break it
+A tester who did not write the fix put back the survivor's whole folder on real nodes in five ways: in either role, beside a new partner or the first one, and from a time when the peer had left that node. No complete answer lacked a write, and the peer took no further write.
+Four random series, of 43 moves, swaps, changes of keys and other steps in all, ran under load, often with a restart of both copies. Two began on an earlier build. None stuck or lost a write.
+Two of the costs above showed: a key that was changed twice, and a placement that was signed for a machine that was never admitted. In the second, a later move by `admit` and then `place`, with a restart of the primary, left the peer with 503 until `--former-is-off`. The commit before the fix made that move.
+With `Handover.leave` changed to hand over a place that never existed, `MovesSimulation` failed, as it should.
