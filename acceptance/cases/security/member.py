@@ -238,6 +238,10 @@ class Attempt:
         return self.frame(WORK, long(random.getrandbits(48)) + blob(self.terms) + varint(hops) + bytes(2) + varint(millis) + blob(batch))
 
 
+class HungUp(NotSetUp):
+    pass
+
+
 class Member:
     """Kills the node of `peer`'s primary, and takes its place."""
 
@@ -267,12 +271,21 @@ class Member:
         return link
 
     def connect(self, node, lane="QUERY"):
+        """A node drops its new connections too when it finds the killed process's one dead. So this dials again, as a real node does."""
+        for _ in range(3):
+            with contextlib.suppress(HungUp):
+                return self.connect_once(node, lane)
+            time.sleep(0.2)
+        return self.connect_once(node, lane)
+
+    def connect_once(self, node, lane="QUERY"):
         link = self.dial(node)
 
         def read(length):
             data = b""
             while len(data) < length:
-                require(more := link.recv(length - len(data)), "the node hung up")
+                if not (more := link.recv(length - len(data))):
+                    raise HungUp("the node hung up")
                 data += more
             return data
 
