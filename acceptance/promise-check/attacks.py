@@ -113,7 +113,7 @@ def traitor(how, plan):
 
     def connect():
         with contextlib.suppress(member.NotSetUp, OSError):
-            return mal.connect(victim)
+            return mal.connect_once(victim)
 
     rng, sent = random.Random(plan["seed"]), 0
     cluster = SimpleNamespace(peers={plan["peer"]: {"primary": plan["name"]}}, node_folder=lambda name: Path(plan["home"]), pid=gone)
