@@ -266,7 +266,7 @@ class Traitor:
         give_up = time.monotonic() + HOLD
         while time.monotonic() < give_up:
             try:
-                mal.connect(node)
+                mal.connect_once(node)
             except ConnectionRefusedError:
                 break
             except (member.NotSetUp, OSError):
