@@ -9,7 +9,8 @@ A tester of the operator's tools found it. A record of `quantities` was made at 
 The record has a total that the form no longer gives, since it may be too low. A record names its form, but not the release that worked it out.
 
 ## Fix
-None. To pass such a record, `verify` would have to vouch for that total. To tell it from a forged one, records need a new format that names the form's revision, in the console too, and there was no time for that.
+We know none. To pass such a record, `verify` would have to vouch for that total. Nor can it tell the record from a forged one: a record has no signature, so whoever turns "no total" into a total today can write the very bytes that 534a749 wrote.
+A new format that names the form's revision would not help, since a forger would write the old one. Any milder verdict on the honest record would so be given to that forgery too. We keep the 5, which says truly that the peers don't give the record's rows.
 `verify` now names this possible cause whenever the rows of a form differ, and the changelog warns of it.
 
 ## Test

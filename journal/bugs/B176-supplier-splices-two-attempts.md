@@ -13,12 +13,16 @@ A form sums up the rows of all attempts, but a complete verdict vouches only for
 
 ## Fix
 
-None has been tried yet. A complete form could be summed up from its last attempt's rows alone. Or the origin could refuse to call any answer complete unless its last attempt gave every earlier row again, which honest peers at pinned versions always do.
+An answer is complete only if its last attempt has found every row that earlier ones did. At the same versions, honest peers always give them again. `DistinctRows` marks the rows of the present attempt, on the heap and on disk.
+Otherwise the query ends with `evaluation_error` at the origin, and the detail says that a member answered differently. A row does not show whose word it rests on, so the liar is not named.
+
+The rule is in the engine, and not in the forms, since the same trick worked on any query: a user's own join could get a maker's `certified` without its `recalled`.
 
 ## Test
 
-The case `security/supplier_splices_two_attempts.py` is expected to fail. It missed two of the forms in 2 of 18 runs, so a fix needs several runs.
+Two tests of `SplicedAttemptsTest` fail without the fix, and the third is their control. `DistinctRowsTest` checks the marks as the tables spill and grow.
+The case `security/supplier_splices_two_attempts.py` passed in both of two runs, with all three spliced answers incomplete.
 
 ## Cost
 
-None so far.
+One bit for each row of an answer, or for each slot of its table on disk.

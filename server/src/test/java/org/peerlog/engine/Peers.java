@@ -436,6 +436,11 @@ final class Peers {
     programs.set(0, Program.parse(rules));
   }
 
+  /** The peer now answers by other rules, and claims the same version and history as before. */
+  void changeStory(char peer, String rules) {
+    programs.set(peer - 'a', Program.parse(rules));
+  }
+
   /**
    * From now on, queries read the peer's old rules as if by {@code as_of}, and these are current.
    */

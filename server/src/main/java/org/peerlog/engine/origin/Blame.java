@@ -159,6 +159,14 @@ final class Blame {
         "it went back to an older history, or left and came back, while the query ran; ask again");
   }
 
+  /** A row does not show whose word it rests on, so no other peer can be named. */
+  Missing retracted() {
+    return new Missing(
+        nameOf(originPeer),
+        Missing.Reason.EVALUATION_ERROR,
+        "some member answered differently when it was asked again at the same version");
+  }
+
   Missing outOfMemory(int peer, boolean isTooLargeAlone) {
     return isTooLargeAlone
         ? new Missing(

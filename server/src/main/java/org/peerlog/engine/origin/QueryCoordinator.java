@@ -30,7 +30,8 @@ import org.peerlog.memory.MemoryLimitException;
  * the states. After each event, the engine asks {@link #wakesAt} when to call {@link #wake}.
  *
  * <p>Invariant: the verdict is complete only when one attempt's ledger is settled with nothing
- * missing.
+ * missing, and that attempt has found every row that was sent. Otherwise a member could end an
+ * attempt when half of what another says about a part had come, and leave the part out of the next.
  */
 public final class QueryCoordinator {
   /** Attempts after these wait a little, so that a lasting fault is not hammered. */
@@ -167,6 +168,7 @@ public final class QueryCoordinator {
             context.directory().offCopiesDigest());
     var attempt = new Attempt(context, query, terms, deadline, results);
     attempts++;
+    results.startAttempt();
     become(new Running(attempt));
     attempt.start(question, pinning);
   }
@@ -539,7 +541,7 @@ public final class QueryCoordinator {
   /** The attempt has done all that it can. An unreachable peer is awaited until the deadline. */
   private void settle(List<Missing> missing) {
     if (missing.stream().noneMatch(Missing::isUnreachable)) {
-      end(missing);
+      end(missing.isEmpty() && results.lacksEarlierRows() ? List.of(blame.retracted()) : missing);
       return;
     }
     lastCrowdedOut = null;

@@ -145,6 +145,18 @@ final class ResultCollector {
     bytes += frameBytes;
   }
 
+  void startAttempt() {
+    rows.startAttempt();
+  }
+
+  /**
+   * Whether the present attempt has not found some row that the listener has had. At the same
+   * versions, honest peers give every row again.
+   */
+  boolean lacksEarlierRows() {
+    return !rows.areAllOfThisAttempt();
+  }
+
   /** Gives the listener those rows that it has not had. */
   void deliver(List<Row> found, AnswerListener listener) {
     List<Row> fresh = rows.addAll(found);

@@ -34,6 +34,33 @@ class DistinctRowsTest {
     }
   }
 
+  @Test
+  void knowsWhetherAnAttemptHasFoundEachEarlierRowOnTheHeapAndOnDisk() {
+    try (MemoryAccount memory =
+        new MemoryBudget(1 << 20, new NativeSpillSpace()).open(new Asker(0, "a"))) {
+      var distinct = new DistinctRows(memory);
+      int count = 20_000;
+      addAllBut(distinct, count, -1);
+      for (int lacking : new int[] {0, 19_999, 100}) {
+        distinct.startAttempt();
+        addAllBut(distinct, count, lacking);
+        count *= 2; // So the tables grow, with rows of both kinds in them.
+        addAllBut(distinct, count, lacking);
+        assertThat(distinct.areAllOfThisAttempt()).isFalse();
+        assertThat(distinct.addAll(List.of(Row.of(Value.of(lacking))))).isEmpty();
+        assertThat(distinct.areAllOfThisAttempt()).isTrue();
+      }
+    }
+  }
+
+  private static void addAllBut(DistinctRows distinct, int count, int lacking) {
+    for (int number = 0; number < count; number++) {
+      if (number != lacking) {
+        distinct.addAll(List.of(Row.of(Value.of(number))));
+      }
+    }
+  }
+
   private Row row(boolean isHuge) {
     int number = random.nextInt(isHuge ? 4 : 200_000);
     return Row.of(Value.of(number), Value.of("x".repeat(isHuge ? 8 << 10 : number % 40)));
