@@ -4,9 +4,21 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpMethod;
 import org.peerlog.access.Role;
 import org.peerlog.http.exchange.Call;
+import org.peerlog.http.exchange.Refusal;
 
 /** One operation on a peer, and what it asks of the caller and of the copy. */
 record ApiRoute(HttpMethod method, String path, Role role, Needs needs, Action action) {
+  /** A POST says all in its body, and a condition in its address must not be passed over. */
+  Future<?> serve(Call call) {
+    String parameters = call.exchange().request().query();
+    if (parameters != null
+        && !parameters.isEmpty()
+        && (method.equals(HttpMethod.POST) || method.equals(HttpMethod.DELETE))) {
+      throw Refusal.invalid("this request takes no parameters in its address");
+    }
+    return action.serve(call);
+  }
+
   enum Needs {
     /** The copy may be in any state. */
     NOTHING,

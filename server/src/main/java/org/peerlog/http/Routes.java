@@ -164,7 +164,7 @@ final class Routes {
             exchange.client().refusedUnread();
             return Future.failedFuture(Refusal.busy(Queries.Busy.FOR_A_SECOND.retryAfter()));
           }
-          return gate.admit(exchange, route).compose(call -> route.action().serve(call));
+          return gate.admit(exchange, route).compose(route::serve);
         });
   }
 

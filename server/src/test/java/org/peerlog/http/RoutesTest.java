@@ -227,6 +227,15 @@ class RoutesTest {
   }
 
   @Test
+  void aConditionInTheAddressIsNeverIgnored() throws Exception {
+    assertThat(api.asOwner("POST /facts?if_version=0", "{}").status()).isEqualTo(400);
+    assertThat(api.asOwner("POST /facts/e?dry_run=true", "a,b\n1,x\n").status()).isEqualTo(400);
+    assertThat(api.asOwner("POST /query?as_of=1", "{\"query\": \"?- e(A, B).\"}").status())
+        .isEqualTo(400);
+    assertThat(api.copy.writes).isEmpty();
+  }
+
+  @Test
   void aDryRunFindsWhatAnInstallWouldAndChangesNothing() throws Exception {
     assertThat(
             api.asOwner("POST /rules/check", ".decl e(a: int, b: text). p(1).")

@@ -114,14 +114,14 @@ public record AuditRecord(
   }
 
   /**
-   * A query whose verdict has at least the record's version of each peer that is known to have been
+   * A query whose verdict has at least the given version of each peer that is known to have been
    * serving that version soon after the record's date, and a lower one of any other.
    */
-  Query probeOfItsDate() {
-    var earlier = new TreeMap<>(versions);
+  Query probeOfItsDate(Map<String, Long> read) {
+    var earlier = new TreeMap<>(read);
     earlier.replaceAll((_, version) -> Math.max(0, version - 1));
     var dates = new TreeMap<String, Instant>();
-    versions.keySet().forEach(name -> dates.put(name, date().plus(USUAL_DELAY)));
+    read.keySet().forEach(name -> dates.put(name, date().plus(USUAL_DELAY)));
     return repetition().asOf(earlier).notBefore(dates);
   }
 

@@ -69,7 +69,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     Screen.say(finding.message() + record.warningOfDate() + record.warningOfVersions());
     if (finding.exitCode() == Exit.OK) {
-      warnIfDatedEarly(peer, record);
+      warnIfDatedEarly(peer, record, Verdicts.require(answer.outcome()).versions());
       warnIfOutdated(peer, query, record);
     }
     if (!finding.difference().isEmpty()) {
@@ -81,12 +81,16 @@ public final class VerifyCommand implements Callable<Integer> {
   /**
    * An early date can't be refuted: a query may wait long for a peer, and a peer may have lost its
    * times. But a peer can confirm that it had the record's version by then.
+   *
+   * @param read the versions that gave the record's rows again, which a forger may have left out
    */
-  private void warnIfDatedEarly(PeerClient peer, AuditRecord record) {
+  private void warnIfDatedEarly(PeerClient peer, AuditRecord record, Map<String, Long> read) {
     var doubted = new TreeMap<>(record.versions());
+    doubted.putAll(read);
     String cause = "";
     try {
-      Answer then = peer.ask(record.probeOfItsDate().within(deadline), Verdicts::reportWaiting);
+      Answer then =
+          peer.ask(record.probeOfItsDate(doubted).within(deadline), Verdicts::reportWaiting);
       Verdict verdict = Verdicts.require(then.outcome());
       // A later version of one peer may keep the query from reaching another, which stays in doubt.
       doubted

@@ -88,6 +88,10 @@ final class BillOfMaterials {
       throw Failure.badInput(
           "%s describes a product of %s, not of %s".formatted(name, root.maker(), owner));
     }
+    if (ownName != null && document.manufacturer() == null && !isNamedOwner(ownName)) {
+      checkSellsNothingElse(name, product, product.components());
+      checkSellsNothingElse(name, product, document.components());
+    }
     products.add(root.id());
     add(document, product, root, root);
     List<Item> listed = new ArrayList<>();
@@ -130,6 +134,25 @@ final class BillOfMaterials {
     doubted.stream()
         .filter(item -> assemblies.contains(List.of(item.id(), item.maker())))
         .forEach(item -> partial.add(item.id()));
+  }
+
+  private boolean isNamedOwner(String company) {
+    return peersBySupplier.getOrDefault(company, simplified(company)).equals(owner);
+  }
+
+  /** A product's supplier may be the owner under another name, or a distributor. */
+  private void checkSellsNothingElse(String name, Component product, List<Component> others) {
+    for (Component each : others) {
+      if (Objects.equals(each.company(), product.company())
+          && !Objects.equals(each.name(), product.name())) {
+        throw Failure.badInput(
+            ("%1$s: '%2$s' supplies both the product and '%3$s'. If it is your company, give"
+                 + " --supplier '%2$s=%4$s'. If it is a distributor, name the product's"
+                 + " manufacturer")
+                .formatted(name, product.company(), each.name(), owner));
+      }
+      checkSellsNothingElse(name, product, each.components());
+    }
   }
 
   /** Refuses documents that are ambiguous when they are taken together. Call it after the last. */

@@ -116,8 +116,18 @@ final class CycloneDxDocument {
       throw Failure.badInput(
           name + " does not say which product it describes; add metadata.component");
     }
-    // Before 1.6, the product's manufacturer stood beside it.
-    return component(metadata.path("component"), company(metadata, "manufacture"));
+    return component(metadata.path("component"), manufacturer());
+  }
+
+  /** The product's. Before 1.6, it stood beside the product and not in it. */
+  @Nullable String manufacturer() {
+    String inside = company(bom.at("/metadata/component"), "manufacturer");
+    String beside = company(bom.path("metadata"), "manufacture");
+    if (inside != null && beside != null && !inside.equals(beside)) {
+      throw Failure.badInput(
+          "%s gives its product two manufacturers, '%s' and '%s'".formatted(name, inside, beside));
+    }
+    return inside != null ? inside : beside;
   }
 
   /** Those at the top level. */
@@ -175,19 +185,17 @@ final class CycloneDxDocument {
   }
 
   private Component component(JsonNode node) {
-    return component(node, null);
+    return component(node, company(node, "manufacturer"));
   }
 
-  private Component component(JsonNode node, @Nullable String usualCompany) {
+  private Component component(JsonNode node, @Nullable String manufacturer) {
     checkFields(node, "a component", COMPONENT_FIELDS);
-    String manufacturer = company(node, "manufacturer");
-    String supplier = company(node, "supplier");
     return new Component(
         text(node, "name"),
         text(node, "group"),
         text(node, "version"),
         text(node, "bom-ref"),
-        manufacturer != null ? manufacturer : supplier != null ? supplier : usualCompany,
+        manufacturer != null ? manufacturer : company(node, "supplier"),
         list(node, "properties")
             .filter(this::isQuantity)
             .map(property -> Objects.toString(text(property, "value"), "").strip())
@@ -207,7 +215,15 @@ final class CycloneDxDocument {
       return null;
     }
     checkFields(component.path(role), "a " + role, COMPANY_FIELDS);
-    return text(component.path(role), "name");
+    JsonNode company = component.path(role);
+    if (text(company, "name") instanceof String given && !given.isBlank()) {
+      return given;
+    }
+    // To name no company means "we make it", but this one is somebody.
+    if (company.propertyStream().anyMatch(field -> !field.getKey().equals("name"))) {
+      throw Failure.badInput("%s: a %s has no name; give it one".formatted(name, role));
+    }
+    return null;
   }
 
   private Dependency dependency(JsonNode node) {

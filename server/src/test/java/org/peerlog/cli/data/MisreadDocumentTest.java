@@ -132,6 +132,62 @@ class MisreadDocumentTest {
     assertThat(lines()).containsOnly("P a Waves 1");
   }
 
+  @Test
+  void theProductsOwnSupplierMayBeOneToo() {
+    soldByWaves(", 'manufacture': {'name': 'acme'}");
+    assertThat(lines()).containsOnly("P a Waves 1");
+    assertThatThrownBy(() -> soldByWaves(", 'manufacture': {'name': 'Rivet Co.'}"))
+        .hasMessageContaining("describes a product of rivet-co");
+  }
+
+  @Test
+  void withNoManufacturerNothingSaysWhetherThatSuppliersPartsAreOurs() {
+    assertThatThrownBy(() -> soldByWaves("")).hasMessageContaining("--supplier 'Waves=acme'");
+
+    var told =
+        new BillOfMaterials(
+            "acme", Map.of("Waves", "acme"), false, false, MEMBERS, MEMBERS::contains);
+    told.read("p.json", soldByWavesDocument(""));
+    assertThat(told.parts()).containsOnly(List.of("P"), List.of("a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "supplier: {url: ['waves.example']}",
+        "manufacturer: {name: ' ', contact: [{name: 'Ann'}]}"
+      })
+  void aCompanyWithNoNameIsNotTakenForUs(String company) {
+    assertThatThrownBy(() -> json("name: 'P'", "components: [{name: 'a', %s}]".formatted(company)))
+        .hasMessageContaining("has no name");
+  }
+
+  @Test
+  void norIsItInXml() {
+    assertThatThrownBy(() -> xml(part("a", "<supplier><url>waves.example</url></supplier>"), ""))
+        .hasMessageContaining("has no name");
+  }
+
+  @Test
+  void aProductHasOneManufacturer() {
+    String document =
+        "{'metadata': {'component': {'name': 'P', 'manufacturer': {'name': 'Waves'}},"
+            + " 'manufacture': {'name': 'Rivet Co.'}}}";
+    assertThatThrownBy(() -> bill.read("p.json", document.replace('\'', '"')))
+        .hasMessageContaining("two manufacturers");
+  }
+
+  private void soldByWaves(String metadata) {
+    bill.read("p.json", soldByWavesDocument(metadata));
+  }
+
+  private static String soldByWavesDocument(String metadata) {
+    return ("{'metadata': {'component': {'name': 'P', 'supplier': {'name': 'Waves'}}%s},"
+            + " 'components': [{'name': 'a', 'supplier': {'name': 'Waves'}}]}")
+        .formatted(metadata)
+        .replace('\'', '"');
+  }
+
   private void withMetadata(String field, String company) {
     String document =
         ("{'metadata': {'component': {'name': 'P'}, '%s': {'name': '%s'}},"

@@ -1,0 +1,23 @@
+# B178: `import` took a bought part for the importer's own
+
+Status: mended
+
+## How it showed
+
+A tester of the clients found it on real nodes. A distributor supplied both the product and its bolt, or the bolt's supplier had an address and no name. The bolt was saved as the importer's own, and passed the audit on the certificate of the importer's bolt of that number. This breaks P72, P99 of [the promises](../../docs/promise-list.md).
+
+## Cause
+
+The product's `supplier` outranked `metadata.manufacture`, and was taken for the importer's name throughout the document. A company with no name was read as no company, which means the importer.
+
+## Fix
+
+The product's manufacturer outranks its supplier, wherever it stands, and two different ones are refused. If only a supplier is named, and it supplies a component too, the document is refused unless `--supplier` says that it is the importer. A company with details and no name is refused.
+
+## Test
+
+Five tests of `MisreadDocumentTest`, from `theProductsOwnSupplierMayBeOneToo` on, cover it. All but the one for XML were written first, and seen to fail. The tester's case passes.
+
+## Cost
+
+A document that names the importer only as a supplier, and not by its peer's name, now needs `--supplier`.
